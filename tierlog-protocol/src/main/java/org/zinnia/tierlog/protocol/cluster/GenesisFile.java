@@ -1,45 +1,15 @@
 package org.zinnia.tierlog.protocol.cluster;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.Hash;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DatabindException;
-import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.node.ObjectNode;
 
-/**
- * The JSON form of a {@link Genesis}: a {@code version}, then the record's components in snake
- * case, with bytes in hexadecimal. The cluster id covers the canonical encoding and not this text,
- * so the file may be reformatted.
- */
+/** The {@link JsonFormat} of a {@link Genesis}. */
 public final class GenesisFile {
-  private static final String VERSION_KEY = "version";
-  private static final int VERSION = 1;
-
   /** More than twice the size of the largest membership with every client key in use. */
   private static final long MAX_FILE_BYTES = 32 << 20;
 
-  private static final JsonMapper MAPPER = createMapper();
+  private static final JsonFormat<Genesis> FORMAT =
+      new JsonFormat<>("genesis file", Genesis.class, 1, MAX_FILE_BYTES);
 
   private GenesisFile() {}
 
@@ -49,84 +19,11 @@ public final class GenesisFile {
    * @throws IllegalArgumentException if the content is invalid; the message names the file and key
    */
   public static Genesis read(Path file) throws IOException {
-    Checks.checkRange("size in bytes of genesis file " + file, Files.size(file), 1, MAX_FILE_BYTES);
-    try {
-      JsonNode root = MAPPER.readTree(Files.readAllBytes(file));
-      JsonNode version = root.path(VERSION_KEY);
-      Checks.checkArgument(
-          version.isInt() && version.intValue() == VERSION,
-          "genesis file %s: version is %s, expected %d",
-          file,
-          version.isMissingNode() ? "missing" : version,
-          VERSION);
-      return MAPPER.treeToValue(((ObjectNode) root).without(VERSION_KEY), Genesis.class);
-    } catch (JacksonException e) {
-      throw new IllegalArgumentException("genesis file " + file + ": " + describeError(e), e);
-    }
+    return FORMAT.read(file);
   }
 
   /** Creates the file. It never replaces one, since data directories depend on their genesis. */
   public static void write(Path file, Genesis genesis) throws IOException {
-    ObjectNode root = MAPPER.createObjectNode().put(VERSION_KEY, VERSION);
-    root.setAll(MAPPER.<ObjectNode>valueToTree(genesis));
-    Files.writeString(file, root.toPrettyString() + "\n", StandardOpenOption.CREATE_NEW);
-  }
-
-  private static String describeError(JacksonException error) {
-    if (!(error instanceof DatabindException)) {
-      // A violated limit, such as that on nesting, has no location.
-      String line =
-          error.getLocation() == null ? "" : "line " + error.getLocation().getLineNr() + ": ";
-      return line + error.getOriginalMessage();
-    }
-    String path =
-        error.getPath().stream()
-            .map(step -> step.getIndex() < 0 ? step.getPropertyName() : "" + step.getIndex())
-            .collect(Collectors.joining("/", "/", ": "));
-    if (error instanceof UnrecognizedPropertyException) {
-      return path + "unknown key";
-    }
-    return path
-        + (error.getCause() instanceof IllegalArgumentException cause
-            ? cause.getMessage()
-            : error.getOriginalMessage());
-  }
-
-  private static JsonMapper createMapper() {
-    SimpleModule module = new SimpleModule();
-    addTextType(module, Bytes.class, Bytes::toHex, Bytes::parseHex);
-    addTextType(module, Hash.class, Hash::toHex, Hash::parseHex);
-    addTextType(module, Address.class, Address::toString, Address::parse);
-    return JsonMapper.builder()
-        .addModule(module)
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-        .enable(
-            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-            DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-            DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-        .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
-        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-        .build();
-  }
-
-  private static <T> void addTextType(
-      SimpleModule module, Class<T> type, Function<T, String> format, Function<String, T> parse) {
-    module.addSerializer(
-        type,
-        new ValueSerializer<T>() {
-          @Override
-          public void serialize(T value, JsonGenerator generator, SerializationContext context) {
-            generator.writeString(format.apply(value));
-          }
-        });
-    module.addDeserializer(
-        type,
-        new ValueDeserializer<T>() {
-          @Override
-          public T deserialize(JsonParser parser, DeserializationContext context) {
-            return parse.apply(context.readValue(parser, String.class));
-          }
-        });
+    FORMAT.write(file, genesis);
   }
 }

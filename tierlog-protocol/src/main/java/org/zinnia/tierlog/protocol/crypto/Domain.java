@@ -10,7 +10,9 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * tierlog/1/<name in lower case>}, so that no value can be taken for one of another kind.
  */
 public enum Domain {
+  MEMBER_DESCRIPTOR,
   GENESIS,
+  GENESIS_SEED,
   EPOCH_GENESIS,
   EPOCH_SEED,
   SHUFFLE,

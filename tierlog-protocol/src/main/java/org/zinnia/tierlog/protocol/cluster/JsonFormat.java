@@ -1,0 +1,129 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import com.fasterxml.jackson.annotation.Nulls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DatabindException;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The JSON file of a record that members exchange: a {@code version}, then the record's components
+ * in snake case, with bytes in hexadecimal. Hashes and signatures cover the record's canonical
+ * encoding and not this text, so a file may be reformatted.
+ *
+ * @param label names the kind of file in error messages, such as "genesis file"
+ */
+public record JsonFormat<T>(String label, Class<T> type, int version, long maxFileBytes) {
+  private static final String VERSION_KEY = "version";
+  private static final JsonMapper MAPPER = createMapper();
+
+  /**
+   * Reads a file, in which an unknown, repeated or missing key is an error.
+   *
+   * @throws IllegalArgumentException if the content is invalid; the message names the file and key
+   */
+  public T read(Path file) throws IOException {
+    Checks.checkArgument(!Files.isDirectory(file), "%s %s is a directory", label, file);
+    Checks.checkRange("size in bytes of " + label + " " + file, Files.size(file), 1, maxFileBytes);
+    try {
+      JsonNode root = MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode fileVersion = root.path(VERSION_KEY);
+      Checks.checkArgument(
+          fileVersion.isInt() && fileVersion.intValue() == version,
+          "%s %s: version is %s, expected %d",
+          label,
+          file,
+          fileVersion.isMissingNode() ? "missing" : fileVersion,
+          version);
+      return MAPPER.treeToValue(((ObjectNode) root).without(VERSION_KEY), type);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(label + " " + file + ": " + describeError(e), e);
+    }
+  }
+
+  /** Creates the file. It never replaces one. */
+  public void write(Path file, T value) throws IOException {
+    ObjectNode root = MAPPER.createObjectNode().put(VERSION_KEY, version);
+    root.setAll(MAPPER.<ObjectNode>valueToTree(value));
+    Files.writeString(file, root.toPrettyString() + "\n", StandardOpenOption.CREATE_NEW);
+  }
+
+  private static String describeError(JacksonException error) {
+    if (!(error instanceof DatabindException)) {
+      // A violated limit, such as that on nesting, has no location.
+      String line =
+          error.getLocation() == null ? "" : "line " + error.getLocation().getLineNr() + ": ";
+      return line + error.getOriginalMessage();
+    }
+    String path =
+        error.getPath().stream()
+            .map(step -> step.getIndex() < 0 ? step.getPropertyName() : "" + step.getIndex())
+            .collect(Collectors.joining("/", "/", ": "));
+    if (error instanceof UnrecognizedPropertyException) {
+      return path + "unknown key";
+    }
+    return path
+        + (error.getCause() instanceof IllegalArgumentException cause
+            ? cause.getMessage()
+            : error.getOriginalMessage());
+  }
+
+  private static JsonMapper createMapper() {
+    SimpleModule module = new SimpleModule();
+    addTextType(module, Bytes.class, Bytes::toHex, Bytes::parseHex);
+    addTextType(module, Hash.class, Hash::toHex, Hash::parseHex);
+    addTextType(module, Address.class, Address::toString, Address::parse);
+    return JsonMapper.builder()
+        .addModule(module)
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .enable(
+            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+            DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+            DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+        .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .build();
+  }
+
+  private static <T> void addTextType(
+      SimpleModule module, Class<T> type, Function<T, String> format, Function<String, T> parse) {
+    module.addSerializer(
+        type,
+        new ValueSerializer<T>() {
+          @Override
+          public void serialize(T value, JsonGenerator generator, SerializationContext context) {
+            generator.writeString(format.apply(value));
+          }
+        });
+    module.addDeserializer(
+        type,
+        new ValueDeserializer<T>() {
+          @Override
+          public T deserialize(JsonParser parser, DeserializationContext context) {
+            return parse.apply(context.readValue(parser, String.class));
+          }
+        });
+  }
+}

@@ -1,0 +1,53 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import java.util.BitSet;
+import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.BlsScheme;
+import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+
+/**
+ * What a bank publishes to found or join a cluster: its {@link Member} entry, signed with the vote
+ * key in it. The signature shows that the key's owner chose the other components. Who that owner is
+ * must be established outside tierlog, by comparing {@link #computeFingerprint}.
+ */
+public record MemberDescriptor(Member member, Bytes signature) {
+  /** Signs {@code member} with the private half of its vote key. */
+  public static MemberDescriptor sign(Member member, Signer voteSigner) {
+    Checks.checkArgument(
+        voteSigner.getPublicKey().equals(member.voteKey()),
+        "the signing key is not the vote key of member %s",
+        member.name());
+    return new MemberDescriptor(member, voteSigner.sign(createMessage(member)));
+  }
+
+  /** Returns a digest of every component of the member. */
+  public Hash computeFingerprint() {
+    return Domain.MEMBER_DESCRIPTOR.computeHash(member);
+  }
+
+  /** Rejects an invalid proof of possession or signature. It costs two pairing checks. */
+  public void verify(BlsScheme bls) {
+    Checks.checkArgument(
+        bls.verifyPossession(member.voteKey(), member.possessionProof()),
+        "member %s has an invalid proof of possession",
+        member.name());
+    BitSet signers = new BitSet();
+    signers.set(0);
+    BlsScheme.Claim claim =
+        new BlsScheme.Claim(
+            bls.createKeySet(List.of(member.voteKey())), signers, createMessage(member), signature);
+    Checks.checkArgument(
+        bls.verify(List.of(claim)),
+        "the signature of member %s is invalid: a value was changed after signing",
+        member.name());
+  }
+
+  /** A descriptor precedes its cluster, so the message has a cluster id of zero. */
+  private static Bytes createMessage(Member member) {
+    return Domain.MEMBER_DESCRIPTOR.createMessage(Hash.ZERO, member);
+  }
+}
