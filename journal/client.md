@@ -32,6 +32,13 @@ payment: same stream, same sequence, equal bytes. A random default stream had on
 | A nonce in the bundle header | It would cover files on any host, but changes the wire and receipt formats. Not built |
 | Submit again automatically after a conflict | Rejected. The run would have printed two identifiers. After a crash, a `--retry` of the first reports a conflict although the second may be saved, which invites a double payment |
 
+That left instruction files and the SDK exposed, so the nonce was built after all, as the bundle header's
+`writer_id`, and the reference was removed. It costs 8 B per bundle. It is per client, not per bundle,
+because a retry cuts the instructions into other bundles. `retry` takes a token with the writer id instead
+of the bare identifier. Keeping a retry by identifier and bytes fails in both directions: the loser of a
+race would get the winner's receipt on retrying, and a retry that overtakes its original from another
+process would give the original a conflict, whose remedy is to pay again.
+
 ## Failover
 
 - Trying candidates one after another costs a whole timeout for each paused one, and a third of them may

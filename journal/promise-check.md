@@ -54,7 +54,7 @@ The README's commands worked; `./tierlog test` was not run in full.
 3. **Fixed:** a deeply nested genesis gave a `NullPointerException` and exit code 1. The config reader had the same code.
 4. **Open:** `check history` takes P4's exemptions from the first epoch's committees. It therefore gave no
    exemption when `third:packed` isolated three of a later committee's four members (latency 5.9 s).
-5. **Fixed for the command** ([how, and what remains](client.md#concurrent-runs-of-submit)): two concurrent `submit` runs with equal bytes on one stream both report
+5. **Fixed** ([how](client.md#concurrent-runs-of-submit)): two concurrent `submit` runs with equal bytes on one stream both report
    "saved", for one payment. Reproduced with `--stream`; default streams collide one time in 512.
 6. **Fixed in the docs:** the lab and benchmarking pages disagreed on which shards get `--faults`.
 

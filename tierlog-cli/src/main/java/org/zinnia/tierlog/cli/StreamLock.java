@@ -11,8 +11,7 @@ import java.util.List;
 
 /**
  * The exclusive right to write one stream, among the processes that share a lock file. Two writers
- * of a stream would assign the same identifier, and the log takes equal bytes under one identifier
- * for one instruction.
+ * of a stream would assign the same identifier, and one of them would get a conflict.
  *
  * <p>Stream {@code s} is byte {@code s} of the file, which stays empty. The operating system
  * releases the lock when the process ends, so a crash leaves nothing to clean up. A process takes

@@ -3,10 +3,8 @@ package org.zinnia.tierlog.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -20,14 +18,13 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
-import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.Submission;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -47,12 +44,6 @@ final class SubmitCommand implements Callable<Integer> {
 
   private static final long MAX_TOTAL_BYTES = 256 << 20;
 
-  /**
-   * A transfer's attachment starts with a random reference of this size. Two runs that assign the
-   * same identifier therefore send different bytes, and one of them gets a conflict.
-   */
-  private static final int REFERENCE_BYTES = 16;
-
   /** What became of one instruction. {@code status} is saved, conflict or timeout. */
   record Result(
       String id,
@@ -61,8 +52,8 @@ final class SubmitCommand implements Callable<Integer> {
       @Nullable String outcome,
       @Nullable String receipt) {}
 
-  /** {@code reference} is null for instruction files. */
-  record Report(@Nullable String reference, List<Result> instructions) {}
+  /** {@code retryToken} is the value of {@code --retry} that repeats the run. */
+  record Report(String retryToken, List<Result> instructions) {}
 
   @Mixin ClientOptions clientOptions = new ClientOptions();
   @Mixin Output output = new Output();
@@ -82,7 +73,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--attachment",
       paramLabel = "FILE",
-      description = "Bytes to attach to the transfer, after its 16-byte reference.")
+      description = "Bytes to attach to the transfer.")
   @Nullable Path attachmentFile;
 
   @Option(
@@ -93,15 +84,9 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Option(
       names = "--retry",
-      paramLabel = "M:STREAM:SEQUENCE",
-      description = "Repeat an earlier submission whose first instruction had this identifier.")
-  @Nullable String retryId;
-
-  @Option(
-      names = "--reference",
-      paramLabel = "HEX",
-      description = "With --retry of a transfer: the reference that the earlier run printed.")
-  @Nullable String retryReference;
+      paramLabel = "TOKEN",
+      description = "Repeat the earlier run that printed this token.")
+  @Nullable String retryToken;
 
   @Option(
       names = "--lock-file",
@@ -128,13 +113,12 @@ final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Checks.checkArgument(
-        stream == null || retryId == null, "--retry names the stream, so --stream is not allowed");
-    InstructionId firstId = retryId == null ? null : InstructionId.parse(retryId);
-    String reference = selectReference();
-    List<Bytes> instructions =
-        reference == null ? readInstructions() : List.of(createTransfer(reference));
+        stream == null || retryToken == null,
+        "--retry names the stream, so --stream is not allowed");
+    RetryToken firstToken = retryToken == null ? null : RetryToken.parse(retryToken);
+    List<Bytes> instructions = files.isEmpty() ? List.of(createTransfer()) : readInstructions();
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
-    try (StreamLock lock = lockStream(firstId);
+    try (StreamLock lock = lockStream(firstToken);
         ClientContext context = clientOptions.createContext()) {
       ClientBuilder builder = clientOptions.newClient(context).setStreams(lock.getStream(), 1);
       // An unusable directory must show before anything is submitted.
@@ -142,11 +126,10 @@ final class SubmitCommand implements Callable<Integer> {
       Checks.checkArgument(
           Files.isWritable(receiptDirectory), "--receipts %s is not writable", receiptDirectory);
       TierlogClient client = builder.setMaxBufferedBytes(2 * MAX_TOTAL_BYTES).connect().get();
-      List<Submission> submissions = submitAll(client, instructions, firstId);
+      List<Submission> submissions = submitAll(client, instructions, firstToken);
+      String printedToken = submissions.getFirst().retryToken().toString();
       output.printProgress(
-          "Submitted. If interrupted, repeat the command with --retry "
-              + submissions.getFirst().id()
-              + (reference == null ? "" : " --reference " + reference));
+          "Submitted. If interrupted, repeat the command with --retry " + printedToken);
 
       long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(clientOptions.timeoutS);
       List<Result> results = new ArrayList<>();
@@ -154,24 +137,24 @@ final class SubmitCommand implements Callable<Integer> {
         results.add(awaitResult(client, submission, deadlineNs));
       }
       output.printResult(
-          new Report(reference, results),
+          new Report(printedToken, results),
           () ->
               results.stream().map(SubmitCommand::formatResult).collect(Collectors.joining("\n")));
       return results.stream().allMatch(this::isSuccess) ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
   }
 
-  private StreamLock lockStream(@Nullable InstructionId firstId) throws IOException {
+  private StreamLock lockStream(@Nullable RetryToken firstToken) throws IOException {
     Path file =
         lockFile != null
             ? lockFile
             : Path.of(clientOptions.resolveKeyFile().toRealPath() + ".lock");
-    return StreamLock.acquireFirstFree(file, listCandidateStreams(firstId));
+    return StreamLock.acquireFirstFree(file, listCandidateStreams(firstToken));
   }
 
-  private List<Integer> listCandidateStreams(@Nullable InstructionId firstId) {
-    if (firstId != null) {
-      return List.of(firstId.stream());
+  private List<Integer> listCandidateStreams(@Nullable RetryToken firstToken) {
+    if (firstToken != null) {
+      return List.of(firstToken.id().stream());
     }
     if (stream != null) {
       Checks.checkRange("--stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
@@ -186,44 +169,15 @@ final class SubmitCommand implements Callable<Integer> {
     return streams;
   }
 
-  /** Returns the transfer's reference in hexadecimal, or null for instruction files. */
-  private @Nullable String selectReference() {
-    if (retryId != null && files.isEmpty()) {
-      Checks.checkArgument(
-          retryReference != null
-              && retryReference.matches("\\p{XDigit}{" + 2 * REFERENCE_BYTES + "}"),
-          "--retry of a transfer needs --reference with the %d hexadecimal digits that the earlier run printed, got %s",
-          2 * REFERENCE_BYTES,
-          Objects.toString(retryReference, "none"));
-      return retryReference;
-    }
-    Checks.checkArgument(
-        retryReference == null, "--reference is allowed only with --retry of a transfer");
-    if (!files.isEmpty()) {
-      return null;
-    }
-    byte[] reference = new byte[REFERENCE_BYTES];
-    new SecureRandom().nextBytes(reference);
-    return HexFormat.of().formatHex(reference);
-  }
-
-  private Bytes createTransfer(String reference) throws IOException {
+  private Bytes createTransfer() throws IOException {
     if (payer == null || payee == null || amount == null) {
       throw new IllegalArgumentException(
           "expected --from, --to and --amount, or instruction files");
     }
-    Bytes content =
+    Bytes attachment =
         attachmentFile == null ? Bytes.EMPTY : InstructionFiles.readFile(attachmentFile);
     Checks.checkRange(
-        "--attachment size in bytes",
-        content.getLength(),
-        0,
-        Transfer.MAX_ATTACHMENT_BYTES - REFERENCE_BYTES);
-    Bytes attachment =
-        new Encoder(REFERENCE_BYTES + content.getLength())
-            .writeFixedBytes(Bytes.wrap(HexFormat.of().parseHex(reference)))
-            .writeFixedBytes(content)
-            .toBytes();
+        "--attachment size in bytes", attachment.getLength(), 0, Transfer.MAX_ATTACHMENT_BYTES);
     return new Transfer(AccountId.parse(payer), AccountId.parse(payee), amount, attachment)
         .toBytes();
   }
@@ -244,16 +198,14 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private static List<Submission> submitAll(
-      TierlogClient client, List<Bytes> instructions, @Nullable InstructionId firstId) {
-    if (firstId == null) {
+      TierlogClient client, List<Bytes> instructions, @Nullable RetryToken firstToken) {
+    if (firstToken == null) {
       return instructions.stream().map(client::submit).toList();
     }
     List<Submission> submissions = new ArrayList<>();
     for (Bytes instruction : instructions) {
-      InstructionId id =
-          new InstructionId(
-              firstId.member(), firstId.stream(), firstId.sequence() + submissions.size());
-      submissions.add(new Submission(id, client.retry(id, instruction)));
+      RetryToken token = firstToken.advanceSequence(submissions.size());
+      submissions.add(new Submission(token, client.retry(token, instruction)));
     }
     return submissions;
   }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
@@ -84,24 +86,27 @@ class ClientCommandsTest {
 
   @Test
   void retryReturnsTheOriginalIndexOrTheProofOfAConflict() {
-    assertExit(submit("--stream 7 @a @b"), 0, "0:7:1 saved at index 1");
+    String token = submit("--stream 7 --json @a @b").parseJson().get("retry_token").stringValue();
 
-    assertExit(submit("--retry 0:7:0 @a @b"), 0, "0:7:1 saved at index 1");
-    assertExit(submit("--retry 0:7:0 @b"), 1, "0:7:0 conflict");
+    assertExit(submit("--retry " + token + " @a @b"), 0, "0:7:1 saved at index 1");
+    assertExit(submit("--retry " + token + " @b"), 1, "0:7:0 conflict");
+    assertExit(submit("--retry 0:7:0:0000000000000001 @a"), 1, "0:7:0 conflict");
     assertExit(
         execute("verify --genesis @genesis.json @receipts/0-7-0.conflict.json --instruction @a"),
         0,
         "saved at index 0");
-    assertExit(submit("--retry 0:7:3 @a"), 2, "would leave a gap");
+    assertExit(submit("--retry 0:7:3:0000000000000001 @a"), 2, "would leave a gap");
   }
 
-  @Test
-  void equalTransfersFromTwoHostsUnderOneIdentifierAreNotBothReportedAsSaved() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {TRANSFER, "@a"})
+  void equalInstructionsFromTwoHostsUnderOneIdentifierAreNotBothReportedAsSaved(String instruction)
+      throws Exception {
     // A copy of the key has its own lock file, as on another host.
     Files.copy(directory.resolve("client.key"), directory.resolve("copy.key"));
     cluster.setRefusingBundles(true);
-    Future<Execution> first = startSubmit("client.key", "--stream 7 " + TRANSFER);
-    Future<Execution> second = startSubmit("copy.key", "--stream 7 " + TRANSFER);
+    Future<Execution> first = startSubmit("client.key", "--stream 7 " + instruction);
+    Future<Execution> second = startSubmit("copy.key", "--stream 7 " + instruction);
     cluster.setRefusingBundles(false);
 
     assertThat(List.of(first.get(), second.get()))
@@ -135,18 +140,16 @@ class ClientCommandsTest {
   }
 
   @Test
-  void retryWithThePrintedReferenceRepeatsATransferWhoseAttachmentFollowsTheReference() {
+  void retryWithThePrintedTokenRepeatsATransfer() {
     Execution original = submit(TRANSFER + " --stream 7 --attachment @a --json");
-    String reference = original.parseJson().get("reference").stringValue();
-    String retryOptions = "--retry 0:7:0 --reference " + reference;
+    String retryOptions = "--retry " + original.parseJson().get("retry_token").stringValue();
     assertExit(original, 0, retryOptions);
 
     assertExit(submit(TRANSFER + " --attachment @a " + retryOptions), 0, "0:7:0 saved at index 0");
     List<String> payloads = read("--json").parseJson().findValuesAsString("payload_hex");
     assertThat(payloads).hasSize(1);
     Transfer transfer = Transfer.parse(Bytes.wrap(HexFormat.of().parseHex(payloads.getFirst())));
-    assertThat(transfer.attachment())
-        .isEqualTo(Bytes.wrap(HexFormat.of().parseHex(reference + "61")));
+    assertThat(transfer.attachment()).isEqualTo(Bytes.encodeUtf8("a"));
   }
 
   @Test
@@ -171,9 +174,7 @@ class ClientCommandsTest {
     assertExit(submit("--from 0:0 --amount 5"), 2, "expected --from, --to and --amount");
     assertExit(submit("--from 0:0 --to 1:0 --amount 0"), 2, "amount is 0");
     assertExit(submit("--amount 5 @a"), 2, "not both");
-    assertExit(submit(TRANSFER + " --retry 0:7:0"), 2, "needs --reference");
-    assertExit(submit(TRANSFER + " --retry 0:7:0 --reference 12"), 2, "32 hexadecimal digits");
-    assertExit(submit(TRANSFER + " --reference 12"), 2, "only with --retry of a transfer");
+    assertExit(submit(TRANSFER + " --retry 0:7:0"), 2, "expected member:stream:sequence:writer");
     assertExit(submit("--lock-file @missing/lock @a"), 2, "is not writable");
     assertExit(submit("@missing"), 2, "no such file");
     assertExit(read("--follow --balance 0:0"), 2, "only one of");

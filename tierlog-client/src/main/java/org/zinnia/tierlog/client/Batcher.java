@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,22 +32,31 @@ final class Batcher {
    */
   private static final int INSTRUCTION_OVERHEAD_BYTES = 128;
 
+  /** Lets a caller's loop over its unanswered submissions fill a bundle. */
+  private static final int RETRY_LINGER_MS = 5;
+
   private static final class StreamState {
     long nextSequence;
     int unresolvedBundleCount;
+    @Nullable Draft openRetryDraft;
   }
 
   /** Instructions with consecutive identifiers that are not yet signed. */
   private static final class Draft {
     final StreamState stream;
-    final InstructionId firstId;
+    final RetryToken firstToken;
     final List<Bytes> instructions = new ArrayList<>();
     final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
     int chargedBytes;
 
-    Draft(StreamState stream, InstructionId firstId) {
+    Draft(StreamState stream, RetryToken firstToken) {
       this.stream = stream;
-      this.firstId = firstId;
+      this.firstToken = firstToken;
+    }
+
+    /** The charge for each instruction also keeps a bundle within the limit on their number. */
+    boolean hasRoom(Bytes instruction) {
+      return chargedBytes + getCharge(instruction) <= TARGET_BUNDLE_BYTES;
     }
   }
 
@@ -56,6 +66,7 @@ final class Batcher {
   private final Runnable onConflict;
   private final long maxBufferedBytes;
   private final int lingerMs;
+  private final long writerId = new SecureRandom().nextLong();
   private final TreeMap<Integer, StreamState> streams = new TreeMap<>();
   private @Nullable Draft openDraft;
   private long bufferedBytes;
@@ -98,20 +109,18 @@ final class Batcher {
     if (!hasRoom(instruction)) {
       return Optional.empty();
     }
-    // The charge for each instruction also keeps a bundle within the limit on their number.
-    if (openDraft != null
-        && openDraft.chargedBytes + getCharge(instruction) > TARGET_BUNDLE_BYTES) {
+    if (openDraft != null && !openDraft.hasRoom(instruction)) {
       sealOpenDraft();
     }
     Draft draft = openDraft != null ? openDraft : openNextDraft();
-    InstructionId id =
-        new InstructionId(
-            draft.firstId.member(), draft.firstId.stream(), draft.stream.nextSequence++);
-    return Optional.of(new Submission(id, appendInstruction(draft, instruction)));
+    RetryToken token = draft.firstToken.advanceSequence(draft.instructions.size());
+    draft.stream.nextSequence++;
+    return Optional.of(new Submission(token, appendInstruction(draft, instruction)));
   }
 
-  /** Sends an instruction with a given identifier in a bundle of its own. */
-  synchronized CompletableFuture<Receipt> retry(InstructionId id, Bytes instruction) {
+  /** Repeats a submission. Consecutive submissions of one writer share a bundle. */
+  synchronized CompletableFuture<Receipt> retry(RetryToken token, Bytes instruction) {
+    InstructionId id = token.id();
     StreamState stream = streams.get(id.stream());
     if (stream == null || id.member() != cluster.getCredentials().member()) {
       throw new IllegalArgumentException(
@@ -134,10 +143,16 @@ final class Batcher {
       sealOpenDraft();
       stream.nextSequence++;
     }
-    Draft draft = new Draft(stream, id);
-    CompletableFuture<Receipt> receipt = appendInstruction(draft, instruction);
-    sealDraft(draft, retrySink);
-    return receipt;
+    Draft draft = stream.openRetryDraft;
+    if (draft == null
+        || !draft.firstToken.advanceSequence(draft.instructions.size()).equals(token)
+        || !draft.hasRoom(instruction)) {
+      sealRetryDraft(stream);
+      draft = new Draft(stream, token);
+      stream.openRetryDraft = draft;
+      cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
+    }
+    return appendInstruction(draft, instruction);
   }
 
   /**
@@ -146,6 +161,7 @@ final class Batcher {
    */
   synchronized void close() {
     isClosed = true;
+    streams.values().forEach(this::sealRetryDraft);
     sealOpenDraft();
   }
 
@@ -185,14 +201,15 @@ final class Batcher {
     InstructionId firstId =
         new InstructionId(
             cluster.getCredentials().member(), best.getKey(), best.getValue().nextSequence);
-    Draft draft = new Draft(best.getValue(), firstId);
+    RetryToken firstToken = new RetryToken(firstId, writerId);
+    Draft draft = new Draft(best.getValue(), firstToken);
     openDraft = draft;
-    cluster.scheduleTask(nextSealMs - ClusterAccess.getNowMs(), () -> sealIfOpen(firstId));
+    cluster.scheduleTask(nextSealMs - ClusterAccess.getNowMs(), () -> sealIfOpen(firstToken));
     return draft;
   }
 
-  private synchronized void sealIfOpen(InstructionId firstId) {
-    if (openDraft != null && openDraft.firstId.equals(firstId)) {
+  private synchronized void sealIfOpen(RetryToken firstToken) {
+    if (openDraft != null && openDraft.firstToken.equals(firstToken)) {
       sealOpenDraft();
     }
   }
@@ -202,6 +219,13 @@ final class Batcher {
       sealDraft(openDraft, bundleSink);
       openDraft = null;
       nextSealMs = ClusterAccess.getNowMs() + lingerMs;
+    }
+  }
+
+  private synchronized void sealRetryDraft(StreamState stream) {
+    if (stream.openRetryDraft != null) {
+      sealDraft(stream.openRetryDraft, retrySink);
+      stream.openRetryDraft = null;
     }
   }
 
@@ -224,7 +248,7 @@ final class Batcher {
                 sink.accept(
                     new PendingBundle(
                         cluster.getCredentials(),
-                        draft.firstId,
+                        draft.firstToken,
                         draft.instructions,
                         draft.receipts,
                         onResolved)));

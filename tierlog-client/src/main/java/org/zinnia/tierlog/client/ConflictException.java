@@ -3,8 +3,8 @@ package org.zinnia.tierlog.client;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
- * The log holds other bytes under the instruction's identifier, so it will never be ordered under
- * it.
+ * The log holds other bytes, or another writer's instruction, under the instruction's identifier.
+ * It will therefore never be ordered under that identifier.
  */
 public final class ConflictException extends TierlogException {
   private static final long serialVersionUID = 1;
@@ -17,7 +17,9 @@ public final class ConflictException extends TierlogException {
             + winner.getId()
             + " is at index "
             + winner.getIndex()
-            + " with other bytes, whose SHA-256 is "
+            + " with another instruction, whose retry token is "
+            + winner.getRetryToken()
+            + " and whose SHA-256 is "
             + Hash.compute(winner.getInstruction()));
     this.winner = winner;
   }

@@ -31,13 +31,17 @@ final class PendingBundle {
   /** Hashes and signs the instructions. {@code onResolved} runs once all of them have a result. */
   PendingBundle(
       Credentials credentials,
-      InstructionId firstId,
+      RetryToken firstToken,
       List<Bytes> instructions,
       List<CompletableFuture<Receipt>> receipts,
       Consumer<PendingBundle> onResolved) {
+    InstructionId firstId = firstToken.id();
     this.header =
         Bundle.createHeader(
-            new StreamId(firstId.member(), firstId.stream()), firstId.sequence(), instructions);
+            new StreamId(firstId.member(), firstId.stream()),
+            firstId.sequence(),
+            firstToken.writerId(),
+            instructions);
     this.bundle = credentials.signBundle(header, instructions);
     this.receipts = receipts;
     this.onResolved = onResolved;
@@ -84,7 +88,9 @@ final class PendingBundle {
         LogEntry entry = new LogEntry(index, createId(position), bundle.getInstruction(position));
         receipts
             .get(position)
-            .complete(new Receipt(entry, evidence, () -> source.createProof(position)));
+            .complete(
+                new Receipt(
+                    entry, header.writerId(), evidence, () -> source.createProof(position)));
       }
     }
     return isProgress;
@@ -95,7 +101,9 @@ final class PendingBundle {
    */
   void resolveInstruction(Receipt receipt) {
     int position = (int) (receipt.getId().sequence() - header.firstSequence());
-    boolean isConflict = !receipt.getInstruction().equals(bundle.getInstruction(position));
+    boolean isConflict =
+        receipt.getRetryToken().writerId() != header.writerId()
+            || !receipt.getInstruction().equals(bundle.getInstruction(position));
     hasConflict |= isConflict;
     if (!markResolved(position)) {
       return;

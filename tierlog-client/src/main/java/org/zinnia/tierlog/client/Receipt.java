@@ -19,13 +19,15 @@ public final class Receipt {
   }
 
   private final LogEntry entry;
+  private final long writerId;
   private final Evidence evidence;
 
   /** Most receipts are never exported, so the instruction's own Merkle path is built on demand. */
   private final Supplier<InstructionProof> proof;
 
-  Receipt(LogEntry entry, Evidence evidence, Supplier<InstructionProof> proof) {
+  Receipt(LogEntry entry, long writerId, Evidence evidence, Supplier<InstructionProof> proof) {
     this.entry = entry;
+    this.writerId = writerId;
     this.evidence = evidence;
     this.proof = proof;
   }
@@ -35,7 +37,10 @@ public final class Receipt {
     proof.verify(evidence.getCheckpoint());
     InstructionId id = new InstructionId(proof.getStream(), proof.getSequence());
     return new Receipt(
-        new LogEntry(proof.getIndex(), id, proof.instruction()), evidence, () -> proof);
+        new LogEntry(proof.getIndex(), id, proof.instruction()),
+        proof.runProof().run().bundle().writerId(),
+        evidence,
+        () -> proof);
   }
 
   public LogEntry getEntry() {
@@ -44,6 +49,11 @@ public final class Receipt {
 
   public InstructionId getId() {
     return entry.id();
+  }
+
+  /** Returns the token of the submission that the log ordered. */
+  public RetryToken getRetryToken() {
+    return new RetryToken(entry.id(), writerId);
   }
 
   public long getIndex() {

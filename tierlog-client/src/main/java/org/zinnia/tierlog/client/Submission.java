@@ -3,10 +3,14 @@ package org.zinnia.tierlog.client;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * An instruction that a client has accepted. A caller that records {@code id} can later {@link
- * TierlogClient#retry retry} the instruction without the risk of ordering it twice.
+ * An instruction that a client has accepted. A caller that records {@code retryToken} can later
+ * {@link TierlogClient#retry retry} the instruction without the risk of ordering it twice.
  *
  * @param receipt has no timeout. It fails only with a {@link ConflictException}, or when the client
  *     closes.
  */
-public record Submission(InstructionId id, CompletableFuture<Receipt> receipt) {}
+public record Submission(RetryToken retryToken, CompletableFuture<Receipt> receipt) {
+  public InstructionId id() {
+    return retryToken.id();
+  }
+}

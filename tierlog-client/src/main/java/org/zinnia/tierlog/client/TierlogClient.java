@@ -94,15 +94,16 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
-   * Submits an instruction under a given identifier, through another replica than {@link #submit}
+   * Repeats the submission that {@code token} names, through another replica than {@link #submit}
    * uses. If the log already holds it, the receipt has the original index. The future fails with
-   * {@link ConflictException} if the log holds other bytes, and with {@link BufferFullException}.
+   * {@link ConflictException} if the log holds other bytes or another writer's instruction, and
+   * with {@link BufferFullException}.
    *
-   * @throws IllegalArgumentException if {@code id} is not of this client's streams, or is above its
-   *     stream's next sequence
+   * @throws IllegalArgumentException if the identifier is not of this client's streams, or is above
+   *     its stream's next sequence
    */
-  public CompletableFuture<Receipt> retry(InstructionId id, Bytes instruction) {
-    return batcher.retry(id, instruction);
+  public CompletableFuture<Receipt> retry(RetryToken token, Bytes instruction) {
+    return batcher.retry(token, instruction);
   }
 
   /**

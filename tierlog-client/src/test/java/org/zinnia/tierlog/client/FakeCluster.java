@@ -134,12 +134,25 @@ public final class FakeCluster implements AutoCloseable {
     servers.get(member).shutdownNow().awaitTermination();
   }
 
+  int countArrivals() {
+    return replicas.stream().mapToInt(replica -> replica.arrivals.size()).sum();
+  }
+
+  /** Returns the token of the writer that {@link #commitBundle} acts as. */
+  static RetryToken createToken(String id) {
+    return new RetryToken(InstructionId.parse(id), 7);
+  }
+
   /** Signs a bundle of text instructions. */
-  Bundle createBundle(InstructionId firstId, String... texts) {
+  Bundle createBundle(RetryToken firstToken, String... texts) {
+    InstructionId firstId = firstToken.id();
     List<Bytes> instructions = Stream.of(texts).map(Bytes::encodeUtf8).toList();
     BundleHeader header =
         Bundle.createHeader(
-            new StreamId(firstId.member(), firstId.stream()), firstId.sequence(), instructions);
+            new StreamId(firstId.member(), firstId.stream()),
+            firstId.sequence(),
+            firstToken.writerId(),
+            instructions);
     return new Credentials(
             genesis.computeClusterId(), firstId.member(), 0, getKeys(firstId.member()).client())
         .signBundle(header, instructions);
@@ -147,7 +160,7 @@ public final class FakeCluster implements AutoCloseable {
 
   /** Orders text instructions in a block of their own, as another client would. */
   void commitBundle(String firstId, String... texts) {
-    log.commitBlock(List.of(createBundle(InstructionId.parse(firstId), texts)));
+    log.commitBlock(List.of(createBundle(createToken(firstId), texts)));
   }
 
   @Override

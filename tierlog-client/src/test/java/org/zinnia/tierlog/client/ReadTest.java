@@ -24,9 +24,9 @@ class ReadTest extends ClientTestBase {
         .getLog()
         .commitBlock(
             List.of(
-                cluster.createBundle(InstructionId.parse("1:0:1"), "duplicate", "c", "d"),
-                cluster.createBundle(InstructionId.parse("2:5:0"), "e"),
-                cluster.createBundle(InstructionId.parse("3:0:0"), "f", "g")));
+                cluster.createBundle(FakeCluster.createToken("1:0:1"), "duplicate", "c", "d"),
+                cluster.createBundle(FakeCluster.createToken("2:5:0"), "e"),
+                cluster.createBundle(FakeCluster.createToken("3:0:0"), "f", "g")));
     return newClient().setStreams(0, 0).connect().join();
   }
 

@@ -141,7 +141,7 @@ class ReceiptVerifierTest {
 
   @Test
   void skippedDuplicateHasNoReceipt() {
-    Bundle bundle = cluster.createBundle(InstructionId.parse("1:0:0"), "duplicate", "b", "c");
+    Bundle bundle = cluster.createBundle(FakeCluster.createToken("1:0:0"), "duplicate", "b", "c");
 
     assertRejected(
         withProof(InstructionProof.create(bundle, 0, proof.runProof())), "skipped as duplicates");

@@ -82,7 +82,7 @@ class SubmitTest extends ClientTestBase {
     cluster.commitBundle("0:0:0", "a", "b", "c");
 
     Receipt receipt =
-        connectFifoClient().retry(new InstructionId(0, 0, 1), Bytes.encodeUtf8("b")).get();
+        connectFifoClient().retry(FakeCluster.createToken("0:0:1"), Bytes.encodeUtf8("b")).get();
 
     assertThat(receipt.getIndex()).isEqualTo(1);
     assertThat(cluster.getLog().getLogSize()).isEqualTo(3);
@@ -93,11 +93,12 @@ class SubmitTest extends ClientTestBase {
   void retryOfTheNextSequenceAdvancesTheStreamAndOneBeyondItIsRejected() throws Exception {
     TierlogClient client = connectFifoClient();
 
-    assertThatThrownBy(() -> client.retry(new InstructionId(0, 0, 1), Bytes.EMPTY).get())
+    assertThatThrownBy(() -> client.retry(FakeCluster.createToken("0:0:1"), Bytes.EMPTY).get())
         .hasMessageContaining("gap");
-    assertThatThrownBy(() -> client.retry(new InstructionId(1, 0, 0), Bytes.EMPTY).get())
+    assertThatThrownBy(() -> client.retry(FakeCluster.createToken("1:0:0"), Bytes.EMPTY).get())
         .hasMessageContaining("not of this client");
-    assertThat(client.retry(new InstructionId(0, 0, 0), Bytes.EMPTY).get().getIndex()).isZero();
+    assertThat(client.retry(FakeCluster.createToken("0:0:0"), Bytes.EMPTY).get().getIndex())
+        .isZero();
     assertThat(saveText(client, "next").getId().sequence()).isEqualTo(1);
   }
 
@@ -109,7 +110,7 @@ class SubmitTest extends ClientTestBase {
         catchThrowable(
             () ->
                 connectFifoClient()
-                    .retry(new InstructionId(0, 0, 0), Bytes.encodeUtf8("other"))
+                    .retry(FakeCluster.createToken("0:0:0"), Bytes.encodeUtf8("other"))
                     .get());
 
     ReceiptFile proof = ((ConflictException) error.getCause()).getWinner().toFile();
@@ -118,10 +119,60 @@ class SubmitTest extends ClientTestBase {
   }
 
   @Test
+  void equalSubmitsOfTwoClientsUnderOneIdentifierGetOneReceiptAlsoWhenRetried() throws Exception {
+    TierlogClient winner = connectFifoClient();
+    TierlogClient loser = connectFifoClient();
+    Bytes payment = Bytes.encodeUtf8("payment");
+    Submission saved = winner.submit(payment);
+    saved.receipt().get();
+
+    Submission lost = loser.submit(payment);
+
+    assertThat(lost.id()).isEqualTo(saved.id());
+    assertThatThrownBy(lost.receipt()::get).hasCauseInstanceOf(ConflictException.class);
+    TierlogClient restarted = connectFifoClient();
+    assertThatThrownBy(restarted.retry(lost.retryToken(), payment)::get)
+        .hasCauseInstanceOf(ConflictException.class);
+    RetryToken recorded = RetryToken.parse(saved.retryToken().toString());
+    assertThat(restarted.retry(recorded, payment).get().getIndex()).isZero();
+    assertThat(cluster.getLog().getLogSize()).isEqualTo(1);
+  }
+
+  @Test
+  void submitGetsItsReceiptWhenAnotherClientsRetryOfItIsOrderedFirst() throws Exception {
+    TierlogClient client = connectFifoClient();
+    getOwnReplica().behavior = Behavior.CENSORING;
+    Submission first = client.submit(Bytes.encodeUtf8("a"));
+    Submission second = client.submit(Bytes.encodeUtf8("b"));
+
+    connectFifoClient().retry(first.retryToken(), Bytes.encodeUtf8("a")).get();
+    cluster.stopReplica(0);
+
+    assertThat(first.receipt().get().getIndex()).isZero();
+    assertThat(second.receipt().get().getIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void consecutiveRetriesShareBundles() throws Exception {
+    TierlogClient client = connectFifoClient();
+    RetryToken first = FakeCluster.createToken("0:0:0");
+
+    List<CompletableFuture<Receipt>> receipts =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> client.retry(first.advanceSequence(i), Bytes.encodeUtf8("a" + i)))
+            .toList();
+
+    for (int i = 0; i < receipts.size(); i++) {
+      assertThat(receipts.get(i).get().getIndex()).isEqualTo(i);
+    }
+    assertThat(cluster.countArrivals()).isLessThan(receipts.size() / 2);
+  }
+
+  @Test
   void partlyDuplicateBundleResolvesEachInstructionByItself() throws Exception {
     TierlogClient client = connectFifoClient();
-    saveText(client, "first");
-    cluster.commitBundle("0:0:1", "same", "winner");
+    RetryToken next = saveText(client, "first").getRetryToken().advanceSequence(1);
+    cluster.getLog().commitBlock(List.of(cluster.createBundle(next, "same", "winner")));
 
     List<Submission> submissions =
         Stream.of("same", "loser", "new")

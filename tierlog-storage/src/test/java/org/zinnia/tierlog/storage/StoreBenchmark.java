@@ -117,7 +117,7 @@ final class StoreBenchmark {
   private CommittedBlock createBlock(long height) {
     List<StoredRun> runs = new ArrayList<>();
     for (int i = 0; i < RUNS_PER_BLOCK; i++) {
-      BundleHeader header = new BundleHeader(new StreamId(i, 0), height - 1, 1, Hash.ZERO);
+      BundleHeader header = new BundleHeader(new StreamId(i, 0), height - 1, 0, 1, Hash.ZERO);
       runs.add(new StoredRun(new Run(header, 0, (height - 1) * RUNS_PER_BLOCK + i), 0, 0, 0));
     }
     Checkpoint checkpoint =

@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.lab.bench;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.RetryToken;
 
 /** One trace row on its way to a receipt. It keeps no payload, since that can be derived again. */
 final class Attempt {
@@ -14,7 +14,7 @@ final class Attempt {
   private final @Nullable Attempt original;
 
   /** Set by the sender when a client accepts the row, before it subscribes to the receipt. */
-  @Nullable InstructionId id;
+  @Nullable RetryToken token;
 
   /** Owned by the recorder, on the first attempt: the index in the instruction's first receipt. */
   long receiptIndex = NO_RECEIPT;

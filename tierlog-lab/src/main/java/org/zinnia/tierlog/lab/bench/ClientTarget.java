@@ -5,8 +5,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BufferFullException;
-import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -18,17 +18,18 @@ record ClientTarget(Map<Integer, TierlogClient> clientsByMember) implements Load
         .trySubmit(payload)
         .map(
             submission ->
-                new Accepted(submission.id(), submission.receipt().thenApply(Receipt::getIndex)))
+                new Accepted(
+                    submission.retryToken(), submission.receipt().thenApply(Receipt::getIndex)))
         .orElse(null);
   }
 
   @Override
-  public @Nullable Accepted retryInstruction(InstructionId id, Bytes payload) {
-    CompletableFuture<Receipt> receipt = getClient(id.member()).retry(id, payload);
+  public @Nullable Accepted retryInstruction(RetryToken token, Bytes payload) {
+    CompletableFuture<Receipt> receipt = getClient(token.id().member()).retry(token, payload);
     return receipt.isCompletedExceptionally()
             && receipt.exceptionNow() instanceof BufferFullException
         ? null
-        : new Accepted(id, receipt.thenApply(Receipt::getIndex));
+        : new Accepted(token, receipt.thenApply(Receipt::getIndex));
   }
 
   private TierlogClient getClient(int member) {

@@ -168,7 +168,7 @@ final class Recorder implements AutoCloseable {
           new HistoryEvent.Submit(
               row.member(),
               row.key(),
-              attempt.id,
+              attempt.token == null ? null : attempt.token.id(),
               payloadHash,
               row.offsetUs(),
               attempt.sentUs,

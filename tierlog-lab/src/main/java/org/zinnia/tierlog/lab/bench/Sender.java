@@ -108,12 +108,12 @@ final class Sender {
     // A backlog is FIFO, so the first attempt has its identifier before a retry is submitted.
     LoadTarget.Accepted accepted =
         attempt.isRetry()
-            ? target.retryInstruction(Objects.requireNonNull(first.id), payload)
+            ? target.retryInstruction(Objects.requireNonNull(first.token), payload)
             : target.submitInstruction(attempt.row.member(), payload);
     if (accepted == null) {
       return false;
     }
-    attempt.id = accepted.id();
+    attempt.token = accepted.token();
     var _ =
         accepted
             .index()

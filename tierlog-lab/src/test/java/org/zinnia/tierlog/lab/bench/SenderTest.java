@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.lab.history.CheckReport;
 import org.zinnia.tierlog.lab.history.HistoryChecker;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
@@ -134,15 +135,17 @@ class SenderTest {
       InstructionId id = new InstructionId(member, 0, nextSequences[member]++);
       entries.add(new LogSource.Entry(entries.size(), id, Hash.compute(payload)));
       payloadSizes.add(payload.getLength());
-      return new Accepted(id, CompletableFuture.completedFuture(entries.getLast().index()));
+      return new Accepted(
+          new RetryToken(id, 0), CompletableFuture.completedFuture(entries.getLast().index()));
     }
 
     @Override
-    public Accepted retryInstruction(InstructionId id, Bytes payload) {
+    public Accepted retryInstruction(RetryToken token, Bytes payload) {
       LogSource.Entry entry =
-          entries.stream().filter(saved -> saved.id().equals(id)).findFirst().orElseThrow();
+          entries.stream().filter(saved -> saved.id().equals(token.id())).findFirst().orElseThrow();
       assertThat(Hash.compute(payload)).isEqualTo(entry.payloadHash());
-      return new Accepted(id, CompletableFuture.completedFuture(entry.index() + retryIndexError));
+      return new Accepted(
+          token, CompletableFuture.completedFuture(entry.index() + retryIndexError));
     }
   }
 }

@@ -15,7 +15,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
  * A parsed bundle, whose signature has not been checked. It is a view of its encoding:
  *
  * <pre>
- * member (4) | stream (4) | first sequence (8) | key index (1) | signature (64) |
+ * member (4) | stream (4) | first sequence (8) | writer id (8) | key index (1) | signature (64) |
  * instruction count (4) | for each instruction: length (4), bytes
  * </pre>
  *
@@ -23,11 +23,12 @@ import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
  */
 public final class Bundle implements Encodable {
   /** Encoded size without the instructions and their length prefixes. */
-  public static final int OVERHEAD_BYTES = 21 + Ed25519Scheme.SIGNATURE_BYTES;
+  public static final int OVERHEAD_BYTES = 29 + Ed25519Scheme.SIGNATURE_BYTES;
 
   private final Bytes encoding;
   private final StreamId stream;
   private final long firstSequence;
+  private final long writerId;
   private final int keyIndex;
   private final Bytes signature;
 
@@ -38,6 +39,7 @@ public final class Bundle implements Encodable {
     int start = decoder.getOffset();
     stream = StreamId.decode(decoder);
     firstSequence = decoder.readLong();
+    writerId = decoder.readLong();
     keyIndex = decoder.readByte();
     signature = decoder.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES);
     int count = decoder.readInt();
@@ -58,14 +60,21 @@ public final class Bundle implements Encodable {
     return new Bundle(decoder);
   }
 
-  /** Computes the header that {@link #assemble} needs a signature of. */
+  /** Computes a header with writer id 0, for a stream that never has a second writer. */
   public static BundleHeader createHeader(
       StreamId stream, long firstSequence, List<Bytes> instructions) {
+    return createHeader(stream, firstSequence, 0, instructions);
+  }
+
+  /** Computes the header that {@link #assemble} needs a signature of. */
+  public static BundleHeader createHeader(
+      StreamId stream, long firstSequence, long writerId, List<Bytes> instructions) {
     MerkleHasher hasher = new MerkleHasher();
     for (Bytes instruction : instructions) {
       hasher.addLeaf(LeafKind.INSTRUCTION, instruction, 0, instruction.getLength());
     }
-    return new BundleHeader(stream, firstSequence, instructions.size(), hasher.computeRoot());
+    return new BundleHeader(
+        stream, firstSequence, writerId, instructions.size(), hasher.computeRoot());
   }
 
   /** Encodes a bundle that was signed with the member's client key number {@code keyIndex}. */
@@ -76,7 +85,8 @@ public final class Bundle implements Encodable {
       size += Integer.BYTES + instruction.getLength();
     }
     Encoder encoder = new Encoder(size);
-    encoder.write(header.stream()).writeLong(header.firstSequence()).writeByte(keyIndex);
+    encoder.write(header.stream()).writeLong(header.firstSequence());
+    encoder.writeLong(header.writerId()).writeByte(keyIndex);
     encoder.writeFixedBytes(signature).writeList(instructions, Encoder::writeBytes);
     return Decoder.decodeAll(encoder.toBytes(), Bundle::decode);
   }
@@ -121,7 +131,8 @@ public final class Bundle implements Encodable {
       hasher.addLeaf(
           LeafKind.INSTRUCTION, encoding, getInstructionOffset(i), getInstructionLength(i));
     }
-    return new BundleHeader(stream, firstSequence, getInstructionCount(), hasher.computeRoot());
+    return new BundleHeader(
+        stream, firstSequence, writerId, getInstructionCount(), hasher.computeRoot());
   }
 
   @Override

@@ -13,9 +13,12 @@ import org.zinnia.tierlog.protocol.merkle.LeafKind;
 /**
  * What a client signs: consecutive instructions of one stream. Sequences count from 0.
  *
+ * @param writerId tells apart writers that assign the same identifiers to equal bytes. Replicas do
+ *     not interpret it.
  * @param root the Merkle root of the instructions, as {@link LeafKind#INSTRUCTION} leaves
  */
-public record BundleHeader(StreamId stream, long firstSequence, int instructionCount, Hash root)
+public record BundleHeader(
+    StreamId stream, long firstSequence, long writerId, int instructionCount, Hash root)
     implements Encodable {
   public BundleHeader {
     Checks.checkRange("firstSequence", firstSequence, 0, Limits.MAX_COUNTER);
@@ -24,7 +27,11 @@ public record BundleHeader(StreamId stream, long firstSequence, int instructionC
 
   public static BundleHeader decode(Decoder decoder) {
     return new BundleHeader(
-        StreamId.decode(decoder), decoder.readLong(), decoder.readInt(), Hash.decode(decoder));
+        StreamId.decode(decoder),
+        decoder.readLong(),
+        decoder.readLong(),
+        decoder.readInt(),
+        Hash.decode(decoder));
   }
 
   /** Returns the sequence that follows the bundle's last instruction. */
@@ -38,6 +45,11 @@ public record BundleHeader(StreamId stream, long firstSequence, int instructionC
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.write(stream).writeLong(firstSequence).writeInt(instructionCount).write(root);
+    encoder
+        .write(stream)
+        .writeLong(firstSequence)
+        .writeLong(writerId)
+        .writeInt(instructionCount)
+        .write(root);
   }
 }
