@@ -52,7 +52,7 @@ The README's commands worked; `./tierlog test` was not run in full.
    A reader asked only its own replica. `connect` now asks three, as it did for writers. If all three lag, the
    answer is still old; nothing compares a checkpoint's timestamp with the client's clock.
 3. **Fixed:** a deeply nested genesis gave a `NullPointerException` and exit code 1. The config reader had the same code.
-4. **Open:** `check history` takes P4's exemptions from the first epoch's committees. It therefore gave no
+4. **Fixed** by `epoch` lines in the history: `check history` took P4's exemptions from the first epoch's committees. It therefore gave no
    exemption when `third:packed` isolated three of a later committee's four members (latency 5.9 s).
 5. **Fixed** ([how](client.md#concurrent-runs-of-submit)): two concurrent `submit` runs with equal bytes on one stream both report
    "saved", for one payment. Reproduced with `--stream`; default streams collide one time in 512.

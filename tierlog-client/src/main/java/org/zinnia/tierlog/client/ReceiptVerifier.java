@@ -73,6 +73,20 @@ public final class ReceiptVerifier {
     return CorruptedLane.create(file.evidence(), epoch);
   }
 
+  /**
+   * Returns the last checkpoint of each ended epoch whose certificate has been verified, in order.
+   */
+  public List<Checkpoint> listBoundaries() {
+    return epochs.getBoundaries(epochs.getLatestEpoch().getNumber()).stream()
+        .map(OrderCertificate::checkpoint)
+        .toList();
+  }
+
+  /** Returns an epoch that the {@link #listBoundaries verified boundaries} lead to. */
+  public Epoch getEpoch(long number) {
+    return epochs.getEpoch(number);
+  }
+
   /** Verifies that {@code boundaries} lead from the genesis to exactly {@code epoch}. */
   private void followEpochs(
       String kind, Hash claimedClusterId, List<OrderCertificate> boundaries, long epoch) {

@@ -77,22 +77,27 @@ public final class Bench {
           connectClients(options.readerCount(), reader -> connectReader(clients, reader));
       checkStartIsAhead();
       try (HistoryWriter history = historyFile == null ? null : new HistoryWriter(historyFile)) {
-        return runLoad(workload, faults, target, readerClients, history);
+        Instant start =
+            Objects.requireNonNullElseGet(
+                options.startAt(), () -> Instant.now().plusMillis(START_DELAY_MS));
+        BenchResult result =
+            runLoad(RunClock.startAt(start), workload, faults, target, readerClients, history);
+        if (history != null) {
+          RunEpochs.listEpochs(clients.getVerifier(), start).forEach(history::writeEvent);
+        }
+        return result;
       }
     }
   }
 
   private BenchResult runLoad(
+      RunClock clock,
       Workload workload,
       ScheduledFaults faults,
       LoadTarget target,
       Map<Integer, TierlogClient> readerClients,
       @Nullable HistoryWriter history)
       throws InterruptedException {
-    RunClock clock =
-        RunClock.startAt(
-            Objects.requireNonNullElseGet(
-                options.startAt(), () -> Instant.now().plusMillis(START_DELAY_MS)));
     RunStatistics statistics;
     try (Recorder recorder = new Recorder(clock, payloads, history, progress);
         Readers readers = new Readers(clock, history)) {

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.network.Endpoint;
 import org.zinnia.tierlog.lab.network.LinkEmulator;
@@ -52,6 +53,10 @@ public final class LabClients implements AutoCloseable {
 
   public static LabClients open(LabDirectory lab, int threadCount) {
     return new LabClients(lab, threadCount);
+  }
+
+  public ReceiptVerifier getVerifier() {
+    return context.getVerifier();
   }
 
   /** Connects a client with the SDK's defaults. */

@@ -1,17 +1,20 @@
 package org.zinnia.tierlog.lab.history;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.lab.fault.FaultAction;
+import org.zinnia.tierlog.lab.history.HistoryEvent.EpochStart;
 import org.zinnia.tierlog.lab.history.HistoryEvent.Fault;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 
@@ -31,13 +34,17 @@ final class FaultTimeline {
   private final List<Interval> quorumLossIntervals = new ArrayList<>();
   private final Map<Integer, List<Interval>> exemptionsByMember = new HashMap<>();
 
-  FaultTimeline(List<Fault> faults, List<List<Integer>> committees) {
+  /** {@code epochs} are in ascending order, and the first starts at time 0. */
+  FaultTimeline(List<Fault> faults, Collection<EpochStart> epochs) {
     this.faults = faults;
-    TreeSet<Long> changeTimes = new TreeSet<>();
+    TreeMap<Long, List<List<Integer>>> committeesByStart = new TreeMap<>();
+    epochs.forEach(epoch -> committeesByStart.put(epoch.startUs(), epoch.committees()));
+    TreeSet<Long> changeTimes = new TreeSet<>(committeesByStart.keySet());
     faults.forEach(fault -> changeTimes.addAll(List.of(fault.startUs(), getEndUs(fault))));
     for (long timeUs : changeTimes) {
       Set<Integer> faulty =
           findMembers(fault -> fault.startUs() <= timeUs && timeUs < getEndUs(fault));
+      List<List<Integer>> committees = committeesByStart.floorEntry(timeUs).getValue();
       if (committees.stream().anyMatch(committee -> lacksQuorum(committee, faulty))) {
         quorumLossIntervals.add(
             new Interval(timeUs, Objects.requireNonNull(changeTimes.higher(timeUs))));

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.lab.history.HistoryEvent.Completion;
@@ -18,8 +20,8 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
  */
 public final class HistoryChecker implements AutoCloseable {
   private static final int MAX_FAULTS = 10_000;
+  private static final int MAX_EPOCHS = 100_000;
 
-  private final List<List<Integer>> committees;
   private final int memberCount;
 
   private final Violations violations = new Violations();
@@ -28,17 +30,18 @@ public final class HistoryChecker implements AutoCloseable {
   private final OrderChecker order = new OrderChecker(violations);
   private final MergedLog log = new MergedLog(violations);
   private final List<HistoryEvent.Fault> faults = new ArrayList<>();
+  private final SortedMap<Long, HistoryEvent.EpochStart> epochsByNumber = new TreeMap<>();
   private long extendedDeadlineCount;
 
   private HistoryChecker(List<List<Integer>> committees) {
-    this.committees = committees;
+    epochsByNumber.put(0L, new HistoryEvent.EpochStart(0, 0, committees));
     memberCount = committees.stream().mapToInt(List::size).sum();
   }
 
   /**
    * Checks {@code historyFile}.
    *
-   * @param committees the members of each committee during the run
+   * @param committees the members of each committee in epoch 0
    * @throws IllegalArgumentException if the history is malformed or records no operation
    */
   public static CheckReport checkHistory(
@@ -63,11 +66,16 @@ public final class HistoryChecker implements AutoCloseable {
         Checks.checkRange("number of fault lines", faults.size() + 1, 0, MAX_FAULTS);
         faults.add(fault);
       }
+      case HistoryEvent.EpochStart epoch -> {
+        Checks.checkRange("number of epochs", epochsByNumber.size(), 0, MAX_EPOCHS);
+        // Each shard of a run writes the same epochs.
+        epochsByNumber.putIfAbsent(epoch.epoch(), epoch);
+      }
     }
   }
 
   private CheckReport checkPromises(LogSource logs) {
-    FaultTimeline timeline = new FaultTimeline(faults, committees);
+    FaultTimeline timeline = new FaultTimeline(faults, epochsByNumber.values());
     Set<Integer> liars = timeline.findLiars();
     List<Integer> members = IntStream.range(0, memberCount).boxed().toList();
     List<Integer> honestMembers =

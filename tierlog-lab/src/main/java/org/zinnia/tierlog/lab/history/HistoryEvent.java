@@ -43,6 +43,10 @@ public sealed interface HistoryEvent {
 
   record ReadEntry(long index, Hash payloadHash) {}
 
+  /** An epoch after the first. {@code startUs} is 0 if it began before the run. */
+  record EpochStart(long epoch, long startUs, List<List<Integer>> committees)
+      implements HistoryEvent {}
+
   /**
    * A fault as it was applied.
    *

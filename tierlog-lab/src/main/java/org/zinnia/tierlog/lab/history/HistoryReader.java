@@ -64,9 +64,10 @@ final class HistoryReader {
       case "submit" -> parseSubmit(node);
       case "read" -> parseRead(node);
       case "fault" -> parseFault(node);
+      case "epoch" -> parseEpochStart(node);
       default ->
           throw new IllegalArgumentException(
-              "op is " + node.get("op") + ", expected submit, read or fault");
+              "op is " + node.get("op") + ", expected submit, read, fault or epoch");
     };
   }
 
@@ -108,16 +109,28 @@ final class HistoryReader {
             : null);
   }
 
-  private HistoryEvent parseFault(JsonNode node) {
-    JsonNode memberList = node.path("members");
-    if (!memberList.isArray()) {
-      throw describeMismatch("members", memberList, "a list of members");
+  private HistoryEvent parseEpochStart(JsonNode node) {
+    JsonNode committees = node.path("committees");
+    if (!committees.isArray() || committees.isEmpty()) {
+      throw describeMismatch("committees", committees, "a non-empty list of committees");
     }
-    List<Integer> members =
-        memberList
-            .valueStream()
-            .map(value -> (int) parseNumber("member", value, 0, memberCount - 1))
-            .toList();
+    return new HistoryEvent.EpochStart(
+        getNumber(node, "epoch", 1, Limits.MAX_COUNTER),
+        getCounter(node, "start_us"),
+        committees.valueStream().map(committee -> parseMembers("committee", committee)).toList());
+  }
+
+  private List<Integer> parseMembers(String name, JsonNode list) {
+    if (!list.isArray()) {
+      throw describeMismatch(name, list, "a list of members");
+    }
+    return list.valueStream()
+        .map(value -> (int) parseNumber("member", value, 0, memberCount - 1))
+        .toList();
+  }
+
+  private HistoryEvent parseFault(JsonNode node) {
+    List<Integer> members = parseMembers("members", node.path("members"));
     long startUs = getCounter(node, "start_us");
     @Nullable Long endUs =
         node.hasNonNull("end_us") ? getNumber(node, "end_us", startUs, Limits.MAX_COUNTER) : null;

@@ -30,6 +30,7 @@ public final class HistoryWriter implements AutoCloseable {
       case HistoryEvent.Submit submit -> writeSubmit(submit);
       case HistoryEvent.Read read -> writeRead(read);
       case HistoryEvent.Fault fault -> writeFault(fault);
+      case HistoryEvent.EpochStart epoch -> writeEpochStart(epoch);
     }
     json.writeEndObject();
     json.writeRaw('\n');
@@ -70,6 +71,13 @@ public final class HistoryWriter implements AutoCloseable {
     json.writeEndArray();
     json.writeNumberProperty("start_us", fault.startUs());
     writeNullableNumber("end_us", fault.endUs());
+  }
+
+  private void writeEpochStart(HistoryEvent.EpochStart epoch) {
+    json.writeStringProperty("op", "epoch");
+    json.writeNumberProperty("epoch", epoch.epoch());
+    json.writeNumberProperty("start_us", epoch.startUs());
+    json.writePOJOProperty("committees", epoch.committees());
   }
 
   private void writePayloadHash(@Nullable Hash hash) {

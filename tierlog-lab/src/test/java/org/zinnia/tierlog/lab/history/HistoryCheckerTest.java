@@ -244,6 +244,21 @@ class HistoryCheckerTest {
           Long.valueOf(words.get(2)),
           words.stream().skip(3).map(Integer::valueOf).toArray(Integer[]::new));
     }
+    assertDeadline(deadlineS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4, 25", "5, 4, 25", "8, 4, 7", "0, 1, 7", "10, 1, 15"})
+  void judgesEachMomentByTheCommitteesOfItsEpoch(long epochStartS, int otherCrashed, long deadlineS)
+      throws IOException {
+    run.addFault(FaultAction.CRASH, 1, 20L, 0, otherCrashed);
+    run.events.add(
+        new HistoryEvent.EpochStart(
+            3, epochStartS * SECOND_US, List.of(List.of(0, 2, 4, 6), List.of(1, 3, 5, 7))));
+    assertDeadline(deadlineS);
+  }
+
+  private void assertDeadline(long deadlineS) throws IOException {
     run.events.set(2, createSubmit(2, deadlineS * SECOND_US, 2));
     assertThat(assertPasses().extendedDeadlineCount()).isEqualTo(deadlineS > 7 ? 1 : 0);
     run.events.set(2, createSubmit(2, deadlineS * SECOND_US + 1, 2));
@@ -274,7 +289,7 @@ class HistoryCheckerTest {
         "\"key\":2,        | \"key\":2.5,       | line 3: key is 2.5, expected an integer",
         "\"index\":3       | \"index\":null     | line 4: index is null, expected an integer",
         "\"index\":3}      | \"index\":3        | line 4: invalid JSON",
-        "\"submit\"        | \"write\"          | line 1: op is \"write\", expected submit, read or fault",
+        "\"submit\"        | \"write\"          | line 1: op is \"write\", expected submit, read, fault or epoch",
         "sha256\":\"       | sha256\":\"0       | expected 64 hexadecimal digits",
         "\"crash\"         | \"explode\"        | line 7: action is \"explode\""
       })
