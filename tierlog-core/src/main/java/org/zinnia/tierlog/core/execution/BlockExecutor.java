@@ -15,12 +15,8 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
-import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * Feeds one {@link Span} of the committed log to a state machine, block by block. One thread
@@ -42,15 +38,12 @@ public final class BlockExecutor {
   private final long baseHeight;
   private final LogStore log;
   private final ExecutionStore store;
-  private final StateMachine machine;
+  private final ExecutionState state;
   private final Consumer<StateSummary> summaryListener;
   private final UncertifiedStates uncertifiedStates = new UncertifiedStates();
 
   private boolean isStarted;
   private long executedHeight;
-  private long logSize;
-  private MerkleAccumulator outcomes = MerkleAccumulator.EMPTY;
-  private StreamCounters streams;
   private long storedHeight;
   private long bytesSinceStored;
   private volatile @Nullable CertifiedState certifiedState;
@@ -69,9 +62,8 @@ public final class BlockExecutor {
     this.baseHeight = baseHeight;
     this.log = log;
     this.store = store;
-    this.machine = machine;
+    this.state = new ExecutionState(genesis, machine);
     this.summaryListener = summaryListener;
-    this.streams = new StreamCounters(genesis.members().size());
   }
 
   /**
@@ -134,64 +126,19 @@ public final class BlockExecutor {
   }
 
   private void executeInstructions(CommittedBlock block) {
-    long firstIndex = logSize;
-    long endIndex = block.getCheckpoint().logSize();
-    for (StoredRun stored : block.runs()) {
-      Checks.checkState(
-          stored.run().firstIndex() == logSize,
-          "block %d has a run at index %d, expected %d",
-          block.getHeight(),
-          stored.run().firstIndex(),
-          logSize);
-      streams.recordRun(stored.run());
-      logSize = stored.run().getEndIndex();
-      bytesSinceStored += stored.length();
-    }
-    Checks.checkState(
-        logSize == endIndex,
-        "block %d has runs up to index %d, but logSize %d",
-        block.getHeight(),
-        logSize,
-        endIndex);
-    if (endIndex == firstIndex) {
-      return;
-    }
-    byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
-    new BlockContents(log, block)
-        .forEachRun(
-            (run, bundle) -> executeRun(run, bundle, codes, (int) (run.firstIndex() - firstIndex)));
-    BlockOutcomes blockOutcomes = new BlockOutcomes(firstIndex, Bytes.wrap(codes));
-    Hash leaf = blockOutcomes.computeLeafHash();
-    outcomes = outcomes.appendLeaf(leaf);
-    store.writeOutcomes(block.getHeight(), blockOutcomes.codes(), leaf);
-  }
-
-  private void executeRun(Run run, Bundle bundle, byte[] codes, int codeOffset) {
-    int member = bundle.getStream().member();
-    for (int i = run.skippedCount(); i < bundle.getInstructionCount(); i++) {
-      codes[codeOffset + i - run.skippedCount()] =
-          machine.executeInstruction(
-              member,
-              bundle.toBytes(),
-              bundle.getInstructionOffset(i),
-              bundle.getInstructionLength(i));
+    bytesSinceStored += block.runs().stream().mapToLong(StoredRun::length).sum();
+    ExecutionState.HashedOutcomes outcomes =
+        state.executeBlock(
+            block.getCheckpoint().logSize(), new BlockContents(log, block)::forEachRun);
+    if (outcomes != null) {
+      store.writeOutcomes(block.getHeight(), outcomes.codes(), outcomes.leaf());
     }
   }
 
   private ExecutionSnapshot publishSnapshot(ProposalRef block) {
-    StateMachine.Snapshot application = machine.createSnapshot();
-    StreamCounters.Snapshot counters = streams.createSnapshot();
-    StateSummary summary =
-        new StateSummary(
-            block,
-            logSize,
-            outcomes.leafCount(),
-            outcomes.computeRoot(),
-            counters.computeDigest(),
-            application.getDigest());
-    ExecutionSnapshot snapshot = new ExecutionSnapshot(summary, outcomes, counters, application);
+    ExecutionSnapshot snapshot = state.createSnapshot(block);
     uncertifiedStates.addSnapshot(snapshot);
-    summaryListener.accept(summary);
+    summaryListener.accept(snapshot.summary());
     return snapshot;
   }
 
@@ -244,10 +191,7 @@ public final class BlockExecutor {
   }
 
   private void restoreState(ExecutionSnapshot.Header header, List<Bytes> chunks) {
-    header.restoreApplication(machine, chunks);
-    outcomes = header.outcomes();
-    streams = header.streams();
-    logSize = header.summary().logSize();
+    state.restoreSnapshot(header, chunks);
     executedHeight = header.summary().block().height();
     storedHeight = executedHeight;
     publishSnapshot(header.summary().block());

@@ -31,7 +31,8 @@ public record HeldBatch(
         + 2L * Long.BYTES * proposal.getNonces().size();
   }
 
-  static List<Slot> createSlots(List<VerifiedBundle> bundles) {
+  /** Returns the slots of a body that consists of {@code bundles}. */
+  public static List<Slot> createSlots(List<VerifiedBundle> bundles) {
     List<Slot> slots = new ArrayList<>(bundles.size());
     int offset = 0;
     for (VerifiedBundle bundle : bundles) {

@@ -19,7 +19,7 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
  * every replica uploads about as much as it downloads. Both ends compute that without a message. A
  * replica whose supplier fails it subscribes to a peer that has answered a pull.
  */
-final class Relay {
+public final class Relay {
   /** A miss outweighs this many timely batches. */
   private static final int MISS_SCORE = 8;
 
@@ -46,18 +46,24 @@ final class Relay {
     this.supplierSilence = context.createDeadline();
     this.deferralEnd = context.createDeadline();
     this.nextMove = context.createDeadline();
-    int leader = committee.getLeader(View.FIRST);
     if (committee.contains(context.getSelf())) {
       supplier = -1;
       epoch.getValidators().getMembers().stream()
           .filter(
               member ->
                   !committee.contains(member)
-                      && getDefaultSupplier(member, leader) == context.getSelf())
+                      && getFirstSupplier(epoch, committee, member) == context.getSelf())
           .forEach(subscribers::add);
     } else {
-      supplier = getDefaultSupplier(context.getSelf(), leader);
+      supplier = getFirstSupplier(epoch, committee, context.getSelf());
     }
+  }
+
+  /**
+   * Returns who supplies {@code member}, which is outside {@code committee}, as an epoch starts.
+   */
+  public static int getFirstSupplier(Epoch epoch, ValidatorSet committee, int member) {
+    return getDefaultSupplier(epoch, committee, member, committee.getLeader(View.FIRST));
   }
 
   /** Returns the slot of {@code member} in its own committee. */
@@ -69,7 +75,8 @@ final class Relay {
    * The leader already uploads to its whole committee, so its slot's subscribers go to different
    * other slots.
    */
-  private int getDefaultSupplier(int member, int leader) {
+  private static int getDefaultSupplier(
+      Epoch epoch, ValidatorSet committee, int member, int leader) {
     int size = committee.getSize();
     int slot = getSlot(epoch, member) % size;
     int offset = committee.getIndex(leader) == slot ? 1 + epoch.getLane(member) % (size - 1) : 0;
@@ -144,7 +151,7 @@ final class Relay {
     supplierSilence.restart(2L * parameters.roundTripMs() + parameters.laneIntervalMs());
     score = Math.max(0, score - 1);
     if (supplier == leader) {
-      moveTo(getDefaultSupplier(context.getSelf(), leader));
+      moveTo(getDefaultSupplier(epoch, committee, context.getSelf(), leader));
     }
   }
 

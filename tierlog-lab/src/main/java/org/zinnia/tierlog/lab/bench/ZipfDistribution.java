@@ -5,10 +5,10 @@ import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** Draws rank {@code r}, from 0, with a probability proportional to {@code (r + 1)^-exponent}. */
-final class ZipfDistribution {
+public final class ZipfDistribution {
   private final double[] cumulativeWeights;
 
-  ZipfDistribution(int rankCount, double exponent) {
+  public ZipfDistribution(int rankCount, double exponent) {
     Checks.checkArgument(
         exponent >= 0 && Double.isFinite(exponent), "--zipf is %s, expected 0 or more", exponent);
     cumulativeWeights = new double[rankCount];
@@ -20,7 +20,7 @@ final class ZipfDistribution {
     }
   }
 
-  int drawRank(RandomGenerator random) {
+  public int drawRank(RandomGenerator random) {
     double weight = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
     int position = Arrays.binarySearch(cumulativeWeights, weight);
     return position >= 0 ? position + 1 : -position - 1;

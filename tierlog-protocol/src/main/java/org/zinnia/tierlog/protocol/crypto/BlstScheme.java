@@ -14,6 +14,7 @@ import supranational.blst.P1_Affine;
 import supranational.blst.P2;
 import supranational.blst.P2_Affine;
 import supranational.blst.Pairing;
+import supranational.blst.Scalar;
 import supranational.blst.SecretKey;
 
 /**
@@ -45,6 +46,18 @@ public final class BlstScheme implements BlsScheme {
   @Override
   public Signer createSigner(Bytes secret) {
     return BlstSigner.derive(secret);
+  }
+
+  /**
+   * Returns a signer whose signature equals the sum of the signatures of all {@code secrets}, at
+   * the cost of one. A benchmark that holds a quorum's keys forms certificates with it.
+   */
+  public static Signer createAggregateSigner(List<Bytes> secrets) {
+    Scalar sum = new Scalar();
+    secrets.forEach(secret -> sum.add(BlstSigner.derive(secret).secretKey));
+    SecretKey secretKey = new SecretKey();
+    secretKey.from_bendian(sum.to_bendian());
+    return new BlstSigner(secretKey);
   }
 
   @Override
@@ -138,18 +151,20 @@ public final class BlstScheme implements BlsScheme {
   }
 
   private static final class BlstSigner implements Signer {
-    private final SecretKey secretKey = new SecretKey();
+    private final SecretKey secretKey;
     private final Bytes publicKey;
 
-    private BlstSigner(Bytes secret) {
-      secretKey.keygen(secret.toArray());
+    private BlstSigner(SecretKey secretKey) {
+      this.secretKey = secretKey;
       publicKey = Bytes.wrap(new P2(secretKey).serialize());
     }
 
     static BlstSigner derive(Bytes secret) {
       // Given a shorter secret, blst returns the zero key and reports no error.
       Checks.checkRange("secret length", secret.getLength(), SECRET_BYTES, SECRET_BYTES);
-      return new BlstSigner(secret);
+      SecretKey secretKey = new SecretKey();
+      secretKey.keygen(secret.toArray());
+      return new BlstSigner(secretKey);
     }
 
     @Override

@@ -1,0 +1,108 @@
+package org.zinnia.tierlog.core.execution;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+
+/**
+ * Everything that a {@link StateSummary} covers, after a prefix of the log. It has no store. One
+ * thread makes every call.
+ */
+public final class ExecutionState {
+  /** Supplies a block's runs by log index, each with its whole bundle. */
+  @FunctionalInterface
+  public interface RunSource {
+    void forEachRun(BiConsumer<Run, Bundle> visitor);
+  }
+
+  /** A block's outcome codes, and their leaf in the outcome accumulator. */
+  public record HashedOutcomes(Bytes codes, Hash leaf) {}
+
+  private final StateMachine machine;
+  private long logSize;
+  private MerkleAccumulator outcomes = MerkleAccumulator.EMPTY;
+  private StreamCounters streams;
+
+  /** Creates the state of the empty log. {@code machine} must be in its genesis state. */
+  public ExecutionState(Genesis genesis, StateMachine machine) {
+    this.machine = machine;
+    this.streams = new StreamCounters(genesis.members().size());
+  }
+
+  /**
+   * Executes a block whose runs end at log index {@code endIndex}. Returns null if it has no
+   * instruction.
+   */
+  public @Nullable HashedOutcomes executeBlock(long endIndex, RunSource runs) {
+    long firstIndex = logSize;
+    byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
+    runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
+    Checks.checkState(
+        logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);
+    if (codes.length == 0) {
+      return null;
+    }
+    BlockOutcomes blockOutcomes = new BlockOutcomes(firstIndex, Bytes.wrap(codes));
+    Hash leaf = blockOutcomes.computeLeafHash();
+    outcomes = outcomes.appendLeaf(leaf);
+    return new HashedOutcomes(blockOutcomes.codes(), leaf);
+  }
+
+  /** Returns the summary of the current state, which is the one after {@code block}. */
+  public StateSummary computeSummary(ProposalRef block) {
+    return createSnapshot(block).summary();
+  }
+
+  ExecutionSnapshot createSnapshot(ProposalRef block) {
+    StateMachine.Snapshot application = machine.createSnapshot();
+    StreamCounters.Snapshot counters = streams.createSnapshot();
+    StateSummary summary =
+        new StateSummary(
+            block,
+            logSize,
+            outcomes.leafCount(),
+            outcomes.computeRoot(),
+            counters.computeDigest(),
+            application.getDigest());
+    return new ExecutionSnapshot(summary, outcomes, counters, application);
+  }
+
+  void restoreSnapshot(ExecutionSnapshot.Header header, List<Bytes> chunks) {
+    header.restoreApplication(machine, chunks);
+    outcomes = header.outcomes();
+    streams = header.streams();
+    logSize = header.summary().logSize();
+  }
+
+  private void executeRun(Run run, Bundle bundle, byte[] codes, long blockFirstIndex) {
+    Checks.checkState(
+        run.firstIndex() == logSize && run.getEndIndex() - blockFirstIndex <= codes.length,
+        "the block has a run from index %d to %d, expected one from %d to at most %d",
+        run.firstIndex(),
+        run.getEndIndex(),
+        logSize,
+        blockFirstIndex + codes.length);
+    streams.recordRun(run);
+    logSize = run.getEndIndex();
+    int member = bundle.getStream().member();
+    int codeIndex = (int) (run.firstIndex() - blockFirstIndex);
+    for (int i = run.skippedCount(); i < bundle.getInstructionCount(); i++) {
+      codes[codeIndex++] =
+          machine.executeInstruction(
+              member,
+              bundle.toBytes(),
+              bundle.getInstructionOffset(i),
+              bundle.getInstructionLength(i));
+    }
+  }
+}

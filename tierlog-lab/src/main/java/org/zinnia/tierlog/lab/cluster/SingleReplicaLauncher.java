@@ -1,0 +1,36 @@
+package org.zinnia.tierlog.lab.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
+
+/** Starts one replica of a new lab, whose other members never run. */
+public final class SingleReplicaLauncher {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private SingleReplicaLauncher() {}
+
+  /** Returns once the replica, in a JVM sized for {@code coreCount} cores, listens. */
+  public static ProcessId startReplica(
+      LabDirectory lab, int member, int coreCount, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    JvmSizing sizing = new JvmSizing(coreCount, JvmSizing.measureMachine(1).memoryBytes(), 1);
+    ReplicaProvisioner.provisionReplica(lab, member, null);
+    ReplicaRuntime.installRuntime(lab, sizing.createOptions(), false, jvmOptions);
+    ReplicaProcesses processes = new ReplicaProcesses(lab);
+    processes.startReplicas(List.of(member));
+    Polling.Condition isStartOver =
+        () ->
+            Files.exists(lab.getReplica(member).getReportFile())
+                || processes.findProcess(member).isEmpty();
+    Checks.checkState(
+        Polling.waitUntil(TIMEOUT, isStartOver),
+        "the replica did not listen within %d s",
+        TIMEOUT.toSeconds());
+    return processes
+        .findProcess(member)
+        .orElseThrow(() -> new IllegalStateException("the replica exited"));
+  }
+}
