@@ -12,6 +12,7 @@ import org.zinnia.tierlog.lab.history.HistoryChecker;
 import org.zinnia.tierlog.lab.history.LabLogs;
 import org.zinnia.tierlog.lab.history.Promise;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,8 +48,7 @@ final class CheckCommand {
       LabDirectory lab = LabDirectory.open(labDirectory);
       Genesis genesis = lab.getGenesis();
       List<List<Integer>> committees =
-          CommitteeAssignment.assignCommittees(
-              genesis.members(), genesis.committeeCount(), genesis.seed());
+          CommitteeAssignment.assignCommittees(Configuration.createFirst(genesis), genesis.seed());
       CheckReport report = HistoryChecker.checkHistory(historyFile, committees, new LabLogs(lab));
       output.printResult(report, () -> formatReport(report));
       return report.passed() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;

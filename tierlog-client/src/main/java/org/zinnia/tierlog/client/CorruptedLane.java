@@ -17,9 +17,8 @@ public record CorruptedLane(
     int lane = evidence.getEngine().lane();
     List<Integer> committee =
         epoch.getCommittees().get(lane).getMembers().stream().sorted().toList();
-    return evidence instanceof LaneEvidence.Fork fork
-        ? new CorruptedLane(
-            epoch.getNumber(), lane, "fork", committee, fork.findDoubleSigners(epoch))
-        : new CorruptedLane(epoch.getNumber(), lane, "invalid_batch", committee, List.of());
+    String cause = evidence instanceof LaneEvidence.Fork ? "fork" : "invalid_batch";
+    return new CorruptedLane(
+        epoch.getNumber(), lane, cause, committee, evidence.findDoubleSigners(epoch));
   }
 }

@@ -26,6 +26,7 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
@@ -171,7 +172,7 @@ public final class FakeLog {
               logTree.computeRoot(),
               height,
               summary.computeDigest(),
-              nextEpochSeed);
+              nextEpochSeed == null ? null : new NextEpoch(nextEpochSeed));
       this.order = signOrder(epoch, checkpoint, epoch.getValidators().getQuorum());
     }
 

@@ -40,8 +40,7 @@ final class CandidateSweep {
     int reach = Math.max(WIDTH, validators.getSize() - validators.getQuorum() + 1);
     this.config = config;
     this.peers = peers;
-    this.candidates =
-        validators.getCandidates(round).subList(0, Math.min(reach, validators.getSize()));
+    this.candidates = validators.getCandidates(round).stream().limit(reach).toList();
     this.nextStep = new Deadline(clock);
     this.nextPass = new Deadline(clock);
     nextPass.restart(config.baseTimeoutMs());

@@ -296,6 +296,9 @@ public final class Engine {
       return;
     }
     int candidate = validators.getCandidates(round).indexOf(config.self());
+    if (candidate < 0) {
+      return;
+    }
     View view = new View(round, candidate);
     long waitMs =
         (long) (Integer.SIZE - Integer.numberOfLeadingZeros(candidate)) * config.roundTripMs();

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.ledger;
 import java.util.Arrays;
 import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
 
@@ -10,16 +11,16 @@ import org.zinnia.tierlog.protocol.ledger.BalancePage;
 final class AccountLayout {
   static final int NO_PAGE = -1;
 
-  /** A replica holds every balance in memory, at a little over 8 bytes each. */
-  private static final int MAX_ACCOUNTS = 1 << 27;
-
   private final int[] accountCounts;
   private final int[] firstPages;
 
   AccountLayout(List<Member> members) {
     accountCounts = members.stream().mapToInt(Member::accountCount).toArray();
     Checks.checkRange(
-        "total accountCount", Arrays.stream(accountCounts).asLongStream().sum(), 0, MAX_ACCOUNTS);
+        "total accountCount",
+        Arrays.stream(accountCounts).asLongStream().sum(),
+        0,
+        Limits.MAX_ACCOUNTS);
     firstPages = new int[accountCounts.length];
     for (int member = 1; member < firstPages.length; member++) {
       firstPages[member] =

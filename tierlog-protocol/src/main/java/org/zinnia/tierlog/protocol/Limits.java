@@ -5,6 +5,10 @@ public final class Limits {
   public static final int MIN_MEMBERS = 4;
   public static final int MAX_MEMBERS = 1000;
   public static final int MAX_COMMITTEES = MAX_MEMBERS / MIN_MEMBERS;
+
+  /** A replica holds every balance in memory, at a little over 8 bytes each. */
+  public static final int MAX_ACCOUNTS = 1 << 27;
+
   public static final int MAX_CLIENT_KEYS = 64;
   public static final int MAX_STREAMS_PER_MEMBER = 1024;
   public static final int MAX_INSTRUCTION_BYTES = 1 << 20;

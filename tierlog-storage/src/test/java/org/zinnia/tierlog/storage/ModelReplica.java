@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.LeafKind;
@@ -282,7 +283,7 @@ final class ModelReplica {
             Hash.ZERO,
             0,
             Hash.ZERO,
-            isBoundary ? Hash.ZERO : null);
+            isBoundary ? new NextEpoch(Hash.ZERO) : null);
     return createProposal(
         new EngineId(getEpoch(), EngineId.TOP_LAYER), height, new Block(cut, checkpoint, null));
   }

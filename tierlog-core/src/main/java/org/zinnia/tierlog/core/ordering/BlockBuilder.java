@@ -103,7 +103,7 @@ final class BlockBuilder {
 
   private @Nullable Block build(HeldBlock parent, boolean isDue) {
     LaneEvidence evidence = evidencePool.findUnrecorded(parent.log().cut());
-    List<LaneTip> cut = selectCut(BlockRules.skipLanes(parent, evidence));
+    List<LaneTip> cut = selectCut(rules.skipLanes(parent, evidence));
     if (!isDue && evidence == null && !ordersBundles(parent, cut)) {
       return null;
     }
@@ -112,7 +112,7 @@ final class BlockBuilder {
       if (!isDue) {
         return null;
       }
-      cut = BlockRules.skipLanes(parent, evidence);
+      cut = rules.skipLanes(parent, evidence);
     }
     return assemble(parent, cut, state, evidence);
   }
@@ -162,7 +162,7 @@ final class BlockBuilder {
     return new Block(
         cut,
         rules.createCheckpoint(
-            parent, log, timestampMs, state.getKey(), state.getValue(), seedSignature),
+            parent, log, timestampMs, state.getKey(), state.getValue(), seedSignature, null),
         seedSignature,
         evidence);
   }

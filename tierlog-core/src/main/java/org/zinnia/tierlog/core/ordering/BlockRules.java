@@ -19,10 +19,12 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 
 /**
  * What makes a block valid. The leader builds its checkpoint with the same code that voters check
@@ -70,10 +72,11 @@ final class BlockRules {
    * Returns the cut that orders nothing, and suspends the lane that {@code evidence} is against, if
    * any.
    */
-  static List<LaneTip> skipLanes(HeldBlock parent, @Nullable LaneEvidence evidence) {
+  List<LaneTip> skipLanes(HeldBlock parent, @Nullable LaneEvidence evidence) {
     List<LaneTip> cut = new ArrayList<>(repeatCut(parent));
     if (evidence != null) {
-      cut.set(evidence.getEngine().lane(), cut.get(evidence.getEngine().lane()).suspend());
+      int lane = evidence.getEngine().lane();
+      cut.set(lane, cut.get(lane).suspend(evidence.findDoubleSigners(epoch)));
     }
     return cut;
   }
@@ -120,7 +123,8 @@ final class BlockRules {
       long timestampMs,
       long executedHeight,
       Hash stateDigest,
-      @Nullable Bytes seedSignature) {
+      @Nullable Bytes seedSignature,
+      @Nullable GovernanceRecord record) {
     return new Checkpoint(
         epoch.getNumber(),
         parent.ref().height() + 1,
@@ -129,9 +133,15 @@ final class BlockRules {
         log.accumulator().computeRoot(),
         executedHeight,
         stateDigest,
-        seedSignature == null
-            ? null
-            : Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature)));
+        seedSignature == null ? null : createNextEpoch(log.cut(), seedSignature, record));
+  }
+
+  private static NextEpoch createNextEpoch(
+      List<LaneTip> cut, Bytes seedSignature, @Nullable GovernanceRecord record) {
+    return new NextEpoch(
+        Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature)),
+        cut.stream().flatMap(tip -> tip.doubleSigners().stream()).sorted().toList(),
+        record);
   }
 
   /**
@@ -159,10 +169,14 @@ final class BlockRules {
         && isExecutionLagging(proposal.getHeight(), checkpoint.executedHeight())) {
       return "it orders batches while execution lags";
     }
-    if (isBoundaryDue(previous, checkpoint.timestampMs())
-        ? !isSeedSigned(proposal)
-        : block.seedSignature() != null) {
+    GovernanceRecord record = checkpoint.getGovernanceRecord();
+    boolean isBoundary = record != null || isBoundaryDue(previous, checkpoint.timestampMs());
+    if (isBoundary ? !isSeedSigned(proposal) : block.seedSignature() != null) {
       return "its seed signature is missing, invalid or not due";
+    }
+    String recordFault = record == null ? null : record.findFault(epoch, checkpoint.timestampMs());
+    if (recordFault != null) {
+      return "its governance record is invalid: " + recordFault;
     }
     LaneEvidence evidence = block.evidence();
     if (evidence != null
@@ -238,6 +252,7 @@ final class BlockRules {
             checkpoint.timestampMs(),
             checkpoint.executedHeight(),
             stateDigest,
-            block.seedSignature()));
+            block.seedSignature(),
+            checkpoint.getGovernanceRecord()));
   }
 }

@@ -69,7 +69,7 @@ class MessageReaderTest {
           cluster.getEpoch().getValidators().getGenesisCertificate(),
           List.of(new Nonce(1, 2)),
           new Block(
-              List.of(new LaneTip(ref, commit), new LaneTip(ref, null, true)),
+              List.of(new LaneTip(ref, commit), new LaneTip(ref, null, true, List.of(1, 2))),
               Checkpoint.GENESIS,
               commit.signature().signature(),
               evidence));

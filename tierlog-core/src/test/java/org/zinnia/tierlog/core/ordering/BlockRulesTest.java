@@ -30,6 +30,7 @@ import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -124,7 +125,7 @@ class BlockRulesTest {
 
   @Test
   void aDescendantOfTheBoundaryOnlyRepeatsIt() {
-    parent = createParent(parent.log().cut(), Hash.ZERO);
+    parent = createParent(parent.log().cut(), new NextEpoch(Hash.ZERO));
 
     assertThat(findFault()).contains("does not repeat the boundary");
     assertThat(findFault(BlockRules.createBoundaryDescendant(parent))).isNull();
@@ -169,7 +170,7 @@ class BlockRulesTest {
 
   @Test
   void exactlyTheLaneThatValidEvidenceNamesIsSuspended() {
-    cut = List.of(tip, skippedTip.suspend());
+    cut = List.of(tip, skippedTip.suspend(List.of()));
     assertThat(findFault()).contains("tip of lane 1");
 
     QuorumCertificate left = fixture.addBatch(1).certificate();
@@ -181,26 +182,48 @@ class BlockRulesTest {
             left,
             fixture.addBatch(1, skippedTip.batch(), createBundle(0, 1)).certificate(),
             List.of());
+    assertThat(findFault()).contains("tip of lane 1");
+
+    List<Integer> doubleSigners = evidence.findDoubleSigners(epoch);
+    cut = List.of(tip, skippedTip.suspend(doubleSigners));
+    assertThat(doubleSigners).hasSize(3);
     assertThat(findFault()).isNull();
 
     cut = List.of(tip, skippedTip);
     assertThat(findFault()).contains("tip of lane 1");
 
-    parent = createParent(List.of(fixture.start.getOrderedTip(0), skippedTip.suspend()), null);
+    parent =
+        createParent(
+            List.of(fixture.start.getOrderedTip(0), skippedTip.suspend(doubleSigners)), null);
     assertThat(findFault()).contains("recorded before");
   }
 
   @Test
   void aSuspendedLaneNeitherAdvancesNorResumes() {
-    parent = createParent(List.of(fixture.start.getOrderedTip(0).suspend(), skippedTip), null);
+    parent =
+        createParent(List.of(fixture.start.getOrderedTip(0).suspend(List.of()), skippedTip), null);
     for (LaneTip invalid :
         List.of(
             tip,
-            new LaneTip(tip.batch(), tip.certificate(), true),
+            new LaneTip(tip.batch(), tip.certificate(), true, List.of()),
             fixture.start.getOrderedTip(0))) {
       cut = List.of(invalid, skippedTip);
       assertThat(findFault()).contains("tip of lane 0");
     }
+  }
+
+  @Test
+  void theBoundaryNamesTheDoubleSignersOfEveryLane() {
+    cut =
+        List.of(
+            fixture.start.getOrderedTip(0).suspend(List.of(2, 5)), skippedTip.suspend(List.of(3)));
+    parent = createParent(cut, null);
+    seedSignature = cluster.sign(0, rules.getSeedStatement());
+
+    Checkpoint boundary =
+        createBlock(chain.sequence(parent, BlockRules.repeatCut(parent))).checkpoint();
+
+    assertThat(boundary.nextEpoch().doubleSigners()).containsExactly(2, 3, 5);
   }
 
   @Test
@@ -240,7 +263,7 @@ class BlockRulesTest {
         .isFalse();
   }
 
-  private static HeldBlock createParent(List<LaneTip> parentCut, Hash nextEpochSeed) {
+  private static HeldBlock createParent(List<LaneTip> parentCut, NextEpoch nextEpoch) {
     return new HeldBlock(
         new ProposalRef(PARENT_HEIGHT, Hash.ZERO),
         new Checkpoint(
@@ -251,7 +274,7 @@ class BlockRulesTest {
             Hash.ZERO,
             PARENT_EXECUTED_HEIGHT,
             Hash.ZERO,
-            nextEpochSeed),
+            nextEpoch),
         new LogState(parentCut, 0, MerkleAccumulator.EMPTY, Map.of(), List.of(), List.of()));
   }
 
@@ -262,7 +285,8 @@ class BlockRulesTest {
   private Block createBlock(LogState log) {
     return new Block(
         cut,
-        rules.createCheckpoint(parent, log, timestampMs, executedHeight, Hash.ZERO, seedSignature),
+        rules.createCheckpoint(
+            parent, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, null),
         seedSignature,
         evidence);
   }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 
 /** Combines the replicas' own views into the status and the roles of a lab. */
@@ -124,7 +125,7 @@ public final class LabObserver {
   private List<List<Integer>> assignCommittees(ReplicaReport report) {
     Genesis genesis = lab.getGenesis();
     return CommitteeAssignment.assignCommittees(
-        genesis.members(), genesis.committeeCount(), report.epochSeed());
+        Configuration.createFirst(genesis), report.epochSeed());
   }
 
   private static LabStatus.Replica describeReplica(

@@ -103,7 +103,7 @@ final class LeaderChallenger extends Behavior {
     }
     if (certificate != null) {
       int candidate = validators.getCandidates(certificate.getNextRound()).indexOf(self);
-      if (candidate < CANDIDATE_COUNT) {
+      if (candidate >= 0 && candidate < CANDIDATE_COUNT) {
         sendToOthers(
             validators.getMembers(), new EngineMessage.NewView(candidate, certificate, genesis));
         context.reportDeviation(Deviation.FALSE_VIEW_CLAIM);

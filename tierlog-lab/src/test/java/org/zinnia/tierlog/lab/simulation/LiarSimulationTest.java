@@ -136,6 +136,32 @@ class LiarSimulationTest {
   }
 
   @Test
+  void doubleSignersThatEvidenceNamesAreBarredInTheNextEpoch() {
+    assertThat(
+            LongStream.range(SEED, SEED + 4)
+                .boxed()
+                .filter(LiarSimulationTest::checkBarredMembers)
+                .findFirst())
+        .isPresent();
+  }
+
+  /** Returns whether the evidence of epoch 0 names any member. */
+  private static boolean checkBarredMembers(long seed) {
+    LiarSimulation simulation =
+        createSimulation(SPEC.withEpochDurationMs(8000), Lie.EQUIVOCATE, Placement.PACKED, seed);
+    LiarSimulation.Result result = simulation.runLiars(DURATION_MS / 2);
+    Cluster cluster = simulation.getCluster();
+    List<Integer> named =
+        result.listEvidence().stream()
+            .filter(evidence -> evidence.getEngine().epoch() == 0)
+            .flatMap(evidence -> evidence.findDoubleSigners(cluster.getEpoch(0)).stream())
+            .toList();
+
+    assertThat(cluster.getEpoch(1).getBarredMembers()).hasSameElementsAs(named);
+    return !named.isEmpty();
+  }
+
+  @Test
   void evidenceThatShowsNoConflictOrIsOfAnotherClusterIsRejected() {
     LiarSimulation simulation = createSimulation(SPEC, Lie.EQUIVOCATE, Placement.PACKED, SEED);
     LaneEvidence.Fork fork =

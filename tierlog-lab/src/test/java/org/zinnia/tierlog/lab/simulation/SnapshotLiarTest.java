@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -159,7 +160,7 @@ class SnapshotLiarTest {
             real.logRoot(),
             real.executedHeight(),
             real.stateDigest(),
-            Hash.ZERO),
+            new NextEpoch(Hash.ZERO)),
         boundary.headerDigest(),
         boundary.certificate());
   }

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.protocol.cluster;
 
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
@@ -9,6 +11,10 @@ public record Address(String host, int port) implements Encodable {
   public Address {
     Checks.checkArgument(!host.isBlank(), "host is blank");
     Checks.checkRange("port", port, 1, 65535);
+  }
+
+  public static Address decode(Decoder decoder) {
+    return new Address(decoder.readString(Limits.MAX_MESSAGE_BYTES), decoder.readInt());
   }
 
   /** Parses {@code host:port}. */

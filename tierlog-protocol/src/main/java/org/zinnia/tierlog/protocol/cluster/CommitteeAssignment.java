@@ -31,14 +31,16 @@ public final class CommitteeAssignment {
    * Shuffles the members, groups them by region, and deals them to the committees in turn. A
    * member's index in its committee is its slot. Equal slots are therefore mostly in one region.
    */
-  public static List<List<Integer>> assignCommittees(
-      List<Member> members, int committeeCount, Hash seed) {
-    List<Integer> ids = IntStream.range(0, members.size()).boxed().toList();
+  public static List<List<Integer>> assignCommittees(Configuration configuration, Hash seed) {
+    List<Integer> ids = configuration.listActiveMembers();
+    int committeeCount = configuration.committeeCount();
     // Regions are taken in order of first appearance, so a member cannot choose a committee by
     // naming its region.
     Map<String, List<Integer>> membersByRegion = new LinkedHashMap<>();
     for (int id : Shuffle.shuffleMembers(ids, seed, encoder -> encoder.writeString("committees"))) {
-      membersByRegion.computeIfAbsent(members.get(id).region(), _ -> new ArrayList<>()).add(id);
+      membersByRegion
+          .computeIfAbsent(configuration.getMember(id).region(), _ -> new ArrayList<>())
+          .add(id);
     }
     List<Integer> order = membersByRegion.values().stream().flatMap(List::stream).toList();
     List<List<Integer>> committees = new ArrayList<>();

@@ -3,8 +3,12 @@ package org.zinnia.tierlog.protocol.cluster;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -13,9 +17,10 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
-/** A period with one membership and one committee assignment. Immutable and thread-safe. */
+/** A period with one configuration and one committee assignment. Immutable and thread-safe. */
 public final class Epoch {
   private final Genesis genesis;
   private final Hash clusterId;
@@ -23,46 +28,66 @@ public final class Epoch {
   private final long number;
   private final Hash seed;
   private final Checkpoint startCheckpoint;
-  private final ValidatorSet validators;
-  private final List<ValidatorSet> committees;
-  private final int[] committeeByMember;
+  private final Configuration configuration;
+  private final Set<Integer> barredMembers;
+
+  /** Computed on first use: following many epochs needs the committees of few of them. */
+  private volatile @Nullable Assignment assignment;
+
+  private record Assignment(
+      ValidatorSet validators,
+      List<ValidatorSet> committees,
+      Map<Integer, Integer> lanesByMember) {}
 
   private Epoch(
-      Genesis genesis, Hash clusterId, Crypto crypto, long number, Hash seed, Checkpoint start) {
+      Genesis genesis,
+      Hash clusterId,
+      Crypto crypto,
+      Checkpoint start,
+      Configuration configuration,
+      Set<Integer> barredMembers) {
+    NextEpoch transition = start.nextEpoch();
     this.genesis = genesis;
     this.clusterId = clusterId;
     this.crypto = crypto;
-    this.number = number;
-    this.seed = seed;
+    this.number = transition == null ? 0 : start.epoch() + 1;
+    this.seed = transition == null ? genesis.seed() : transition.seed();
     this.startCheckpoint = start;
-    int memberCount = genesis.members().size();
-    this.validators =
-        createValidatorSet(
-            EngineId.TOP_LAYER, IntStream.range(0, memberCount).boxed().toList(), start.height());
-    this.committeeByMember = new int[memberCount];
-    List<ValidatorSet> sets = new ArrayList<>();
-    for (List<Integer> members :
-        CommitteeAssignment.assignCommittees(genesis.members(), genesis.committeeCount(), seed)) {
-      members.forEach(member -> committeeByMember[member] = sets.size());
-      sets.add(createValidatorSet(sets.size(), members, 0));
-    }
-    this.committees = List.copyOf(sets);
+    this.configuration = configuration;
+    this.barredMembers = Set.copyOf(barredMembers);
   }
 
   public static Epoch createFirst(Genesis genesis, Crypto crypto) {
     return new Epoch(
-        genesis, genesis.computeClusterId(), crypto, 0, genesis.seed(), Checkpoint.GENESIS);
+        genesis,
+        genesis.computeClusterId(),
+        crypto,
+        Checkpoint.GENESIS,
+        Configuration.createFirst(genesis),
+        Set.of());
   }
 
   /**
    * Returns the epoch that starts at {@code boundary}, a checkpoint that the caller has verified.
    */
   public Epoch createNext(Checkpoint boundary) {
-    Hash nextSeed = boundary.nextEpochSeed();
-    if (nextSeed == null || boundary.epoch() != number) {
+    NextEpoch transition = boundary.nextEpoch();
+    if (transition == null || boundary.epoch() != number) {
       throw new IllegalArgumentException(boundary + " is not the boundary of epoch " + number);
     }
-    return new Epoch(genesis, clusterId, crypto, number + 1, nextSeed, boundary);
+    Configuration next = configuration.applyCheckpoint(boundary);
+    Set<Integer> barred = new HashSet<>(barredMembers);
+    barred.addAll(transition.doubleSigners());
+    barred.removeIf(
+        member ->
+            !next.isActive(member)
+                || !next.getMember(member).voteKey().equals(getMember(member).voteKey()));
+    return new Epoch(genesis, clusterId, crypto, boundary, next, barred);
+  }
+
+  /** Returns an equal epoch that does not retain this one's committees and parsed keys. */
+  Epoch copyWithoutAssignment() {
+    return new Epoch(genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers);
   }
 
   /**
@@ -79,6 +104,29 @@ public final class Epoch {
       }
     }
     return epoch;
+  }
+
+  private Assignment getAssignment() {
+    Assignment known = assignment;
+    return known == null ? computeAssignment() : known;
+  }
+
+  private synchronized Assignment computeAssignment() {
+    Assignment known = assignment;
+    if (known == null) {
+      Map<Integer, Integer> lanesByMember = new HashMap<>();
+      List<ValidatorSet> committees = new ArrayList<>();
+      for (List<Integer> members : CommitteeAssignment.assignCommittees(configuration, seed)) {
+        members.forEach(member -> lanesByMember.put(member, committees.size()));
+        committees.add(createValidatorSet(committees.size(), members, 0));
+      }
+      ValidatorSet validators =
+          createValidatorSet(
+              EngineId.TOP_LAYER, configuration.listActiveMembers(), startCheckpoint.height());
+      known = new Assignment(validators, List.copyOf(committees), lanesByMember);
+      assignment = known;
+    }
+    return known;
   }
 
   private ValidatorSet createValidatorSet(int lane, List<Integer> members, long startHeight) {
@@ -114,46 +162,63 @@ public final class Epoch {
     return startCheckpoint;
   }
 
-  public Parameters getParameters() {
-    return genesis.parameters();
+  public Configuration getConfiguration() {
+    return configuration;
   }
 
+  /**
+   * Returns the double signers of earlier epochs that still have the same vote key. They do not
+   * lead.
+   */
+  public Set<Integer> getBarredMembers() {
+    return barredMembers;
+  }
+
+  public Parameters getParameters() {
+    return configuration.parameters();
+  }
+
+  /** Returns all current and removed members, indexed by id. */
   public List<Member> getMembers() {
-    return genesis.members();
+    return configuration.listMembers();
   }
 
   public Member getMember(int member) {
-    return genesis.members().get(member);
+    return configuration.getMember(member);
   }
 
   /** Returns the validators of tier 2: the whole membership. */
   public ValidatorSet getValidators() {
-    return validators;
+    return getAssignment().validators();
   }
 
   /** Returns the committees, indexed by lane. */
   public List<ValidatorSet> getCommittees() {
-    return committees;
+    return getAssignment().committees();
   }
 
   /** Returns all committees in rotation, starting with the one that {@code member} belongs to. */
   public List<ValidatorSet> getCommitteesFrom(int member) {
-    List<ValidatorSet> rotated = new ArrayList<>(committees);
+    List<ValidatorSet> rotated = new ArrayList<>(getCommittees());
     Collections.rotate(rotated, -getLane(member));
     return rotated;
   }
 
   public int getLaneCount() {
-    return committees.size();
+    return configuration.committeeCount();
   }
 
-  /** Returns the lane of the committee that {@code member} belongs to. */
+  /**
+   * Returns the lane of the committee that {@code member} belongs to. A replica that replays an
+   * epoch in which it was no member gets an arbitrary one.
+   */
   public int getLane(int member) {
-    return committeeByMember[member];
+    return getAssignment().lanesByMember().getOrDefault(member, member % getLaneCount());
   }
 
   /** Verifies certificates of any of this epoch's lanes in one batched pairing check. */
   public boolean verifyLaneCertificates(Collection<QuorumCertificate> certificates) {
+    List<ValidatorSet> committees = getCommittees();
     List<BlsScheme.Claim> claims = new ArrayList<>();
     for (QuorumCertificate certificate : certificates) {
       int lane = certificate.statement().engine().lane();

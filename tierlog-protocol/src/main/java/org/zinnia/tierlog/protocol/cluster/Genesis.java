@@ -1,11 +1,8 @@
 package org.zinnia.tierlog.protocol.cluster;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
@@ -36,19 +33,8 @@ public record Genesis(
    * pairing per member, so it runs when a genesis is adopted and not at every start.
    */
   public void verifyKeys(BlsScheme bls) {
-    Set<Bytes> seenKeys = new HashSet<>();
-    for (Member member : members) {
-      Checks.checkArgument(
-          seenKeys.add(member.voteKey())
-              && seenKeys.add(member.replyKey())
-              && seenKeys.add(member.tlsCertificate()),
-          "member %s repeats a replica key of another member",
-          member.name());
-      Checks.checkArgument(
-          bls.verifyPossession(member.voteKey(), member.possessionProof()),
-          "member %s has an invalid proof of possession",
-          member.name());
-    }
+    Member.checkDistinctKeys(members);
+    members.forEach(member -> member.verifyPossession(bls));
   }
 
   @Override

@@ -1,16 +1,19 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 
 /**
- * A bank's public description. Its member id is its index in the genesis.
+ * A bank's public description. Its member id is its index in the {@link Configuration}.
  *
  * @param voteKey the replica's BLS key
  * @param replyKey the replica's Ed25519 key
@@ -42,6 +45,46 @@ public record Member(
     Checks.checkRange("accountCount", accountCount, 0, 1 << 24);
     Checks.checkRange("openingBalance", openingBalance, 0, Limits.MAX_COUNTER);
     clientKeys = List.copyOf(clientKeys);
+  }
+
+  public static Member decode(Decoder decoder) {
+    return new Member(
+        decoder.readString(Limits.MAX_MESSAGE_BYTES),
+        decoder.readString(Limits.MAX_MESSAGE_BYTES),
+        Address.decode(decoder),
+        Address.decode(decoder),
+        decoder.readFixedBytes(BlsScheme.PUBLIC_KEY_BYTES),
+        decoder.readFixedBytes(BlsScheme.SIGNATURE_BYTES),
+        decoder.readFixedBytes(Ed25519Scheme.PUBLIC_KEY_BYTES),
+        decoder.readBytes(Limits.MAX_MESSAGE_BYTES).copy(),
+        decoder.readList(
+            Limits.MAX_CLIENT_KEYS, in -> in.readFixedBytes(Ed25519Scheme.PUBLIC_KEY_BYTES)),
+        decoder.readInt(),
+        decoder.readLong());
+  }
+
+  /** Rejects a replica key that two of {@code members} share. */
+  public static void checkDistinctKeys(List<Member> members) {
+    Set<Bytes> seenKeys = new HashSet<>();
+    for (Member member : members) {
+      Checks.checkArgument(
+          member.listReplicaKeys().stream().allMatch(seenKeys::add),
+          "member %s repeats a replica key of another member",
+          member.name());
+    }
+  }
+
+  /** Rejects a vote key without a valid proof of possession. It costs a pairing check. */
+  public void verifyPossession(BlsScheme bls) {
+    Checks.checkArgument(
+        bls.verifyPossession(voteKey, possessionProof),
+        "member %s has an invalid proof of possession",
+        name);
+  }
+
+  /** Returns the vote key, the reply key and the TLS certificate. */
+  public List<Bytes> listReplicaKeys() {
+    return List.of(voteKey, replyKey, tlsCertificate);
   }
 
   private static void checkLength(String name, Bytes value, int length) {

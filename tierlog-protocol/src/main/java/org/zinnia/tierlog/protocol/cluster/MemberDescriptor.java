@@ -31,10 +31,7 @@ public record MemberDescriptor(Member member, Bytes signature) {
 
   /** Rejects an invalid proof of possession or signature. It costs two pairing checks. */
   public void verify(BlsScheme bls) {
-    Checks.checkArgument(
-        bls.verifyPossession(member.voteKey(), member.possessionProof()),
-        "member %s has an invalid proof of possession",
-        member.name());
+    member.verifyPossession(bls);
     BitSet signers = new BitSet();
     signers.set(0);
     BlsScheme.Claim claim =

@@ -2,11 +2,12 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
- * Pacing and windows, fixed in the genesis. Safety depends on none of the times.
+ * Pacing and windows, set by the genesis and by governance. Safety depends on none of the times.
  *
  * @param roundTripMs a bound on a request and its answer, which paces every retry
  * @param laneIntervalMs the proposal interval of a lane
@@ -76,6 +77,19 @@ public record Parameters(
         Math.max(50, laneIntervalMs / 2),
         Math.max(2 * Limits.MAX_BATCH_BYTES, (96 << 20) / committeeCount),
         DEFAULT_EPOCH_DURATION_MS);
+  }
+
+  public static Parameters decode(Decoder in) {
+    return new Parameters(
+        in.readInt(),
+        in.readInt(),
+        in.readInt(),
+        in.readInt(),
+        in.readInt(),
+        in.readInt(),
+        in.readInt(),
+        in.readInt(),
+        in.readLong());
   }
 
   public Parameters withEpochDurationMs(long durationMs) {

@@ -23,6 +23,10 @@ public final class ValidatorSet {
   private final Hash clusterId;
   private final Hash seed;
   private final List<Integer> members;
+
+  /** The members that may lead: those that are not barred, or all if every one is. */
+  private final List<Integer> eligibleLeaders;
+
   private final int[] indexByMember;
   private final BlsScheme bls;
   private final BlsScheme.KeySet keys;
@@ -38,6 +42,9 @@ public final class ValidatorSet {
     this.clusterId = epoch.getClusterId();
     this.seed = epoch.getSeed();
     this.members = members;
+    List<Integer> unbarred =
+        members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
+    this.eligibleLeaders = unbarred.isEmpty() ? members : unbarred;
     this.indexByMember = new int[epoch.getMembers().size()];
     Arrays.fill(indexByMember, -1);
     for (int index = 0; index < members.size(); index++) {
@@ -82,14 +89,15 @@ public final class ValidatorSet {
     return genesisCertificate;
   }
 
-  /** Returns all members, in the order in which they are candidates to lead {@code round}. */
+  /** Returns the members that may lead {@code round}, in the order of their candidacy. */
   public List<Integer> getCandidates(long round) {
     Schedule cached = schedule;
     if (cached.round() != round) {
       cached =
           new Schedule(
               round,
-              Shuffle.shuffleMembers(members, seed, out -> out.write(engine).writeLong(round)));
+              Shuffle.shuffleMembers(
+                  eligibleLeaders, seed, out -> out.write(engine).writeLong(round)));
       schedule = cached;
     }
     return cached.candidates();
@@ -97,7 +105,9 @@ public final class ValidatorSet {
 
   /** Returns the leader of {@code view}, or -1 if this set has no such candidate. */
   public int getLeader(View view) {
-    return view.candidate() < getSize() ? getCandidates(view.round()).get(view.candidate()) : -1;
+    return view.candidate() < eligibleLeaders.size()
+        ? getCandidates(view.round()).get(view.candidate())
+        : -1;
   }
 
   /** Returns the bytes that a validator signs for {@code statement}. */
@@ -115,7 +125,13 @@ public final class ValidatorSet {
 
   /** Returns whether the named signers, however few, signed {@code statement}. */
   public boolean verifySignature(Statement statement, AggregateSignature signature) {
-    return bls.verify(List.of(createClaim(statement, signature)));
+    return verifySignature(createMessage(statement), signature);
+  }
+
+  /** Returns whether the named signers, however few, signed {@code message}. */
+  public boolean verifySignature(Bytes message, AggregateSignature signature) {
+    return bls.verify(
+        List.of(new BlsScheme.Claim(keys, signature.signers(), message, signature.signature())));
   }
 
   /** Returns whether a quorum of this set signed the certificate's statement, for this engine. */

@@ -27,6 +27,7 @@ public enum Domain {
   REPLY,
   STATE,
   STREAM_COUNTERS,
+  GOVERNANCE,
   CLIENT_TOKEN;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.log;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -39,21 +40,24 @@ public record BundleSummary(BundleHeader header, int keyIndex, Bytes signature)
   /** Returns why the bundle is not authorised in {@code epoch}, or null if it is. */
   public @Nullable String findFault(Epoch epoch) {
     int member = header.stream().member();
-    if (!epoch.getValidators().contains(member)) {
-      return "unknown member "
-          + member
-          + ": the cluster has "
-          + epoch.getMembers().size()
-          + " members";
+    Configuration configuration = epoch.getConfiguration();
+    if (!configuration.isActive(member)) {
+      return configuration.isRemoved(member)
+          ? "member " + member + " has been removed"
+          : "unknown member "
+              + member
+              + ": the cluster has "
+              + configuration.memberships().size()
+              + " members";
     }
-    List<Bytes> keys = epoch.getMember(member).clientKeys();
-    if (keyIndex >= keys.size()) {
+    Bytes key = configuration.findClientKey(member, keyIndex);
+    if (key == null) {
       return "member " + member + " has no client key with index " + keyIndex;
     }
     return epoch
             .getCrypto()
             .ed25519()
-            .verify(keys.get(keyIndex), header.createMessage(epoch.getClusterId()), signature)
+            .verify(key, header.createMessage(epoch.getClusterId()), signature)
         ? null
         : "bundle signature does not match client key " + keyIndex + " of member " + member;
   }

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 
 /**
  * The state of the log after a block. Heights count from 1 and continue across epochs.
@@ -17,7 +18,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *     roots} of the blocks that ordered at least one instruction
  * @param executedHeight the height that {@code stateDigest} describes, or 0 if there is none yet
  * @param stateDigest the digest of the {@link StateSummary} at {@code executedHeight}
- * @param nextEpochSeed present if this block is the boundary, the last one of its epoch
+ * @param nextEpoch present if this block is the boundary, the last one of its epoch
  */
 public record Checkpoint(
     long epoch,
@@ -27,7 +28,7 @@ public record Checkpoint(
     Hash logRoot,
     long executedHeight,
     Hash stateDigest,
-    @Nullable Hash nextEpochSeed)
+    @Nullable NextEpoch nextEpoch)
     implements Encodable {
   public static final Checkpoint GENESIS =
       new Checkpoint(0, 0, 0, 0, Hash.ZERO, 0, Hash.ZERO, null);
@@ -49,11 +50,16 @@ public record Checkpoint(
         Hash.decode(decoder),
         decoder.readLong(),
         Hash.decode(decoder),
-        decoder.readOptional(Hash::decode));
+        decoder.readOptional(NextEpoch::decode));
   }
 
   public boolean isBoundary() {
-    return nextEpochSeed != null;
+    return nextEpoch != null;
+  }
+
+  /** Returns the record that ends the epoch with this checkpoint, or null if there is none. */
+  public @Nullable GovernanceRecord getGovernanceRecord() {
+    return nextEpoch == null ? null : nextEpoch.record();
   }
 
   public Hash computeDigest() {
@@ -68,6 +74,6 @@ public record Checkpoint(
         .writeLong(timestampMs)
         .writeLong(logSize)
         .write(logRoot);
-    encoder.writeLong(executedHeight).write(stateDigest).writeOptional(nextEpochSeed);
+    encoder.writeLong(executedHeight).write(stateDigest).writeOptional(nextEpoch);
   }
 }

@@ -25,6 +25,11 @@ public sealed interface LaneEvidence extends Encodable {
   /** Returns whether this proves its lane of {@code epoch} corrupted. */
   boolean verify(Epoch epoch);
 
+  /** Returns the members that this verified evidence shows to be faulty, in ascending order. */
+  default List<Integer> findDoubleSigners(Epoch epoch) {
+    return List.of();
+  }
+
   static LaneEvidence decode(Decoder decoder) {
     int start = decoder.getOffset();
     LaneEvidence evidence =
@@ -84,6 +89,7 @@ public sealed interface LaneEvidence extends Encodable {
      * one view. At different heights a correct member may have followed a certificate to the other
      * branch.
      */
+    @Override
     public List<Integer> findDoubleSigners(Epoch epoch) {
       ValidatorSet committee = epoch.getCommittees().get(getEngine().lane());
       return lower.getRank().equals(higher.getRank())

@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.protocol.log;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -14,34 +17,51 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *     the lane and repeats its parent's tip
  * @param isSuspended whether this block or an earlier one of the epoch records {@link LaneEvidence}
  *     for the lane
+ * @param doubleSigners the members that the evidence names, in ascending order
  */
 public record LaneTip(
-    ProposalRef batch, @Nullable QuorumCertificate certificate, boolean isSuspended)
+    ProposalRef batch,
+    @Nullable QuorumCertificate certificate,
+    boolean isSuspended,
+    List<Integer> doubleSigners)
     implements Encodable {
+  public LaneTip {
+    Checks.checkArgument(
+        isSuspended || doubleSigners.isEmpty(),
+        "a lane that is not suspended has doubleSigners %s",
+        doubleSigners);
+    doubleSigners = List.copyOf(doubleSigners);
+  }
+
   /** Creates the tip of a lane that is not suspended. */
   public LaneTip(ProposalRef batch, @Nullable QuorumCertificate certificate) {
-    this(batch, certificate, false);
+    this(batch, certificate, false, List.of());
   }
 
   public static LaneTip decode(Decoder decoder) {
-    return new LaneTip(
-        ProposalRef.decode(decoder),
-        decoder.readOptional(QuorumCertificate::decode),
-        decoder.readBoolean());
+    ProposalRef batch = ProposalRef.decode(decoder);
+    QuorumCertificate certificate = decoder.readOptional(QuorumCertificate::decode);
+    return decoder.readBoolean()
+        ? new LaneTip(
+            batch, certificate, true, decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt))
+        : new LaneTip(batch, certificate);
   }
 
   /** Returns the tip of a child block that skips the lane. */
   public LaneTip repeat() {
-    return new LaneTip(batch, null, isSuspended);
+    return new LaneTip(batch, null, isSuspended, doubleSigners);
   }
 
   /** Returns the tip of a child block that records evidence against the lane. */
-  public LaneTip suspend() {
-    return new LaneTip(batch, null, true);
+  public LaneTip suspend(List<Integer> namedMembers) {
+    return new LaneTip(batch, null, true, namedMembers);
   }
 
   @Override
   public void encode(Encoder encoder) {
     encoder.write(batch).writeOptional(certificate).writeBoolean(isSuspended);
+    if (isSuspended) {
+      encoder.writeList(doubleSigners, Encoder::writeInt);
+    }
   }
 }

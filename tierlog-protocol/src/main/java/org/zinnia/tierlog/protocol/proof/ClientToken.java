@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.protocol.proof;
 
 import io.grpc.Metadata;
-import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -60,14 +59,14 @@ public record ClientToken(int member, int keyIndex, int replica, long expiresAtM
         expiresAtMs,
         wallClockMs);
     InvalidProofException.checkProof(
-        epoch.getValidators().contains(member), "the token is of unknown member %d", member);
-    List<Bytes> keys = epoch.getMember(member).clientKeys();
+        epoch.getConfiguration().isActive(member), "the token is of unknown member %d", member);
+    Bytes key = epoch.getConfiguration().findClientKey(member, keyIndex);
     InvalidProofException.checkProof(
-        keyIndex < keys.size()
+        key != null
             && epoch
                 .getCrypto()
                 .ed25519()
-                .verify(keys.get(keyIndex), createMessage(epoch.getClusterId()), signature),
+                .verify(key, createMessage(epoch.getClusterId()), signature),
         "the token is not signed for this cluster by client key %d of member %d",
         keyIndex,
         member);

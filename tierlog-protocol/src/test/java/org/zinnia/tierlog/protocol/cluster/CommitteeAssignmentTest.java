@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 class CommitteeAssignmentTest {
   private static List<Member> createMembers(int memberCount, IntFunction<String> regionById) {
@@ -39,8 +40,7 @@ class CommitteeAssignmentTest {
             memberCount, _ -> "region-" + random.nextInt(1 + random.nextInt(regionCount)));
 
     List<List<Integer>> committees =
-        CommitteeAssignment.assignCommittees(
-            members, committeeCount, SampleCluster.createHash(seed));
+        assignCommittees(members, committeeCount, SampleCluster.createHash(seed));
 
     assertThat(committees.stream().flatMap(List::stream).sorted().toList())
         .isEqualTo(IntStream.range(0, memberCount).boxed().toList());
@@ -60,18 +60,16 @@ class CommitteeAssignmentTest {
   @Test
   void theSeedAloneDeterminesTheAssignment() {
     List<Member> members = createMembers(28, id -> "region-" + id % 2);
-    assertThat(CommitteeAssignment.assignCommittees(members, 4, SampleCluster.createHash(1)))
-        .isEqualTo(CommitteeAssignment.assignCommittees(members, 4, SampleCluster.createHash(1)))
-        .isNotEqualTo(
-            CommitteeAssignment.assignCommittees(members, 4, SampleCluster.createHash(2)));
+    assertThat(assignCommittees(members, 4, SampleCluster.createHash(1)))
+        .isEqualTo(assignCommittees(members, 4, SampleCluster.createHash(1)))
+        .isNotEqualTo(assignCommittees(members, 4, SampleCluster.createHash(2)));
   }
 
   @Test
   void aMemberCannotChooseItsCommitteeByNamingARegion() {
     List<Member> members = createMembers(28, id -> "region-" + id);
-    assertThat(CommitteeAssignment.assignCommittees(members, 4, SampleCluster.createHash(1)))
-        .isNotEqualTo(
-            CommitteeAssignment.assignCommittees(members, 4, SampleCluster.createHash(2)));
+    assertThat(assignCommittees(members, 4, SampleCluster.createHash(1)))
+        .isNotEqualTo(assignCommittees(members, 4, SampleCluster.createHash(2)));
   }
 
   @Test
@@ -80,10 +78,7 @@ class CommitteeAssignmentTest {
     int seedCount = 4000;
     long corruptedCount =
         IntStream.range(0, seedCount)
-            .mapToObj(
-                seed ->
-                    CommitteeAssignment.assignCommittees(
-                        members, 4, SampleCluster.createHash(seed)))
+            .mapToObj(seed -> assignCommittees(members, 4, SampleCluster.createHash(seed)))
             .filter(
                 committees ->
                     committees.stream()
@@ -98,5 +93,13 @@ class CommitteeAssignmentTest {
   void theDefaultCommitteeHasAbout25Members(int memberCount, int expectedCommitteeCount) {
     assertThat(CommitteeAssignment.getDefaultCommitteeCount(memberCount))
         .isEqualTo(expectedCommitteeCount);
+  }
+
+  private static List<List<Integer>> assignCommittees(
+      List<Member> members, int committeeCount, Hash seed) {
+    Genesis genesis =
+        new Genesis(
+            "test", seed, committeeCount, Parameters.derive(100, 2, committeeCount), members);
+    return CommitteeAssignment.assignCommittees(Configuration.createFirst(genesis), seed);
   }
 }

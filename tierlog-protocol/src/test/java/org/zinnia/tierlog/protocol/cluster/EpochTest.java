@@ -24,13 +24,14 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
 
 class EpochTest {
   private static final List<Member> MEMBERS = SampleCluster.createMembers(28);
   private static final Epoch EPOCH = createEpoch("test");
   private static final Hash NEXT_SEED = SampleCluster.createHash(99);
   private static final Checkpoint BOUNDARY =
-      new Checkpoint(0, 50, 0, 0, Hash.ZERO, 0, Hash.ZERO, NEXT_SEED);
+      new Checkpoint(0, 50, 0, 0, Hash.ZERO, 0, Hash.ZERO, new NextEpoch(NEXT_SEED));
   private static final ValidatorSet COMMITTEE = EPOCH.getCommittees().getFirst();
 
   private static Epoch createEpoch(String name) {
@@ -205,11 +206,45 @@ class EpochTest {
     Epoch next = EPOCH.createNext(BOUNDARY);
     assertThat(next.getNumber()).isEqualTo(1);
     assertThat(next.getCommittees().stream().map(ValidatorSet::getMembers).toList())
-        .isEqualTo(CommitteeAssignment.assignCommittees(MEMBERS, 4, NEXT_SEED));
+        .isEqualTo(CommitteeAssignment.assignCommittees(next.getConfiguration(), NEXT_SEED));
     assertThat(next.getValidators().getGenesisCertificate().getProposal().height())
         .isEqualTo(BOUNDARY.height());
     assertThat(next.getValidators().verifyCertificate(createCertificate(EPOCH.getValidators())))
         .isFalse();
+  }
+
+  @Test
+  void doubleSignersVoteButDoNotLeadInAnyLaterEpoch() {
+    Epoch next = EPOCH.createNext(createBoundary(0, List.of(1, 2)));
+    for (Epoch epoch : List.of(next, next.createNext(createBoundary(1, List.of())))) {
+      ValidatorSet validators = epoch.getValidators();
+      assertThat(validators.getMembers()).contains(1, 2);
+      assertThat(validators.getCandidates(0)).hasSize(MEMBERS.size() - 2).doesNotContain(1, 2);
+      assertThat(validators.getLeader(new View(1, MEMBERS.size() - 2))).isEqualTo(-1);
+      assertThat(epoch.getCommittees())
+          .flatMap(committee -> committee.getCandidates(1))
+          .doesNotContain(1, 2);
+    }
+  }
+
+  @Test
+  void aCommitteeOfOnlyDoubleSignersStillHasLeaders() {
+    List<Integer> barred = EPOCH.createNext(BOUNDARY).getCommittees().getFirst().getMembers();
+    Epoch next = EPOCH.createNext(createBoundary(0, barred));
+
+    assertThat(next.getCommittees().getFirst().getCandidates(1)).hasSameElementsAs(barred);
+  }
+
+  private static Checkpoint createBoundary(long epoch, List<Integer> doubleSigners) {
+    return new Checkpoint(
+        epoch,
+        50 * (epoch + 1),
+        0,
+        0,
+        Hash.ZERO,
+        0,
+        Hash.ZERO,
+        new NextEpoch(NEXT_SEED, doubleSigners, null));
   }
 
   @Test

@@ -67,7 +67,9 @@ class LaneEvidenceTest {
     QuorumCertificate valid = cluster.certifyCommit(left);
     QuorumCertificate forged =
         new QuorumCertificate(cluster.certifyCommit(right).statement(), valid.signature());
-    Epoch next = epoch.createNext(new Checkpoint(0, 1, 0, 0, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO));
+    Epoch next =
+        epoch.createNext(
+            new Checkpoint(0, 1, 0, 0, Hash.ZERO, 0, Hash.ZERO, new NextEpoch(Hash.ZERO)));
 
     assertThat(new LaneEvidence.Fork(valid, forged, List.of()).verify(epoch)).isFalse();
     assertThat(new LaneEvidence.Fork(forged, valid, List.of()).verify(epoch)).isFalse();

@@ -1,0 +1,146 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+
+/**
+ * What governance can change: the genesis with every record so far applied to it.
+ *
+ * @param number how many records have been applied
+ * @param memberships indexed by member id. A removed member keeps its entry, so ids are never
+ *     reused.
+ */
+public record Configuration(
+    long number, int committeeCount, Parameters parameters, List<Membership> memberships) {
+  public Configuration {
+    long activeCount = memberships.stream().filter(Membership::isActive).count();
+    Checks.checkRange("member count", activeCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
+    Checks.checkRange("committeeCount", committeeCount, 1, activeCount / Limits.MIN_MEMBERS);
+    Checks.checkRange(
+        "total accountCount",
+        memberships.stream().mapToLong(entry -> entry.member().accountCount()).sum(),
+        0,
+        Limits.MAX_ACCOUNTS);
+    memberships = List.copyOf(memberships);
+  }
+
+  public static Configuration createFirst(Genesis genesis) {
+    return new Configuration(
+        0,
+        genesis.committeeCount(),
+        genesis.parameters(),
+        genesis.members().stream().map(Membership::create).toList());
+  }
+
+  /**
+   * Returns the configuration that follows {@code checkpoint}: this one, unless that holds a
+   * record.
+   */
+  public Configuration applyCheckpoint(Checkpoint checkpoint) {
+    GovernanceRecord record = checkpoint.getGovernanceRecord();
+    return record == null ? this : applyProposal(record.proposal());
+  }
+
+  /**
+   * Returns the next configuration. It checks no key; see {@link GovernanceProposal#verify}.
+   *
+   * @throws IllegalArgumentException if {@code proposal} does not apply to this configuration
+   */
+  public Configuration applyProposal(GovernanceProposal proposal) {
+    checkFollowedBy(proposal);
+    List<Membership> next = new ArrayList<>(memberships);
+    for (MemberChange change : proposal.changedMembers()) {
+      if (change.id() == next.size()) {
+        next.add(Membership.create(change.member()));
+      } else {
+        checkActive(change.id());
+        Checks.checkArgument(
+            !proposal.removedMembers().contains(change.id()),
+            "member %d is both changed and removed",
+            change.id());
+        next.set(change.id(), next.get(change.id()).replaceMember(change.member()));
+      }
+    }
+    for (int id : proposal.removedMembers()) {
+      checkActive(id);
+      next.set(id, next.get(id).deactivate());
+    }
+    return new Configuration(number + 1, proposal.committeeCount(), proposal.parameters(), next);
+  }
+
+  /** Rejects a proposal that was made for another configuration. */
+  public void checkFollowedBy(GovernanceProposal proposal) {
+    Checks.checkArgument(
+        proposal.configurationNumber() == number + 1,
+        "the proposal creates configuration %d, but the next one is %d",
+        proposal.configurationNumber(),
+        number + 1);
+  }
+
+  /** Rejects an id that is unused, or whose member has been removed. */
+  public void checkActive(int id) {
+    Checks.checkRange("member", id, 0, memberships.size() - 1);
+    Checks.checkArgument(isActive(id), "member %d has been removed", id);
+  }
+
+  /** Returns whether {@code id}, which may be any integer, names a current member. */
+  public boolean isActive(int id) {
+    return id >= 0 && id < memberships.size() && memberships.get(id).isActive();
+  }
+
+  public boolean isRemoved(int id) {
+    return id < memberships.size() && !isActive(id);
+  }
+
+  /** Returns the description of a current or removed member. */
+  public Member getMember(int id) {
+    return memberships.get(id).member();
+  }
+
+  /** Returns the descriptions of all current and removed members, indexed by id. */
+  public List<Member> listMembers() {
+    return memberships.stream().map(Membership::member).toList();
+  }
+
+  /** Returns the ids of the current members, in ascending order. */
+  public List<Integer> listActiveMembers() {
+    return IntStream.range(0, memberships.size()).filter(this::isActive).boxed().toList();
+  }
+
+  /** Returns a current member's client key, or null if it has none with that index. */
+  public @Nullable Bytes findClientKey(int id, int keyIndex) {
+    List<Bytes> slots = getClientKeySlots(id);
+    return keyIndex < slots.size() && !slots.get(keyIndex).isEmpty() ? slots.get(keyIndex) : null;
+  }
+
+  /** Returns the index of a current member's client key, or -1. */
+  public int findClientKeyIndex(int id, Bytes publicKey) {
+    return getClientKeySlots(id).indexOf(publicKey);
+  }
+
+  /**
+   * Returns whether the member is current here and in {@code other}, with the same replica keys and
+   * peer address.
+   */
+  public boolean hasSameReplica(int id, Configuration other) {
+    if (!isActive(id) || !other.isActive(id)) {
+      return false;
+    }
+    Member member = getMember(id);
+    return member.listReplicaKeys().equals(other.getMember(id).listReplicaKeys())
+        && member.peerAddress().equals(other.getMember(id).peerAddress());
+  }
+
+  private List<Bytes> getClientKeySlots(int id) {
+    return isActive(id) ? memberships.get(id).clientKeySlots() : List.of();
+  }
+}

@@ -1,0 +1,112 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+
+/** The epochs that boundary certificates have led to from the genesis. Thread-safe. */
+public final class EpochChain {
+  /**
+   * An epoch that is in use holds every member's parsed keys, so older ones are returned as copies.
+   */
+  private static final int SHARED_EPOCHS = 8;
+
+  /** Immutable, so that readers need no lock. Both lists are indexed by epoch number. */
+  private record State(List<OrderCertificate> boundaries, List<Epoch> epochs) {}
+
+  private final List<Consumer<Configuration>> listeners = new CopyOnWriteArrayList<>();
+  private volatile State state;
+
+  public EpochChain(Epoch firstEpoch) {
+    Checks.checkRange("number of firstEpoch", firstEpoch.getNumber(), 0, 0);
+    this.state = new State(List.of(), List.of(firstEpoch));
+  }
+
+  public Epoch getLatestEpoch() {
+    return state.epochs().getLast();
+  }
+
+  /** Returns the certificates that lead from the genesis to a known epoch. */
+  public List<OrderCertificate> getBoundaries(long epoch) {
+    return state.boundaries().subList(0, Math.toIntExact(epoch));
+  }
+
+  /**
+   * Returns the epoch with this number.
+   *
+   * @throws InvalidProofException if the chain ends before it
+   */
+  public Epoch getEpoch(long number) {
+    List<Epoch> epochs = state.epochs();
+    long age = epochs.size() - 1 - number;
+    InvalidProofException.checkProof(
+        age >= 0,
+        "epoch %d is claimed, but the boundary certificates lead only to epoch %d",
+        number,
+        number + age);
+    Epoch epoch = epochs.get((int) number);
+    return age < SHARED_EPOCHS ? epoch : epoch.copyWithoutAssignment();
+  }
+
+  /**
+   * Has {@code listener} called with the latest configuration after each change, on the thread that
+   * extends the chain. It must not block.
+   */
+  public void addListener(Consumer<Configuration> listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Verifies a certificate, and extends the chain if it ends the latest epoch.
+   *
+   * @throws InvalidProofException if it is not the boundary of a known epoch
+   */
+  public void addBoundary(OrderCertificate boundary) {
+    Checkpoint checkpoint = boundary.checkpoint();
+    long number = checkpoint.epoch();
+    List<OrderCertificate> known = state.boundaries();
+    if (number < known.size() && known.get((int) number).equals(boundary)) {
+      return;
+    }
+    Epoch epoch = getEpoch(number);
+    InvalidProofException.checkProof(
+        checkpoint.isBoundary(),
+        "the checkpoint at height %d does not end epoch %d",
+        checkpoint.height(),
+        number);
+    InvalidProofException.checkProof(
+        boundary.verify(epoch),
+        "the boundary certificate of epoch %d is not signed by a quorum",
+        number);
+    addVerifiedBoundaries(List.of(boundary));
+  }
+
+  /**
+   * Extends the chain by those of {@code boundaries} that it lacks. The caller has verified them.
+   */
+  public synchronized void addVerifiedBoundaries(List<OrderCertificate> boundaries) {
+    State previous = state;
+    List<OrderCertificate> known = new ArrayList<>(previous.boundaries());
+    List<Epoch> epochs = new ArrayList<>(previous.epochs());
+    for (OrderCertificate boundary : boundaries) {
+      if (boundary.checkpoint().epoch() >= known.size()) {
+        epochs.add(epochs.getLast().createNext(boundary.checkpoint()));
+        known.add(boundary);
+        int oldIndex = epochs.size() - 1 - SHARED_EPOCHS;
+        if (oldIndex >= 0) {
+          epochs.set(oldIndex, epochs.get(oldIndex).copyWithoutAssignment());
+        }
+      }
+    }
+    state = new State(List.copyOf(known), List.copyOf(epochs));
+    Configuration latest = epochs.getLast().getConfiguration();
+    if (latest.number() != previous.epochs().getLast().getConfiguration().number()) {
+      listeners.forEach(listener -> listener.accept(latest));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * What a {@link Configuration} holds for one member id.
+ *
+ * @param clientKeySlots the member's client keys by key index. A key keeps its index for as long as
+ *     it is valid, so bundles in flight survive the revocation of another key. A free slot is
+ *     empty.
+ * @param isActive false once the member has been removed
+ */
+public record Membership(Member member, List<Bytes> clientKeySlots, boolean isActive) {
+  public Membership {
+    clientKeySlots = List.copyOf(clientKeySlots);
+  }
+
+  static Membership create(Member member) {
+    return new Membership(member, member.clientKeys(), true);
+  }
+
+  /**
+   * Frees the slots of the keys that {@code next} omits, and gives each new key the lowest free
+   * slot.
+   */
+  Membership replaceMember(Member next) {
+    Checks.checkArgument(
+        next.accountCount() == member.accountCount()
+            && next.openingBalance() == member.openingBalance(),
+        "member %s has accountCount %d and openingBalance %d, which cannot change",
+        member.name(),
+        member.accountCount(),
+        member.openingBalance());
+    List<Bytes> slots = new ArrayList<>(clientKeySlots);
+    slots.replaceAll(key -> next.clientKeys().contains(key) ? key : Bytes.EMPTY);
+    for (Bytes key : next.clientKeys()) {
+      if (slots.contains(key)) {
+        continue;
+      }
+      if (slots.contains(Bytes.EMPTY)) {
+        slots.set(slots.indexOf(Bytes.EMPTY), key);
+      } else {
+        slots.add(key);
+      }
+    }
+    return new Membership(next, slots, true);
+  }
+
+  Membership deactivate() {
+    return new Membership(member, List.of(), false);
+  }
+}

@@ -1,0 +1,116 @@
+package org.zinnia.tierlog.protocol.governance;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
+/**
+ * A change of the {@link Configuration}, as members sign it.
+ *
+ * @param configurationNumber the number of the configuration that it creates. It applies only to
+ *     the one before, so it cannot be replayed.
+ * @param expiresAtMs the Unix time after which no block may record it
+ * @param changedMembers the members to add or to describe anew, in ascending order of id
+ * @param removedMembers the ids of the members to remove, in ascending order
+ */
+public record GovernanceProposal(
+    long configurationNumber,
+    long expiresAtMs,
+    List<MemberChange> changedMembers,
+    List<Integer> removedMembers,
+    int committeeCount,
+    Parameters parameters)
+    implements Encodable {
+  /** A boundary certificate contains its proposal, and one message holds 64 of them. */
+  public static final int MAX_BYTES = 32 << 10;
+
+  public GovernanceProposal {
+    Checks.checkRange("configurationNumber", configurationNumber, 1, Limits.MAX_COUNTER);
+    Checks.checkRange("expiresAtMs", expiresAtMs, 0, Limits.MAX_COUNTER);
+    checkAscending("changedMembers", changedMembers.stream().map(MemberChange::id).toList());
+    checkAscending("removedMembers", removedMembers);
+    changedMembers = List.copyOf(changedMembers);
+    removedMembers = List.copyOf(removedMembers);
+  }
+
+  private static void checkAscending(String name, List<Integer> ids) {
+    Checks.checkArgument(
+        ids.equals(ids.stream().distinct().sorted().toList()),
+        "%s has the ids %s, expected distinct ids in ascending order",
+        name,
+        ids);
+  }
+
+  public static GovernanceProposal decode(Decoder decoder) {
+    int start = decoder.getOffset();
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            decoder.readLong(),
+            decoder.readLong(),
+            decoder.readList(Limits.MAX_MEMBERS, MemberChange::decode),
+            decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
+            decoder.readInt(),
+            Parameters.decode(decoder));
+    checkSize(decoder.getOffset() - start);
+    return proposal;
+  }
+
+  private static void checkSize(int byteCount) {
+    Checks.checkRange("proposal size in bytes", byteCount, 0, MAX_BYTES);
+  }
+
+  /** Returns the bytes that a member signs with its vote key. */
+  public Bytes createMessage(Hash clusterId) {
+    return Domain.GOVERNANCE.createMessage(clusterId, this);
+  }
+
+  /**
+   * Checks everything but the expiry. It costs a pairing check for each changed member.
+   *
+   * @throws IllegalArgumentException if {@code epoch} must not adopt this proposal
+   */
+  public void verify(Epoch epoch) {
+    checkSize(toBytes().getLength());
+    Configuration current = epoch.getConfiguration();
+    Configuration next = current.applyProposal(this);
+    Checks.checkArgument(
+        !changedMembers.isEmpty()
+            || !removedMembers.isEmpty()
+            || committeeCount != current.committeeCount()
+            || !parameters.equals(current.parameters()),
+        "the proposal changes nothing");
+    // The others join late: they have to catch up or to reconnect first.
+    long continuingCount =
+        next.listActiveMembers().stream().filter(id -> next.hasSameReplica(id, current)).count();
+    int quorum = Quorums.getQuorum(next.listActiveMembers().size());
+    Checks.checkArgument(
+        continuingCount >= quorum,
+        "only %d replicas keep their keys and peer address, expected the new quorum of %d: split the proposal",
+        continuingCount,
+        quorum);
+    Member.checkDistinctKeys(next.listMembers());
+    changedMembers.forEach(change -> change.member().verifyPossession(epoch.getCrypto().bls()));
+  }
+
+  @Override
+  public void encode(Encoder encoder) {
+    encoder
+        .writeLong(configurationNumber)
+        .writeLong(expiresAtMs)
+        .writeList(changedMembers)
+        .writeList(removedMembers, Encoder::writeInt)
+        .writeInt(committeeCount)
+        .write(parameters);
+  }
+}
