@@ -387,6 +387,7 @@
                       <directory>${project.basedir}</directory>
                       <includes>
                         <include>tierlog</include>
+                        <include>packaging/bin/tierlog</include>
                         <include>.ci/run</include>
                         <include>model/check</include>
                         <include>**/*.sh</include>

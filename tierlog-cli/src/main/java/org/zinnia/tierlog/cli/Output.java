@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.PrintWriter;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.lab.json.Json;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,6 +13,10 @@ import picocli.CommandLine.Spec;
  * carries only the result, so that it is one JSON document; progress goes to standard error.
  */
 final class Output {
+  private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private long lastProgressNs = System.nanoTime();
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
 
@@ -29,6 +34,15 @@ final class Output {
     PrintWriter err = command.commandLine().getErr();
     err.println(message);
     err.flush();
+  }
+
+  /** Prints at most one message in 5 s, and none in a command that ends sooner. Thread-safe. */
+  synchronized void printPeriodicProgress(Supplier<String> message) {
+    long nowNs = System.nanoTime();
+    if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
+      lastProgressNs = nowNs;
+      printProgress(message.get());
+    }
   }
 
   /** Returns standard output, for a result that is streamed. The caller flushes it. */

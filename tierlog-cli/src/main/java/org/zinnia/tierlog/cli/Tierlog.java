@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.cli;
 
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.server.runtime.BuildInfo;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,6 +14,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tierlog",
     description = "A Byzantine fault tolerant ordered log.",
+    versionProvider = Tierlog.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class Tierlog {
   @Option(
@@ -20,6 +23,16 @@ public final class Tierlog {
       scope = ScopeType.INHERIT,
       description = "Print this help and exit.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Print the version and exit.")
+  boolean isVersionRequested;
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"tierlog " + BuildInfo.getVersion() + " on Java " + Runtime.version()};
+    }
+  }
 
   private Tierlog() {}
 
@@ -31,6 +44,11 @@ public final class Tierlog {
   public static CommandLine createCommandLine() {
     CommandLine root = new CommandLine(new Tierlog());
     root.addSubcommand(new DemoCommand());
+    root.addSubcommand(new KeygenCommand());
+    root.addSubcommand(new GenesisCommand());
+    root.addSubcommand(new ConfigCommand());
+    root.addSubcommand(new FormatCommand());
+    root.addSubcommand(new StartCommand());
     root.addSubcommand(new SubmitCommand());
     root.addSubcommand(new ReadCommand());
     root.addSubcommand(new VerifyCommand());
@@ -44,8 +62,17 @@ public final class Tierlog {
     // These settings reach only the subcommands that are already registered.
     ErrorReporter reporter = new ErrorReporter();
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Address.class, Tierlog::parseAddress)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(reporter)
         .setExecutionExceptionHandler(reporter);
+  }
+
+  private static Address parseAddress(String text) {
+    try {
+      return Address.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 }

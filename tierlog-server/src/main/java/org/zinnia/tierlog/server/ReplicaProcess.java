@@ -3,12 +3,12 @@ package org.zinnia.tierlog.server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.runtime.LineLogHandler;
+import org.zinnia.tierlog.server.runtime.LogEvent;
 
 /** Runs one replica as the whole job of a JVM: its logging, its signals and its exit code. */
 public final class ReplicaProcess {
@@ -30,7 +30,7 @@ public final class ReplicaProcess {
    */
   public static int run(ReplicaConfig config, ServerHooks hooks, Consumer<ReplicaServer> onStarted)
       throws InterruptedException {
-    LineLogHandler logHandler = LineLogHandler.install();
+    LineLogHandler logHandler = LineLogHandler.install(config.logFormat(), config.member());
     Logger logger = System.getLogger(ReplicaProcess.class.getName());
     // Leak detection records a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
@@ -87,8 +87,8 @@ public final class ReplicaProcess {
 
   private static void stopServer(ReplicaServer server, LineLogHandler logHandler) {
     server.close();
-    // The JDK's own shutdown hook has already detached the handler from the loggers.
-    logHandler.publish(
-        new LogRecord(Level.INFO, "stopped at height " + server.getStatus().checkpoint().height()));
+    long height = server.getStatus().checkpoint().height();
+    logHandler.publishAtShutdown(
+        new LogEvent("stopped", "stopped at height " + height, Map.of("height", height)));
   }
 }

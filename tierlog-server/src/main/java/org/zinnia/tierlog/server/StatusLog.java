@@ -1,47 +1,72 @@
 package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger;
-import java.lang.System.Logger.Level;
+import java.util.Map;
 import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.server.runtime.LogEvent;
 
-/** Logs one line for each change of a replica's state that an operator cares about. */
+/** Logs one event for each change of a replica's state that an operator cares about. */
 final class StatusLog {
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
 
   private StatusLog() {}
 
   static void logChanges(ReplicaStatus before, ReplicaStatus after) {
+    int lane = after.lane();
+    long height = after.checkpoint().height();
     if (after.epoch() != before.epoch()) {
-      logLine("entered epoch " + after.epoch() + " in the committee of lane " + after.lane());
+      logEvent(
+          "epoch",
+          "entered epoch " + after.epoch() + " in the committee of lane " + lane,
+          Map.of("epoch", after.epoch(), "lane", lane));
     }
     if (!after.topLayerView().equals(before.topLayerView())) {
-      logLine(
+      logEvent(
+          "top_layer_view",
           "tier 2 entered view "
               + after.topLayerView()
               + ", led by member "
-              + after.topLayerLeader());
+              + after.topLayerLeader(),
+          Map.of("round", after.topLayerView().round(), "leader", after.topLayerLeader()));
     }
     if (getLaneLeader(after) != getLaneLeader(before)) {
-      logLine("lane " + after.lane() + " is led by member " + getLaneLeader(after));
+      logEvent(
+          "lane_leader",
+          "lane " + lane + " is led by member " + getLaneLeader(after),
+          Map.of("lane", lane, "leader", getLaneLeader(after)));
     }
-    if (after.missingBlockCount() > before.missingBlockCount()) {
-      logLine(
+    for (int suspended : after.suspendedLanes()) {
+      if (!before.suspendedLanes().contains(suspended)) {
+        logEvent(
+            "lane_suspended",
+            "lane " + suspended + " is suspended for the rest of the epoch",
+            Map.of("lane", suspended));
+      }
+    }
+    long missingCount = after.missingBlockCount();
+    if (missingCount > before.missingBlockCount()) {
+      logEvent(
+          "snapshot_installed",
           "installed a snapshot and reached height "
-              + after.checkpoint().height()
+              + height
               + ", with "
-              + after.missingBlockCount()
-              + " blocks to backfill");
-    } else if (after.missingBlockCount() == 0 && before.missingBlockCount() > 0) {
-      logLine("backfill is complete");
+              + missingCount
+              + " blocks to backfill",
+          Map.of("height", height, "missing_blocks", missingCount));
+    } else if (missingCount == 0 && before.missingBlockCount() > 0) {
+      logEvent("backfill_complete", "backfill is complete", Map.of());
     }
     if (after.isActive() != before.isActive()) {
-      logLine(
-          describeRecovery(after.isActive())
-              + " in tier 2 at height "
-              + after.checkpoint().height());
+      logEvent(
+          "top_layer_recovery",
+          describeRecovery(after.isActive()) + " in tier 2 at height " + height,
+          Map.of("active", after.isActive(), "height", height));
     }
     if (after.isLaneActive() != before.isLaneActive()) {
-      logLine(describeRecovery(after.isLaneActive()) + " in lane " + after.lane());
+      logEvent(
+          "lane_recovery",
+          describeRecovery(after.isLaneActive()) + " in lane " + lane,
+          Map.of("active", after.isLaneActive(), "lane", lane));
     }
   }
 
@@ -53,7 +78,7 @@ final class StatusLog {
     return isActive ? "recovered" : "recovering";
   }
 
-  private static void logLine(String line) {
-    LOGGER.log(Level.INFO, line);
+  private static void logEvent(String name, String message, Map<String, Object> fields) {
+    new LogEvent(name, message, fields).log(LOGGER);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.lab.cluster.ProcessId.Signal;
+import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** Brings a lab's replicas on this machine up and down. */
 public final class LabLauncher {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.zinnia.tierlog.lab.cluster.ProcessId.Signal;
 import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /**
  * Starts, signals and stops the replica processes of a lab on this machine. All state is in the lab
@@ -121,7 +122,7 @@ public final class ReplicaProcesses {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(replica.getLogFile().toFile()));
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    JvmSizing.ENVIRONMENT.forEach(builder.environment()::putIfAbsent);
     Process process = builder.start();
     try {
       Optional<ProcessId> id = ProcessId.findProcess(process.pid());

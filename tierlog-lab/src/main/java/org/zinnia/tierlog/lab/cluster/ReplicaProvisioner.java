@@ -40,9 +40,11 @@ public final class ReplicaProvisioner {
             member,
             replica.root().relativize(lab.getGenesisFile()),
             replica.root().relativize(replica.getKeyDirectory()),
-            configuredPath,
+            configuredPath)
+        .withListenAddresses(
             chooseListenAddress(description.peerAddress()),
-            chooseListenAddress(description.clientAddress()))
+            chooseListenAddress(description.clientAddress()),
+            null)
         .write(replica.getConfigFile());
   }
 

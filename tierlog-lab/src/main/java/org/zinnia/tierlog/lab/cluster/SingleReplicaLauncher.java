@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** Starts one replica of a new lab, whose other members never run. */
 public final class SingleReplicaLauncher {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
@@ -15,6 +16,30 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
  * must be established outside tierlog, by comparing {@link #computeFingerprint}.
  */
 public record MemberDescriptor(Member member, Bytes signature) {
+  /** Other members see these values in terminals and logs, and compare them by eye. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,253}");
+
+  public MemberDescriptor {
+    for (String name : List.of(member.name(), member.region())) {
+      Checks.checkArgument(
+          NAME.matcher(name).matches(),
+          "invalid name or region: expected 1 to 64 of A-Z a-z 0-9 . _ -, starting with a letter or digit");
+    }
+    for (Address address : List.of(member.peerAddress(), member.clientAddress())) {
+      Checks.checkArgument(
+          HOST.matcher(address.host()).matches(),
+          "an address of member %s has an invalid host, expected a DNS name or an IP address",
+          member.name());
+    }
+    Checks.checkArgument(
+        !member.peerAddress().equals(member.clientAddress()),
+        "member %s has %s as both its peer and its client address",
+        member.name(),
+        member.peerAddress());
+  }
+
   /** Signs {@code member} with the private half of its vote key. */
   public static MemberDescriptor sign(Member member, Signer voteSigner) {
     Checks.checkArgument(
@@ -25,7 +50,7 @@ public record MemberDescriptor(Member member, Bytes signature) {
   }
 
   /** Returns a digest of every component of the member. */
-  public Hash computeFingerprint() {
+  public static Hash computeFingerprint(Member member) {
     return Domain.MEMBER_DESCRIPTOR.computeHash(member);
   }
 

@@ -2,6 +2,8 @@ package org.zinnia.tierlog.server.config;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -11,8 +13,15 @@ import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -24,13 +33,18 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.KeyFile.Kind;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
-/** Creates a member's private keys and its entry for the genesis. Thread-safe. */
+/**
+ * Creates key directories. One holds a member's private keys and the signed descriptor of their
+ * public halves, and its keys never change: an update makes a new directory. Thread-safe.
+ */
 public final class KeyGenerator {
   /**
    * RFC 5280's value for "no expiry". A certificate is valid for as long as the genesis pins it.
@@ -41,40 +55,128 @@ public final class KeyGenerator {
 
   private KeyGenerator() {}
 
-  /**
-   * Writes one {@link KeyFile} of each kind to {@code keyDirectory}, which it creates if needed.
-   */
+  /** Returns the public descriptor's file in a key directory. */
+  public static Path resolveDescriptorFile(Path keyDirectory) {
+    return keyDirectory.resolve("member.json");
+  }
+
+  /** Creates a key directory, which must be missing or empty, with new keys of every kind. */
   public static Member generateMember(MemberProfile profile, Path keyDirectory, Crypto crypto)
       throws IOException {
-    Bytes voteSecret = generateSecret();
-    Bytes replySecret = generateSecret();
-    Bytes clientSecret = generateSecret();
-    KeyPair tlsKeys = generateTlsKeys();
+    Map<Kind, Bytes> secrets = new EnumMap<>(Kind.class);
+    secrets.put(Kind.VOTE, generateSecret());
+    secrets.put(Kind.REPLY, generateSecret());
+    Bytes certificate = generateTlsIdentity(profile, secrets);
+    List<Bytes> clientKeys = List.of(generateClientKey(secrets, crypto));
+    return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
+  }
+
+  /**
+   * Creates the successor of {@code sourceDirectory}, which stays unchanged. Keys that are not
+   * rotated are copied, except for a client key that is kept elsewhere. A new client host needs a
+   * new TLS key, since the certificate names the host.
+   */
+  public static Member updateMember(
+      Path sourceDirectory,
+      MemberProfile profile,
+      Set<KeyChange> changes,
+      Path keyDirectory,
+      Crypto crypto)
+      throws IOException {
+    Member source =
+        MemberDescriptorFile.read(resolveDescriptorFile(sourceDirectory), crypto.bls()).member();
+    boolean rotatesReplicaKeys = changes.contains(KeyChange.ROTATE_REPLICA_KEYS);
+    Map<Kind, Bytes> secrets = new EnumMap<>(Kind.class);
+    for (Kind kind : List.of(Kind.VOTE, Kind.REPLY)) {
+      secrets.put(kind, rotatesReplicaKeys ? generateSecret() : readKey(sourceDirectory, kind));
+    }
+    Bytes certificate = source.tlsCertificate();
+    if (rotatesReplicaKeys
+        || !profile.clientAddress().host().equals(source.clientAddress().host())) {
+      certificate = generateTlsIdentity(profile, secrets);
+    } else {
+      secrets.put(Kind.TLS, readKey(sourceDirectory, Kind.TLS));
+    }
+    List<Bytes> clientKeys = new ArrayList<>(source.clientKeys());
+    if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
+      clientKeys.add(generateClientKey(secrets, crypto));
+    } else if (Files.exists(Kind.CLIENT.resolveFile(sourceDirectory))) {
+      secrets.put(Kind.CLIENT, readKey(sourceDirectory, Kind.CLIENT));
+    }
+    if (changes.contains(KeyChange.RETIRE_CLIENT_KEYS)) {
+      clientKeys = List.of(clientKeys.getLast());
+    }
+    return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
+  }
+
+  /** The descriptor is written last, so that no published key lacks its secret after a crash. */
+  private static Member writeKeyDirectory(
+      Path keyDirectory,
+      MemberProfile profile,
+      Map<Kind, Bytes> secrets,
+      Bytes certificate,
+      List<Bytes> clientKeys,
+      Crypto crypto)
+      throws IOException {
+    Bytes voteSecret = Objects.requireNonNull(secrets.get(Kind.VOTE));
+    Signer voteSigner = crypto.bls().createSigner(voteSecret);
     Member member =
         new Member(
             profile.name(),
             profile.region(),
             profile.peerAddress(),
             profile.clientAddress(),
-            crypto.bls().createSigner(voteSecret).getPublicKey(),
+            voteSigner.getPublicKey(),
             crypto.bls().provePossession(voteSecret),
-            crypto.ed25519().createSigner(replySecret).getPublicKey(),
-            createCertificate(profile, tlsKeys),
-            List.of(crypto.ed25519().createSigner(clientSecret).getPublicKey()),
+            crypto
+                .ed25519()
+                .createSigner(Objects.requireNonNull(secrets.get(Kind.REPLY)))
+                .getPublicKey(),
+            certificate,
+            clientKeys,
             profile.accountCount(),
             profile.openingBalance());
-    Files.createDirectories(
-        keyDirectory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    writeKey(keyDirectory, Kind.VOTE, voteSecret);
-    writeKey(keyDirectory, Kind.REPLY, replySecret);
-    writeKey(keyDirectory, Kind.CLIENT, clientSecret);
-    writeKey(keyDirectory, Kind.TLS, Bytes.wrap(tlsKeys.getPrivate().getEncoded()));
+    MemberDescriptor descriptor = MemberDescriptor.sign(member, voteSigner);
+    createEmptyDirectory(keyDirectory);
+    for (Map.Entry<Kind, Bytes> secret : secrets.entrySet()) {
+      KeyFile.write(secret.getKey().resolveFile(keyDirectory), secret.getKey(), secret.getValue());
+    }
+    try (FileChannel directory = FileChannel.open(keyDirectory)) {
+      directory.force(true);
+    }
+    MemberDescriptorFile.write(resolveDescriptorFile(keyDirectory), descriptor);
     return member;
   }
 
-  private static void writeKey(Path keyDirectory, Kind kind, Bytes secret) throws IOException {
-    KeyFile.write(kind.resolveFile(keyDirectory), kind, secret);
+  private static void createEmptyDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try (Stream<Path> files = Files.list(directory)) {
+      Optional<Path> file = files.findAny();
+      if (file.isPresent()) {
+        throw new FileAlreadyExistsException(file.get().toString());
+      }
+    }
+  }
+
+  private static Bytes readKey(Path keyDirectory, Kind kind) throws IOException {
+    return KeyFile.read(kind.resolveFile(keyDirectory), kind);
+  }
+
+  /** Adds the secret to {@code secrets}, and returns the public key. */
+  private static Bytes generateClientKey(Map<Kind, Bytes> secrets, Crypto crypto) {
+    Bytes secret = generateSecret();
+    secrets.put(Kind.CLIENT, secret);
+    return crypto.ed25519().createSigner(secret).getPublicKey();
+  }
+
+  /** Adds the private key to {@code secrets}, and returns the certificate. */
+  private static Bytes generateTlsIdentity(MemberProfile profile, Map<Kind, Bytes> secrets)
+      throws IOException {
+    KeyPair keys = generateTlsKeys();
+    secrets.put(Kind.TLS, Bytes.wrap(keys.getPrivate().getEncoded()));
+    return createCertificate(profile, keys);
   }
 
   private static Bytes generateSecret() {

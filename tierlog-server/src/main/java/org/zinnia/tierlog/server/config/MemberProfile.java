@@ -10,4 +10,14 @@ public record MemberProfile(
     Address peerAddress,
     Address clientAddress,
     int accountCount,
-    long openingBalance) {}
+    long openingBalance) {
+  public static MemberProfile copyOf(Member member) {
+    return new MemberProfile(
+        member.name(),
+        member.region(),
+        member.peerAddress(),
+        member.clientAddress(),
+        member.accountCount(),
+        member.openingBalance());
+  }
+}

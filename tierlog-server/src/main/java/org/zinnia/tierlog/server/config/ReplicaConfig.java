@@ -5,10 +5,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.server.runtime.LogFormat;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,31 +22,42 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * One replica's local settings, kept in a TOML file. Everything that replicas must agree on is in
  * the genesis instead.
  *
- * @param member the replica's index in the genesis
+ * @param member the replica's member id
+ * @param nextKeyDirectory the keys that replace those of {@code keyDirectory} in a rotation
  * @param peerListenAddress null to listen on the member's peer address in the genesis
  * @param clientListenAddress null to listen on the member's client address in the genesis
+ * @param monitoringListenAddress null to serve no metrics and no health checks
  */
 public record ReplicaConfig(
     int member,
     Path genesisFile,
     Path keyDirectory,
+    @Nullable Path nextKeyDirectory,
     Path dataDirectory,
     @Nullable Address peerListenAddress,
-    @Nullable Address clientListenAddress) {
+    @Nullable Address clientListenAddress,
+    @Nullable Address monitoringListenAddress,
+    LogFormat logFormat) {
   private static final String MEMBER = "member";
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
+  private static final String NEXT_KEY_DIRECTORY = "next_key_directory";
   private static final String DATA_DIRECTORY = "data_directory";
   private static final String PEER_LISTEN_ADDRESS = "peer_listen_address";
   private static final String CLIENT_LISTEN_ADDRESS = "client_listen_address";
+  private static final String MONITORING_LISTEN_ADDRESS = "monitoring_listen_address";
+  private static final String LOG_FORMAT = "log_format";
   private static final List<String> KEYS =
       List.of(
           MEMBER,
           GENESIS_FILE,
           KEY_DIRECTORY,
+          NEXT_KEY_DIRECTORY,
           DATA_DIRECTORY,
           PEER_LISTEN_ADDRESS,
-          CLIENT_LISTEN_ADDRESS);
+          CLIENT_LISTEN_ADDRESS,
+          MONITORING_LISTEN_ADDRESS,
+          LOG_FORMAT);
   private static final int MAX_FILE_BYTES = 64 << 10;
   private static final TomlMapper MAPPER = new TomlMapper();
 
@@ -52,7 +67,34 @@ public record ReplicaConfig(
 
   /** Creates a config that listens on the member's addresses in the genesis. */
   public ReplicaConfig(int member, Path genesisFile, Path keyDirectory, Path dataDirectory) {
-    this(member, genesisFile, keyDirectory, dataDirectory, null, null);
+    this(member, genesisFile, keyDirectory, null, dataDirectory, null, null, null, LogFormat.TEXT);
+  }
+
+  public ReplicaConfig withListenAddresses(
+      @Nullable Address peer, @Nullable Address client, @Nullable Address monitoring) {
+    return new ReplicaConfig(
+        member,
+        genesisFile,
+        keyDirectory,
+        nextKeyDirectory,
+        dataDirectory,
+        peer,
+        client,
+        monitoring,
+        logFormat);
+  }
+
+  public ReplicaConfig withKeyDirectories(Path current, @Nullable Path next) {
+    return new ReplicaConfig(
+        member,
+        genesisFile,
+        current,
+        next,
+        dataDirectory,
+        peerListenAddress,
+        clientListenAddress,
+        monitoringListenAddress,
+        logFormat);
   }
 
   /**
@@ -61,6 +103,7 @@ public record ReplicaConfig(
    * @throws IllegalArgumentException if the content is invalid; the message names the file and key
    */
   public static ReplicaConfig read(Path file) throws IOException {
+    Checks.checkArgument(!Files.isDirectory(file), "config file %s is a directory", file);
     Checks.checkRange("size in bytes of config file " + file, Files.size(file), 0, MAX_FILE_BYTES);
     String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     try {
@@ -83,14 +126,19 @@ public record ReplicaConfig(
             .put(MEMBER, member)
             .put(GENESIS_FILE, genesisFile.toString())
             .put(KEY_DIRECTORY, keyDirectory.toString())
-            .put(DATA_DIRECTORY, dataDirectory.toString());
-    if (peerListenAddress != null) {
-      table.put(PEER_LISTEN_ADDRESS, peerListenAddress.toString());
-    }
-    if (clientListenAddress != null) {
-      table.put(CLIENT_LISTEN_ADDRESS, clientListenAddress.toString());
-    }
+            .put(DATA_DIRECTORY, dataDirectory.toString())
+            .put(LOG_FORMAT, logFormat.name().toLowerCase(Locale.ROOT));
+    putOptional(table, NEXT_KEY_DIRECTORY, nextKeyDirectory);
+    putOptional(table, PEER_LISTEN_ADDRESS, peerListenAddress);
+    putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
+    putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
     Files.writeString(file, MAPPER.writeValueAsString(table));
+  }
+
+  private static void putOptional(ObjectNode table, String key, @Nullable Object value) {
+    if (value != null) {
+      table.put(key, value.toString());
+    }
   }
 
   private static ReplicaConfig parseTable(JsonNode table, Path file) {
@@ -103,9 +151,12 @@ public record ReplicaConfig(
         member.intValue(),
         file.resolveSibling(getString(table, GENESIS_FILE)),
         file.resolveSibling(getString(table, KEY_DIRECTORY)),
+        findValue(table, NEXT_KEY_DIRECTORY, file::resolveSibling).orElse(null),
         file.resolveSibling(getString(table, DATA_DIRECTORY)),
-        findAddress(table, PEER_LISTEN_ADDRESS),
-        findAddress(table, CLIENT_LISTEN_ADDRESS));
+        findValue(table, PEER_LISTEN_ADDRESS, Address::parse).orElse(null),
+        findValue(table, CLIENT_LISTEN_ADDRESS, Address::parse).orElse(null),
+        findValue(table, MONITORING_LISTEN_ADDRESS, Address::parse).orElse(null),
+        findValue(table, LOG_FORMAT, LogFormat::parse).orElse(LogFormat.TEXT));
   }
 
   private static JsonNode getValue(JsonNode table, String key) {
@@ -123,13 +174,13 @@ public record ReplicaConfig(
     return value.stringValue();
   }
 
-  private static @Nullable Address findAddress(JsonNode table, String key) {
+  private static <T> Optional<T> findValue(JsonNode table, String key, Function<String, T> parser) {
     if (!table.has(key)) {
-      return null;
+      return Optional.empty();
     }
     String text = getString(table, key);
     try {
-      return Address.parse(text);
+      return Optional.of(parser.apply(text));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(key + ": " + e.getMessage(), e);
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.server.runtime.LogFormat;
 
 class ReplicaConfigTest {
   private static final String TEXT =
@@ -45,7 +46,15 @@ class ReplicaConfigTest {
     Path unusual = directory.resolve("it's \"quoted\"");
     ReplicaConfig config =
         new ReplicaConfig(
-            7, unusual, unusual, unusual, new Address("0.0.0.0", 7000), new Address("node7", 7001));
+            7,
+            unusual,
+            unusual,
+            directory.resolve("next"),
+            unusual,
+            new Address("0.0.0.0", 7000),
+            new Address("node7", 7001),
+            new Address("127.0.0.1", 7002),
+            LogFormat.JSON);
     config.write(directory.resolve("replica.toml"));
 
     assertThat(ReplicaConfig.read(directory.resolve("replica.toml"))).isEqualTo(config);
@@ -63,6 +72,7 @@ class ReplicaConfigTest {
           member = 2 | member = | line 1
           "keys" | 5 | key_directory is 5, expected a non-empty string
           member = 2 | 'member = 2\npeer_listen_address = "x"' | peer_listen_address: address is "x"
+          member = 2 | 'member = 2\nlog_format = "xml"' | log_format: "xml" is unknown
           member = 2 | 'member = 2\nmember = 3' | Duplicate key
           """)
   void namesTheFileAndTheCauseOfAnError(String original, String replacement, String expected) {

@@ -1,11 +1,18 @@
-package org.zinnia.tierlog.lab.cluster;
+package org.zinnia.tierlog.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 
-/** Divides a machine among the JVMs of its replicas. */
-record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
+/**
+ * The settings of every replica's JVM, in the lab and under {@code tierlog start}. It divides a
+ * machine among its replicas.
+ */
+public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
+  /** Each glibc arena keeps its own freed memory, and the default is eight per core. */
+  public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
+
   /** The rest is for each JVM's code and native memory, the page cache and the load generator. */
   private static final double HEAP_SHARE = 0.5;
 
@@ -20,14 +27,25 @@ record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
    */
   private static final int MAX_OPTIMISED_REPLICAS_PER_CORE = 3;
 
-  static JvmSizing measureMachine(int replicaCount) {
+  /**
+   * Prints the settings of a machine's only replica, one per line, for the launcher: environment
+   * variables, then options.
+   */
+  public static void main(String[] arguments) {
+    ENVIRONMENT.forEach(
+        (name, value) ->
+            System.out.println(name + "=" + System.getenv().getOrDefault(name, value)));
+    measureMachine(1).createOptions().forEach(System.out::println);
+  }
+
+  public static JvmSizing measureMachine(int replicaCount) {
     return new JvmSizing(
         Runtime.getRuntime().availableProcessors(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
         replicaCount);
   }
 
-  List<String> createOptions() {
+  public List<String> createOptions() {
     long heapMib =
         Math.clamp(
             (long) (HEAP_SHARE * (memoryBytes >> 20) / replicaCount), MIN_HEAP_MIB, MAX_HEAP_MIB);

@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Writes tierlog-VERSION-linux-x86_64.tar.gz and its checksum. `./tierlog package` runs it.
+# Usage: build-tarball.sh JDK_HOME LIB_DIRECTORY OUTPUT_DIRECTORY
+set -euo pipefail
+shopt -s inherit_errexit
+
+# Loaded by name, so jdeps does not find them: jcmd, and the flight recorder.
+readonly DIAGNOSTIC_MODULES=jdk.jcmd,jdk.jfr
+
+jdk_home=$1 lib_directory=$2 output_directory=$3
+root_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
+
+cli_jars=("$lib_directory"/tierlog-cli-*.jar)
+version=$(basename "${cli_jars[0]}" .jar)
+name=tierlog-${version#tierlog-cli-}
+tarball=$name-linux-x86_64.tar.gz
+
+mkdir -p "$output_directory"
+staging_directory=$(mktemp -d "$output_directory/staging.XXXXXX")
+trap 'rm -rf "$staging_directory"' EXIT
+home_directory=$staging_directory/$name
+
+mkdir -p "$home_directory/lib"
+cp "$lib_directory"/*.jar "$home_directory/lib"
+cp -r "$root_directory"/{packaging/bin,deploy,docs,networks,scenarios} \
+  "$root_directory"/{README.md,CHANGELOG.md,LICENSE} "$home_directory"
+
+echo "tierlog: linking the Java runtime" >&2
+modules=$("$jdk_home/bin/jdeps" --print-module-deps --ignore-missing-deps --multi-release base \
+  "$home_directory"/lib/*.jar)
+"$jdk_home/bin/jlink" --add-modules "$modules,$DIAGNOSTIC_MODULES" --no-header-files \
+  --no-man-pages --generate-cds-archive --output "$home_directory/runtime" >&2
+
+echo "tierlog: compressing" >&2
+tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX \
+  --file "$staging_directory/$tarball" --directory "$staging_directory" "$name"
+mv "$staging_directory/$tarball" "$output_directory"
+(cd "$output_directory" && sha256sum "$tarball" >"$tarball.sha256")
+echo "$output_directory/$tarball"

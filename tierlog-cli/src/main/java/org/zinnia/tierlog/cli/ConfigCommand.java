@@ -1,0 +1,41 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.server.config.ConfigValidator;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tierlog config}. */
+@Command(
+    name = "config",
+    description = "Work with a replica's config file.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = ConfigCommand.Validate.class)
+final class ConfigCommand {
+  /** {@code tierlog config validate}. */
+  @Command(
+      name = "validate",
+      description = "Check the config file, the genesis and the keys, and change nothing.")
+  static final class Validate implements Callable<Integer> {
+    record Result(int member, String clusterId) {}
+
+    @Mixin ConfigOption configOption = new ConfigOption();
+    @Mixin Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException {
+      ReplicaConfig config = configOption.readConfig();
+      Genesis genesis = GenesisFile.read(config.genesisFile());
+      ConfigValidator.validateKeys(config, genesis);
+      Result result = new Result(config.member(), genesis.computeClusterId().toHex());
+      output.printResult(
+          result,
+          () -> "valid: member %d of cluster %s".formatted(result.member(), result.clusterId()));
+      return ExitCodes.SUCCESS;
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
+import tools.jackson.databind.JsonNode;
+
+class FoundingCommandsTest {
+  private static final List<String> NAMES = List.of("d", "b", "a", "c");
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void generateKeys() {
+    for (String name : NAMES) {
+      runKeygen(
+              name,
+              "--name "
+                  + name
+                  + " --peer-address "
+                  + name
+                  + ".test:1 --client-address "
+                  + name
+                  + ".test:2")
+          .assertSuccess();
+    }
+  }
+
+  @Test
+  void theGenesisDependsOnTheSeedButNotOnTheOrderOfDescriptors() throws IOException {
+    JsonNode first = runGenesis("first", "x", NAMES).parseJson();
+    runGenesis("second", "x", NAMES.reversed()).assertSuccess();
+
+    assertThat(directory.resolve("second")).hasSameBinaryContentAs(directory.resolve("first"));
+    assertThat(first.get("members").findValuesAsString("name")).containsExactly("a", "b", "c", "d");
+    runGenesis("third", "y", NAMES).assertSuccess();
+    assertThat(GenesisFile.read(directory.resolve("third")).seed())
+        .isNotEqualTo(GenesisFile.read(directory.resolve("first")).seed());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --name A --peer-address e.test:1 --client-address e.test:2 | have the same name
+          --name e --peer-address a.test:2 --client-address e.test:2 | a and e have the same address
+          --name e --peer-address a.test:3 --client-address a.test:4 --from DIRECTORY/a | e repeats a replica key
+          """)
+  void theGenesisRejectsMembersThatShareAValue(String options, String expectedMessage) {
+    runKeygen("e", options).assertSuccess();
+    runGenesis("genesis.json", "x", List.of("a", "b", "c", "e"))
+        .assertInvalidInput(expectedMessage);
+    assertThat(directory.resolve("genesis.json")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --name e | needs --name, --region, --peer-address and --client-address
+          --name e --peer-address e --client-address e:2 | expected host:port
+          --name e/1 --peer-address e:1 --client-address e:2 | invalid name or region
+          --name e --peer-address http://e:1 --client-address e:2 | invalid host
+          --name e --peer-address e:1 --client-address e:1 | both its peer and its client address
+          --rotate replica | need --from
+          --from DIRECTORY/a --opening-balance 5 | cannot change with --from
+          """)
+  void keygenWritesNothingForInvalidOptions(String options, String expectedMessage) {
+    runKeygen("e", options).assertInvalidInput(expectedMessage);
+    assertThat(directory.resolve("e")).doesNotExist();
+  }
+
+  @Test
+  void keygenNeverReplacesAKeyDirectory() throws IOException {
+    Member before = readMember("a");
+    runKeygen("a", "--from DIRECTORY/a --rotate replica").assertInvalidInput("already exists");
+    assertThat(readMember("a")).isEqualTo(before);
+  }
+
+  @Test
+  void aRotationReplacesOnlyTheNamedKeys() throws IOException {
+    runKeygen("a2", "--from DIRECTORY/a --rotate replica").assertSuccess();
+    runKeygen("a3", "--from DIRECTORY/a2 --rotate client").assertSuccess();
+    runKeygen("a4", "--from DIRECTORY/a3 --retire-client-keys").assertSuccess();
+    Member first = readMember("a");
+    Member second = readMember("a2");
+    Member third = readMember("a3");
+
+    assertThat(listReplicaKeys(second)).doesNotContainAnyElementsOf(listReplicaKeys(first));
+    assertThat(second.clientKeys()).isEqualTo(first.clientKeys());
+    assertThat(listReplicaKeys(third)).isEqualTo(listReplicaKeys(second));
+    Bytes newClientKey =
+        Crypto.createNative()
+            .ed25519()
+            .createSigner(KeyFile.read(directory.resolve("a4/client.key"), KeyFile.Kind.CLIENT))
+            .getPublicKey();
+    assertThat(third.clientKeys()).containsExactly(first.clientKeys().getFirst(), newClientKey);
+    assertThat(readMember("a4").clientKeys()).containsExactly(newClientKey);
+  }
+
+  @Test
+  void formatRequiresTheAgreedClusterIdAndRunsOnce() throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    Path config = writeConfig(0, "a");
+
+    runCommand("format --config %s --cluster-id 00", config)
+        .assertInvalidInput("has cluster id " + clusterId);
+    assertThat(directory.resolve("data")).doesNotExist();
+    runCommand("format --config %s --cluster-id %s", config, clusterId).assertSuccess();
+    Files.move(directory.resolve("data"), directory.resolve("lost-disk"));
+    runCommand("format --config %s --cluster-id %s", config, clusterId)
+        .assertInvalidInput("has formatted before");
+    assertThat(directory.resolve("data")).doesNotExist();
+  }
+
+  @Test
+  void validateAcceptsOnlyTheMembersOwnKeys() throws IOException {
+    runGenesis("genesis.json", "x", NAMES).assertSuccess();
+
+    runCommand("config validate --config %s", writeConfig(1, "b")).assertSuccess();
+    runCommand("config validate --config %s", writeConfig(1, "a"))
+        .assertInvalidInput("does not match");
+  }
+
+  private CommandResult runKeygen(String keyDirectory, String options) {
+    return runCommand(
+        "keygen --dir %s --region east %s",
+        directory.resolve(keyDirectory), options.replace("DIRECTORY", directory.toString()));
+  }
+
+  private CommandResult runGenesis(String file, String seed, List<String> keyDirectories) {
+    return runCommand(
+        "genesis --json --name test --round-trip-ms 10 --out %s --seed %s %s",
+        directory.resolve(file),
+        seed,
+        keyDirectories.stream()
+            .map(name -> directory.resolve(name, "member.json").toString())
+            .collect(Collectors.joining(" ")));
+  }
+
+  private Member readMember(String keyDirectory) throws IOException {
+    return MemberDescriptorFile.read(
+            directory.resolve(keyDirectory, "member.json"), Crypto.createNative().bls())
+        .member();
+  }
+
+  private static List<Bytes> listReplicaKeys(Member member) {
+    return List.of(member.voteKey(), member.replyKey(), member.tlsCertificate());
+  }
+
+  private Path writeConfig(int member, String keyDirectory) throws IOException {
+    Path file = directory.resolve("replica.toml");
+    new ReplicaConfig(member, Path.of("genesis.json"), Path.of(keyDirectory), Path.of("data"))
+        .write(file);
+    return file;
+  }
+}

@@ -1,0 +1,11 @@
+package org.zinnia.tierlog.server.config;
+
+/** What {@link KeyGenerator#updateMember} does to a member's keys. */
+public enum KeyChange {
+  /** Replaces the vote, reply and TLS keys. */
+  ROTATE_REPLICA_KEYS,
+  /** Lists a new client key after the existing ones, which stay valid. */
+  ADD_CLIENT_KEY,
+  /** Lists only the newest client key. */
+  RETIRE_CLIENT_KEYS
+}
