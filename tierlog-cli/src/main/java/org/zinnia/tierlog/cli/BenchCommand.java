@@ -30,10 +30,11 @@ import picocli.CommandLine.Parameters;
       "tierlog bench --lab DIR --rate R --duration-s T [OPTIONS]",
       "   or: tierlog bench --lab DIR --trace FILE [OPTIONS]",
       "   or: tierlog bench merge FILE... [--json]",
+      "   or: tierlog bench stages --lab DIR [--json]",
       "   or: tierlog bench ingest [OPTIONS]"
     },
     sortOptions = false,
-    subcommands = {BenchCommand.Merge.class, BenchIngestCommand.class})
+    subcommands = {BenchCommand.Merge.class, BenchIngestCommand.class, BenchStagesCommand.class})
 final class BenchCommand implements Callable<Integer> {
   /** Catches a time in milliseconds, for which the run would wait for millennia. */
   private static final long MAX_START_DELAY_S = 24 * 3600;

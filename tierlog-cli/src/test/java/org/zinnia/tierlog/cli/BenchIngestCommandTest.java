@@ -1,10 +1,9 @@
 package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -14,25 +13,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Runs a real replica process. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class BenchIngestCommandTest {
-  private final StringWriter out = new StringWriter();
-  private final StringWriter err = new StringWriter();
-
   @TempDir Path directory;
 
   @Test
   void theReplicaVotesForEveryScriptedInstructionAndTheLabIsDeleted() throws IOException {
-    int exitCode =
+    JsonNode result =
         runIngest(
-            "--members 50 --accounts 1000 --cores 1 --rate 4000 --bundle-instructions 10"
-                + " --warm-up-s 1 --duration-s 1 --json");
+                "--members 50 --accounts 1000 --cores 1 --rate 4000 --bundle-instructions 10"
+                    + " --warm-up-s 1 --duration-s 1 --json")
+            .parseJson();
 
-    assertThat(exitCode).as(err.toString()).isEqualTo(ExitCodes.SUCCESS);
-    JsonNode result = new JsonMapper().readTree(out.toString());
     assertThat(result.get("instruction_count").asLong()).isPositive();
     assertThat(result.get("instruction_count").asLong() % 10).isZero();
     assertThat(result.get("cpu_us_per_instruction").asDouble()).isPositive();
@@ -52,14 +46,10 @@ class BenchIngestCommandTest {
         "--cores 1 --payload-bytes 100000 | --bundle-instructions is 100, expected 1 to 10"
       })
   void wrongUsageExitsWithTwoAndNamesTheOption(String options, String message) {
-    assertThat(runIngest(options)).isEqualTo(ExitCodes.INVALID_INPUT);
-    assertThat(err.toString()).contains(message);
+    runIngest(options).assertInvalidInput(message);
   }
 
-  private int runIngest(String options) {
-    return Tierlog.createCommandLine()
-        .setOut(new PrintWriter(out))
-        .setErr(new PrintWriter(err))
-        .execute(("bench ingest --dir " + directory + " " + options).split(" ", -1));
+  private CommandResult runIngest(String options) {
+    return runCommand("bench ingest --dir %s %s", directory, options);
   }
 }

@@ -85,7 +85,7 @@ public final class ReplicaServer implements AutoCloseable {
       workers =
           addResource(
               new ReplicaWorkers(
-                  epoch.getGenesis(), store, protocol, service, lifecycle, readThreadCount));
+                  epoch.getGenesis(), store, protocol, service, lifecycle, hooks, readThreadCount));
       Network network = hooks.decorateNetwork(transport);
       protocol.startReplica(
           (nowMs, wallClockMs) ->

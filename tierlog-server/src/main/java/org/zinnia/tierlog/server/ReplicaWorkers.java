@@ -26,6 +26,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final WorkerPool readPool;
   private final Lifecycle lifecycle;
   private final LogService service;
+  private final ServerHooks hooks;
   private final LogExecutor executor;
   private final CoalescingTask syncTask;
   private final CoalescingTask executionTask;
@@ -36,10 +37,12 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
       ProtocolThread protocol,
       LogService service,
       Lifecycle lifecycle,
+      ServerHooks hooks,
       int readThreadCount) {
     this.readPool = new WorkerPool("peer-read", readThreadCount, MAX_QUEUED_PEER_READS);
     this.lifecycle = lifecycle;
     this.service = service;
+    this.hooks = hooks;
     this.executor =
         new LogExecutor(
             genesis,
@@ -88,12 +91,14 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
 
   @Override
   public void onCommitted(CommittedBlock block) {
+    hooks.onCommitted(block);
     service.onCommitted(block);
     requestExecution();
   }
 
   @Override
   public void onSaved(SavedCheckpoint checkpoint) {
+    hooks.onSaved(checkpoint);
     service.onSaved(checkpoint);
   }
 

@@ -5,7 +5,9 @@ import io.netty.channel.Channel;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.transport.ConnectionHooks;
 import org.zinnia.tierlog.storage.Disk;
@@ -41,6 +43,12 @@ public interface ServerHooks extends ConnectionHooks {
   default long pollReplica(Replica replica, long nowMs, long wallClockMs) {
     return replica.poll();
   }
+
+  /** Sees each committed block, on the protocol thread. */
+  default void onCommitted(CommittedBlock block) {}
+
+  /** Sees each checkpoint that has enough replies, on the protocol thread. */
+  default void onSaved(SavedCheckpoint checkpoint) {}
 
   /** Returns the Unix time. Called on any thread. */
   default long getWallClockMs() {

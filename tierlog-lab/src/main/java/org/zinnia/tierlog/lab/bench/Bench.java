@@ -19,6 +19,7 @@ import org.zinnia.tierlog.lab.cluster.LabClients;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.fault.FaultRunner;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
+import org.zinnia.tierlog.lab.stage.TraceFile;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Member;
 
@@ -97,9 +98,10 @@ public final class Bench {
       LoadTarget target,
       Map<Integer, TierlogClient> readerClients,
       @Nullable HistoryWriter history)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
+    TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
     RunStatistics statistics;
-    try (Recorder recorder = new Recorder(clock, payloads, history, progress);
+    try (Recorder recorder = new Recorder(clock, payloads, history, stageTrace, progress);
         Readers readers = new Readers(clock, history)) {
       Sender sender = new Sender(target, payloads, clock, recorder);
       faults.startFaults(clock);

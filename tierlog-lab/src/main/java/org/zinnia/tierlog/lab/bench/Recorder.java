@@ -11,8 +11,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.lab.history.HistoryEvent;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
+import org.zinnia.tierlog.lab.stage.TraceFile;
+import org.zinnia.tierlog.lab.stage.TracePoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
@@ -38,6 +41,8 @@ final class Recorder implements AutoCloseable {
   private final RunClock clock;
   private final PayloadFactory payloads;
   private final @Nullable HistoryWriter history;
+  private final TraceFile stageTrace;
+  private final long startWallClockMs;
   private final Consumer<String> progress;
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
   private final AtomicLong outstandingCount = new AtomicLong();
@@ -54,10 +59,13 @@ final class Recorder implements AutoCloseable {
       RunClock clock,
       PayloadFactory payloads,
       @Nullable HistoryWriter history,
+      TraceFile stageTrace,
       Consumer<String> progress) {
     this.clock = clock;
     this.payloads = payloads;
     this.history = history;
+    this.stageTrace = stageTrace;
+    this.startWallClockMs = System.currentTimeMillis() - clock.getNowUs() / 1000;
     this.progress = progress;
     result =
         CompletableFuture.supplyAsync(
@@ -107,11 +115,13 @@ final class Recorder implements AutoCloseable {
         case Failure failure -> processFailure(failure);
         case End(long endUs) -> {
           unanswered.forEach(attempt -> processUnanswered(attempt, endUs));
+          stageTrace.flushEvents();
           return statistics;
         }
       }
       if (clock.getNowUs() >= nextProgressUs) {
         printProgress();
+        stageTrace.flushEvents();
       }
     }
   }
@@ -129,6 +139,7 @@ final class Recorder implements AutoCloseable {
     if (first.receiptIndex == Attempt.NO_RECEIPT) {
       first.receiptIndex = receipt.index();
       statistics.recordReceipt(first.row.member(), first.row.offsetUs(), receipt.completedUs());
+      traceStages(first, receipt.completedUs());
       recentLatencies.recordOffer();
       recentLatencies.recordLatency(receipt.completedUs() - first.row.offsetUs());
     } else if (first.receiptIndex != receipt.index()) {
@@ -138,6 +149,15 @@ final class Recorder implements AutoCloseable {
         receipt.attempt(), new HistoryEvent.Completion(receipt.completedUs(), receipt.index()));
     unanswered.remove(receipt.attempt());
     outstandingCount.decrementAndGet();
+  }
+
+  private void traceStages(Attempt attempt, long completedUs) {
+    if (attempt.token != null) {
+      InstructionId id = attempt.token.id();
+      stageTrace.recordEvent(
+          id, TracePoint.SCHEDULED, startWallClockMs + attempt.row.offsetUs() / 1000);
+      stageTrace.recordEvent(id, TracePoint.VERIFIED, startWallClockMs + completedUs / 1000);
+    }
   }
 
   private void processFailure(Failure failure) {

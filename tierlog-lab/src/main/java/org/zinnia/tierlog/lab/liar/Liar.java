@@ -53,7 +53,7 @@ public class Liar implements ServerHooks {
   }
 
   @Override
-  public final Network decorateNetwork(Network realNetwork) {
+  public Network decorateNetwork(Network realNetwork) {
     closePipeline();
     network = realNetwork;
     return (members, message) -> {
@@ -69,13 +69,13 @@ public class Liar implements ServerHooks {
   }
 
   @Override
-  public final boolean acceptMessage(int sender, InboundMessage message) {
+  public boolean acceptMessage(int sender, InboundMessage message) {
     return isAcceptedByAll(behavior -> behavior.acceptMessage(sender, message));
   }
 
   /** A censored client is told that its bundle has been accepted. */
   @Override
-  public final Admission submitBundle(Replica replica, VerifiedBundle bundle) {
+  public Admission submitBundle(Replica replica, VerifiedBundle bundle) {
     return isAcceptedByAll(behavior -> behavior.acceptBundle(bundle))
         ? replica.submit(bundle)
         : new Admission.Accepted();

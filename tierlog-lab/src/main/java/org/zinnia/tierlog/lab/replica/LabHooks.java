@@ -2,7 +2,12 @@ package org.zinnia.tierlog.lab.replica;
 
 import io.netty.channel.Channel;
 import java.nio.file.Path;
+import org.zinnia.tierlog.core.Replica;
+import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.cluster.ActiveFaults;
 import org.zinnia.tierlog.lab.cluster.FaultEffect;
 import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;
@@ -11,16 +16,22 @@ import org.zinnia.tierlog.lab.liar.Liar;
 import org.zinnia.tierlog.lab.network.Endpoint;
 import org.zinnia.tierlog.lab.network.LinkEmulator;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.stage.ReplicaTracer;
+import org.zinnia.tierlog.lab.stage.TraceFile;
+import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.storage.Disk;
 
 /**
  * Applies the emulated network and the active faults to one replica's links, disk, clock and
- * messages.
+ * messages, and traces its stages.
  */
 final class LabHooks extends Liar {
   private final int member;
   private final LinkEmulator links;
   private final SyncedSizes syncedSizes;
+  private final TraceFile traceFile;
+  private final ReplicaTracer tracer;
   private volatile ActiveFaults faults = ActiveFaults.NONE;
   private volatile long clockOffsetMs;
 
@@ -29,6 +40,12 @@ final class LabHooks extends Liar {
     this.member = directory.member();
     this.links = new LinkEmulator(network, Endpoint.createReplica(member));
     this.syncedSizes = new SyncedSizes(directory.getSyncedSizeDirectory(), dataDirectory);
+    this.traceFile = TraceFile.openForReplica(labRoot, member);
+    this.tracer = new ReplicaTracer(traceFile, System::currentTimeMillis);
+  }
+
+  void flushTrace() {
+    traceFile.flushEvents();
   }
 
   void setFaults(ActiveFaults newFaults) {
@@ -63,6 +80,37 @@ final class LabHooks extends Liar {
   @Override
   public void onClientAccepted(Channel channel) {
     links.attachAcceptedChannel(channel);
+  }
+
+  @Override
+  public Network decorateNetwork(Network realNetwork) {
+    return super.decorateNetwork(
+        (members, message) -> {
+          tracer.onSent(message);
+          realNetwork.multicast(members, message);
+        });
+  }
+
+  @Override
+  public boolean acceptMessage(int sender, InboundMessage message) {
+    tracer.onReceived(message);
+    return super.acceptMessage(sender, message);
+  }
+
+  @Override
+  public Admission submitBundle(Replica replica, VerifiedBundle bundle) {
+    tracer.onSubmitted(bundle.getHeader());
+    return super.submitBundle(replica, bundle);
+  }
+
+  @Override
+  public void onCommitted(CommittedBlock block) {
+    tracer.onCommitted(block);
+  }
+
+  @Override
+  public void onSaved(SavedCheckpoint checkpoint) {
+    tracer.onSaved(checkpoint);
   }
 
   private boolean hasEffect(FaultEffect effect) {

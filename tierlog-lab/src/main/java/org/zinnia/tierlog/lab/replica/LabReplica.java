@@ -76,6 +76,7 @@ public final class LabReplica {
               reportFile, new ReportFile.Content(nowMs, ReplicaReport.create(status)));
           writtenStatus = status;
           writtenAtMs = nowMs;
+          hooks.flushTrace();
         }
         Thread.sleep(FaultStateFile.POLL_INTERVAL);
       }

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.lab.history.HistoryChecker;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
 import org.zinnia.tierlog.lab.history.LogSource;
 import org.zinnia.tierlog.lab.history.Promise;
+import org.zinnia.tierlog.lab.stage.TraceFile;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
@@ -99,7 +100,9 @@ class SenderTest {
     RunClock clock = new RunClock(System.nanoTime());
     try (workload;
         HistoryWriter history = new HistoryWriter(getHistoryFile());
-        Recorder recorder = new Recorder(clock, PAYLOADS, history, _ -> {})) {
+        Recorder recorder =
+            new Recorder(
+                clock, PAYLOADS, history, TraceFile.createForBench(directory, 0), _ -> {})) {
       new Sender(log, PAYLOADS, clock, recorder).sendRows(workload, shard, drainUs);
       return recorder.finishRun().createResult(List.of(), List.of(), null);
     }

@@ -1,0 +1,42 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.cli.CommandResult.runCommand;
+
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs real replica processes. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class BenchStagesCommandTest {
+  @TempDir Path lab;
+
+  @AfterEach
+  void stopLab() {
+    runCommand("lab down --dir %s", lab).assertSuccess();
+  }
+
+  @Test
+  void aRunHasEveryStageAndTheyAreInCausalOrder() {
+    runCommand("lab up --members 4 --dir %s", lab).assertSuccess();
+    runCommand("bench --rate 1000 --duration-s 3 --zipf 0 --lab %s", lab).assertSuccess();
+
+    JsonNode stages = runCommand("bench stages --json --lab %s", lab).parseJson().get("stages");
+    assertThat(stages.findValuesAsString("name"))
+        .containsExactly(
+            "linger",
+            "to_lane_leader",
+            "lane_wait",
+            "lane_commit",
+            "ordering",
+            "replies",
+            "verification",
+            "total");
+    assertThat(stages.findValues("p50_ms")).noneMatch(durationMs -> durationMs.asLong() < 0);
+  }
+}
