@@ -35,6 +35,8 @@ final class Batcher {
   /** Lets a caller's loop over its unanswered submissions fill a bundle. */
   private static final int RETRY_LINGER_MS = 5;
 
+  private static final int OVERDUE_MS_PER_LINGER_MS = 3;
+
   private static final class StreamState {
     long nextSequence;
     int unresolvedBundleCount;
@@ -47,6 +49,7 @@ final class Batcher {
     final RetryToken firstToken;
     final List<Bytes> instructions = new ArrayList<>();
     final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    final long openedMs = ClusterAccess.getNowMs();
     int chargedBytes;
 
     Draft(StreamState stream, RetryToken firstToken) {
@@ -66,11 +69,17 @@ final class Batcher {
   private final Runnable onConflict;
   private final long maxBufferedBytes;
   private final int lingerMs;
+  private final int resendTimeoutMs;
   private final long writerId = new SecureRandom().nextLong();
   private final TreeMap<Integer, StreamState> streams = new TreeMap<>();
   private @Nullable Draft openDraft;
   private long bufferedBytes;
   private long nextSealMs = ClusterAccess.getNowMs();
+  private int unresolvedBundleCount;
+
+  /** When a bundle last got its result, or was sealed with none before it unresolved. */
+  private long lastProgressMs;
+
   private boolean isClosed;
 
   /**
@@ -90,6 +99,7 @@ final class Batcher {
     this.retrySink = retrySink;
     this.onConflict = onConflict;
     this.lingerMs = cluster.getGenesis().parameters().bundleLingerMs();
+    this.resendTimeoutMs = cluster.getGenesis().parameters().resendTimeoutMs();
     streamNumbers.forEach(number -> streams.put(number, new StreamState()));
   }
 
@@ -204,13 +214,24 @@ final class Batcher {
     RetryToken firstToken = new RetryToken(firstId, writerId);
     Draft draft = new Draft(best.getValue(), firstToken);
     openDraft = draft;
-    cluster.scheduleTask(nextSealMs - ClusterAccess.getNowMs(), () -> sealIfOpen(firstToken));
+    cluster.scheduleTask(nextSealMs - ClusterAccess.getNowMs(), () -> sealIfDue(firstToken));
     return draft;
   }
 
-  private synchronized void sealIfOpen(RetryToken firstToken) {
-    if (openDraft != null && openDraft.firstToken.equals(firstToken)) {
+  /**
+   * While no bundle gets a result, the linger grows with that time. An outage thus leaves a few
+   * large bundles, and not thousands of small ones that every recovering replica must verify.
+   */
+  private synchronized void sealIfDue(RetryToken firstToken) {
+    if (openDraft == null || !openDraft.firstToken.equals(firstToken)) {
+      return;
+    }
+    long nowMs = ClusterAccess.getNowMs();
+    long overdueMs = unresolvedBundleCount == 0 ? 0 : nowMs - lastProgressMs - resendTimeoutMs;
+    if (nowMs - openDraft.openedMs >= overdueMs / OVERDUE_MS_PER_LINGER_MS) {
       sealOpenDraft();
+    } else {
+      cluster.scheduleTask(Math.max(1, lingerMs), () -> sealIfDue(firstToken));
     }
   }
 
@@ -233,6 +254,9 @@ final class Batcher {
     StreamState stream = draft.stream;
     int chargedBytes = draft.chargedBytes;
     stream.unresolvedBundleCount++;
+    if (unresolvedBundleCount++ == 0) {
+      lastProgressMs = ClusterAccess.getNowMs();
+    }
     // It does not capture the draft, whose instructions the signed bundle has copied.
     Consumer<PendingBundle> onResolved =
         bundle -> {
@@ -256,6 +280,8 @@ final class Batcher {
 
   private synchronized void releaseBundle(StreamState stream, int chargedBytes) {
     stream.unresolvedBundleCount--;
+    unresolvedBundleCount--;
+    lastProgressMs = ClusterAccess.getNowMs();
     bufferedBytes -= chargedBytes;
   }
 }

@@ -21,6 +21,9 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** One client's access to the cluster: its event loop, its connections, and what it has learned. */
 final class ClusterAccess {
+  /** A probe may need a TCP and a TLS handshake, and no other work waits for it. */
+  private static final int PROBE_TIMEOUT_FACTOR = 2;
+
   private final EventLoop loop;
   private final Genesis genesis;
   private final Credentials credentials;
@@ -136,6 +139,29 @@ final class ClusterAccess {
                 recordFailure(replica, ReplicaFailure.fromError(error));
               }
             });
+  }
+
+  /**
+   * Runs {@code onHealthy} if the replica says that it is active and has reached the client's
+   * floor.
+   */
+  void probeReplica(int replica, Runnable onHealthy) {
+    long minLogSize = floor;
+    long timeoutMs = PROBE_TIMEOUT_FACTOR * getStallTimeoutMs();
+    handleResult(
+        fetchStatus(replica, timeoutMs),
+        status -> {
+          if (status.getActive()
+              && WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).logSize()
+                  >= minLogSize) {
+            onHealthy.run();
+          } else {
+            String cause = status.getActive() ? "behind log size " + minLogSize : "not active";
+            recordFailure(replica, new ReplicaFailure(ReplicaFailure.Kind.UNAVAILABLE, cause));
+          }
+        },
+        // The search, or the next use of the route, probes again.
+        _ -> {});
   }
 
   /** Verifies an encoded order certificate, and that it is no older than {@code minIndex}. */

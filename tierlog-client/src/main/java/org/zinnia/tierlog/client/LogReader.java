@@ -92,7 +92,9 @@ final class LogReader {
     return cluster.getRanking().rankReplicas(ClusterAccess.getNowMs()).stream()
         .limit(CROSS_CHECK_COUNT)
         .map(replica -> new ReplicaRoute(cluster, replica))
-        .map(ownRoute -> startRead(ownRoute, 0, query).whenComplete((_, _) -> ownRoute.close()))
+        .map(
+            ownRoute ->
+                startRead(ownRoute, 0, query).whenComplete((_, _) -> ownRoute.cancelSearch()))
         .reduce((first, second) -> first.thenCombine(second, merge))
         .orElseThrow();
   }

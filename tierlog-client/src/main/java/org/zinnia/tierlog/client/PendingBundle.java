@@ -18,6 +18,9 @@ import org.zinnia.tierlog.protocol.proof.RunProof;
 
 /** A signed bundle, and the receipts that its instructions wait for. */
 final class PendingBundle {
+  /** Stands for the work that a bundle causes on every replica, whatever its size. */
+  private static final long SIGNATURE_COST = 8 << 10;
+
   private final BundleHeader header;
   private final Bundle bundle;
   private final List<CompletableFuture<Receipt>> receipts;
@@ -50,6 +53,11 @@ final class PendingBundle {
 
   Bundle getBundle() {
     return bundle;
+  }
+
+  /** Returns the bundle's weight in a send window. */
+  long getCost() {
+    return bundle.toBytes().getLength() + SIGNATURE_COST;
   }
 
   int getStream() {

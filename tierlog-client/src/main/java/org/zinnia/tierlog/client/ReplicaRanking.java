@@ -22,6 +22,7 @@ final class ReplicaRanking {
   private static final long MIN_STALL_AVOIDANCE_MS = 4_000;
 
   private static final long MAX_STALL_AVOIDANCE_MS = 64_000;
+  private static final long MAX_FORGIVEN_AVOIDANCE_MS = 2 * MIN_STALL_AVOIDANCE_MS;
 
   private record Stall(long avoidedUntilMs, long avoidanceMs) {}
 
@@ -60,10 +61,16 @@ final class ReplicaRanking {
     avoidedUntilMs.merge(replica, untilMs, Math::max);
   }
 
-  /** Stops avoiding a replica if only a stall speaks against it, and returns whether it did. */
-  boolean clearStall(int replica) {
+  /**
+   * Takes back a stall that the replica has ended itself, and returns whether it is fit for use. A
+   * replica that keeps answering only just after the timeout is not forgiven.
+   */
+  boolean forgiveStall(int replica, long nowMs) {
     Stall last = lastStalls.get(replica);
-    return last != null && avoidedUntilMs.remove(replica, last.avoidedUntilMs());
+    if (last != null && last.avoidanceMs() <= MAX_FORGIVEN_AVOIDANCE_MS) {
+      avoidedUntilMs.remove(replica, last.avoidedUntilMs());
+    }
+    return !isAvoided(replica, nowMs);
   }
 
   private Stall recordStall(int replica, long nowMs) {

@@ -1,112 +1,100 @@
 package org.zinnia.tierlog.client;
 
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bundles that wait for a result, by request id, and which of them to send next. Ids ascend in
- * the order of arrival, and each stream is sent in that order, also after a refusal or a failover.
+ * The bundles that wait for a result, by request id in the order of arrival. Only the oldest, which
+ * fit the <em>window</em>, may be sent. A bundle's wait counts from when it enters the window, so a
+ * backlog alone is no stall, and a replica cannot postpone one by refusing or by reading slowly.
  */
 final class SendQueue {
-  private static final class StreamQueue {
-    final TreeMap<Long, PendingBundle> unsent = new TreeMap<>();
-    int bundleCount;
-    long pausedUntilMs = Long.MIN_VALUE;
-    long lastProgressMs;
+  private static final long MIN_WINDOW_COST = 1 << 20;
+  private static final long MAX_WINDOW_COST = 64 << 20;
 
-    StreamQueue(long nowMs) {
-      lastProgressMs = nowMs;
-    }
-  }
+  /** In one round trip the window grows by at least 1/32, and at most fourfold. */
+  private static final double MIN_GROWTH = 1.0 / 32;
 
-  private final Map<Long, PendingBundle> bundles = new HashMap<>();
+  private static final double MAX_GROWTH = 3;
 
-  /** Only the streams that have a bundle here. */
-  private final Map<Integer, StreamQueue> streams = new HashMap<>();
+  private record WindowEntry(PendingBundle bundle, long enteredMs) {}
 
+  private final long targetLatencyMs;
+  private final NavigableMap<Long, WindowEntry> window = new TreeMap<>();
+
+  /** Its request ids are above those of the window. */
+  private final NavigableMap<Long, PendingBundle> backlog = new TreeMap<>();
+
+  private long windowCost;
+  private long maxWindowCost = MAX_WINDOW_COST;
   private long nextRequestId;
 
-  boolean isEmpty() {
-    return bundles.isEmpty();
+  /** The window grows quickly while results take less than {@code targetLatencyMs}. */
+  SendQueue(long targetLatencyMs) {
+    this.targetLatencyMs = targetLatencyMs;
   }
 
-  Collection<PendingBundle> getBundles() {
-    return bundles.values();
+  boolean isEmpty() {
+    return window.isEmpty();
+  }
+
+  NavigableSet<Long> getWindowRequestIds() {
+    return Collections.unmodifiableNavigableSet(window.navigableKeySet());
   }
 
   @Nullable PendingBundle findBundle(long requestId) {
-    return bundles.get(requestId);
+    WindowEntry entry = window.get(requestId);
+    return entry != null ? entry.bundle() : backlog.get(requestId);
   }
 
   void addBundle(PendingBundle bundle, long nowMs) {
-    StreamQueue stream = streams.computeIfAbsent(bundle.getStream(), _ -> new StreamQueue(nowMs));
-    stream.bundleCount++;
-    stream.unsent.put(nextRequestId, bundle);
-    bundles.put(nextRequestId++, bundle);
+    backlog.put(nextRequestId++, bundle);
+    fillWindow(nowMs);
   }
 
-  /** Takes the oldest unsent bundle of the streams that are not paused. */
-  Map.@Nullable Entry<Long, PendingBundle> pollUnsent(long nowMs) {
-    StreamQueue oldest = null;
-    for (StreamQueue stream : streams.values()) {
-      if (!stream.unsent.isEmpty()
-          && stream.pausedUntilMs <= nowMs
-          && (oldest == null || stream.unsent.firstKey() < oldest.unsent.firstKey())) {
-        oldest = stream;
-      }
-    }
-    return oldest == null ? null : oldest.unsent.pollFirstEntry();
-  }
-
-  /** Pauses the bundle's stream, which then continues with this bundle. */
-  void recordRefusal(long requestId, PendingBundle bundle, long pausedUntilMs) {
-    StreamQueue stream = getStream(bundle);
-    stream.unsent.put(requestId, bundle);
-    stream.pausedUntilMs = Math.max(stream.pausedUntilMs, pausedUntilMs);
-  }
-
-  /** Notes that instructions of a bundle have a result, and drops the bundle if all have. */
-  void recordProgress(long requestId, long nowMs) {
-    PendingBundle bundle = bundles.get(requestId);
-    if (bundle == null) {
-      return;
-    }
-    StreamQueue stream = getStream(bundle);
-    stream.lastProgressMs = nowMs;
-    if (bundle.isResolved()) {
-      bundles.remove(requestId);
-      stream.unsent.remove(requestId);
-      if (--stream.bundleCount == 0) {
-        streams.remove(bundle.getStream());
-      }
+  /** Drops a bundle whose instructions all have a result. */
+  void removeBundle(long requestId, long nowMs) {
+    backlog.remove(requestId);
+    WindowEntry entry = window.remove(requestId);
+    if (entry != null) {
+      long cost = entry.bundle().getCost();
+      double headroom = (double) targetLatencyMs / Math.max(1, nowMs - entry.enteredMs()) - 1;
+      long growth = (long) (cost * Math.clamp(headroom, MIN_GROWTH, MAX_GROWTH));
+      maxWindowCost = Math.min(MAX_WINDOW_COST, maxWindowCost + growth);
+      windowCost -= cost;
+      fillWindow(nowMs);
     }
   }
 
-  /** Prepares for another replica, which has seen none of the bundles and has refused none. */
-  void markAllUnsent(long nowMs) {
-    bundles.forEach((requestId, bundle) -> getStream(bundle).unsent.put(requestId, bundle));
-    for (StreamQueue stream : streams.values()) {
-      stream.pausedUntilMs = nowMs;
-      stream.lastProgressMs = nowMs;
+  /** Cuts the window to two thirds of what it holds. The newest bundles return to the backlog. */
+  void shrinkWindow() {
+    maxWindowCost = Math.max(MIN_WINDOW_COST, windowCost * 2 / 3);
+    while (window.size() > 1 && windowCost > maxWindowCost) {
+      Map.Entry<Long, WindowEntry> newest = window.pollLastEntry();
+      backlog.put(newest.getKey(), newest.getValue().bundle());
+      windowCost -= newest.getValue().bundle().getCost();
     }
   }
 
-  /**
-   * Returns the longest wait of any stream, so that a replica cannot censor one behind the others'
-   * progress.
-   */
+  /** Returns how long the oldest bundle has been in the window, or 0 if there is none. */
   long getLongestWaitMs(long nowMs) {
-    return streams.values().stream()
-        .mapToLong(stream -> nowMs - stream.lastProgressMs)
-        .max()
-        .orElse(0);
+    return window.isEmpty() ? 0 : nowMs - window.firstEntry().getValue().enteredMs();
   }
 
-  private StreamQueue getStream(PendingBundle bundle) {
-    return Objects.requireNonNull(streams.get(bundle.getStream()));
+  void failBundles(Throwable error) {
+    window.values().forEach(entry -> entry.bundle().fail(error));
+    backlog.values().forEach(bundle -> bundle.fail(error));
+  }
+
+  private void fillWindow(long nowMs) {
+    while (!backlog.isEmpty() && windowCost < maxWindowCost) {
+      Map.Entry<Long, PendingBundle> oldest = backlog.pollFirstEntry();
+      window.put(oldest.getKey(), new WindowEntry(oldest.getValue(), nowMs));
+      windowCost += oldest.getValue().getCost();
+    }
   }
 }

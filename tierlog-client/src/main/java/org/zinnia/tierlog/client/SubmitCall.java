@@ -7,10 +7,11 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
@@ -31,9 +32,10 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
   private final ClusterAccess cluster;
   private final ReplicaQueries queries;
   private final SendQueue queue;
+  private final SendCursor cursor;
   private final int replica;
   private final BiConsumer<SubmitCall, ReplicaFailure> onFailure;
-  private final IntConsumer onProgress;
+  private final Consumer<SubmitCall> onProgress;
   private final ClientCall<SubmitRequest, SubmitResponse> grpcCall;
 
   /** For each bundle whose identifiers other bundles ordered: the next sequence to look up. */
@@ -41,17 +43,21 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
 
   private int lookUpCount;
   private boolean isSending = true;
+  private boolean isPacingTimerSet;
 
   SubmitCall(
       ClusterAccess cluster,
       SendQueue queue,
       int replica,
       BiConsumer<SubmitCall, ReplicaFailure> onFailure,
-      IntConsumer onProgress) {
+      Consumer<SubmitCall> onProgress) {
     this.onProgress = onProgress;
     this.cluster = cluster;
     this.queries = new ReplicaQueries(cluster);
     this.queue = queue;
+    this.cursor =
+        new SendCursor(
+            queue, ClusterAccess.getNowMs(), cluster.getGenesis().parameters().blockIntervalMs());
     this.replica = replica;
     this.onFailure = onFailure;
     this.grpcCall =
@@ -67,24 +73,41 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
   /** Sends as much as flow control allows, so that unsent bundles are held only by the queue. */
   void sendBundles() {
     while (isSending && grpcCall.isReady()) {
-      Map.Entry<Long, PendingBundle> next = queue.pollUnsent(ClusterAccess.getNowMs());
-      if (next == null) {
+      long nowMs = ClusterAccess.getNowMs();
+      Long requestId = cursor.pollUnsent(nowMs);
+      if (requestId == null) {
+        setPacingTimer(nowMs);
         return;
       }
-      ByteString bundle = WireBytes.encodeField(next.getValue().getBundle());
+      ByteString bundle =
+          WireBytes.encodeField(Objects.requireNonNull(queue.findBundle(requestId)).getBundle());
       grpcCall.sendMessage(
-          SubmitRequest.newBuilder().setRequestId(next.getKey()).setBundle(bundle).build());
+          SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build());
     }
   }
 
-  /** Sends nothing more, but still accepts results. */
+  private void setPacingTimer(long nowMs) {
+    if (!isPacingTimerSet && cursor.isPaced(nowMs)) {
+      isPacingTimerSet = true;
+      cluster.scheduleTask(
+          cursor.getNextDoublingDelayMs(nowMs),
+          () -> {
+            isPacingTimerSet = false;
+            sendBundles();
+          });
+    }
+  }
+
+  /** Sends nothing more, but accepts results for one more stall timeout. */
   void stopSending() {
     isSending = false;
     grpcCall.halfClose();
+    cluster.scheduleTask(cluster.getStallTimeoutMs(), this::cancel);
   }
 
   void cancel() {
     isSending = false;
+    lookUpCursors.clear();
     grpcCall.cancel("the client has moved or closed", null);
   }
 
@@ -133,8 +156,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
                 evidence.orElseThrow(
                     () -> new InvalidProofException("an ordered result has no saved checkpoint")));
         if (isProgress) {
-          onProgress.accept(replica);
-          queue.recordProgress(requestId, ClusterAccess.getNowMs());
+          recordProgress(requestId, bundle);
         }
         if (!bundle.isResolved()) {
           lookUpCursors.putIfAbsent(requestId, 0L);
@@ -143,14 +165,13 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
       case SUPERSEDED -> lookUpCursors.putIfAbsent(requestId, 0L);
       case REFUSED -> {
         if (isSending) {
-          int delayMs =
+          long delayMs =
               Math.clamp(
-                  result.getRefused().getRetryAfterMs(), MIN_RETRY_DELAY_MS, Integer.MAX_VALUE);
-          queue.recordRefusal(requestId, bundle, ClusterAccess.getNowMs() + delayMs);
-          // After a longer delay than this, the client has moved to another replica.
-          if (delayMs < cluster.getStallTimeoutMs()) {
-            cluster.scheduleTask(delayMs, this::sendBundles);
-          }
+                  result.getRefused().getRetryAfterMs(),
+                  MIN_RETRY_DELAY_MS,
+                  Math.max(MIN_RETRY_DELAY_MS, cluster.getStallTimeoutMs()));
+          cursor.recordRefusal(requestId, ClusterAccess.getNowMs() + delayMs);
+          cluster.scheduleTask(delayMs, this::sendBundles);
         }
       }
       // The client has checked its key against the genesis and has encoded the bundle itself.
@@ -160,13 +181,20 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     }
   }
 
+  private void recordProgress(long requestId, PendingBundle bundle) {
+    if (bundle.isResolved()) {
+      queue.removeBundle(requestId, ClusterAccess.getNowMs());
+    }
+    onProgress.accept(this);
+  }
+
   private void startLookUps() {
     while (lookUpCount < MAX_LOOK_UPS_IN_PROGRESS && !lookUpCursors.isEmpty()) {
-      Map.Entry<Long, Long> cursor = lookUpCursors.firstEntry();
-      long requestId = cursor.getKey();
+      Map.Entry<Long, Long> lookUpCursor = lookUpCursors.firstEntry();
+      long requestId = lookUpCursor.getKey();
       PendingBundle bundle = queue.findBundle(requestId);
       InstructionId id =
-          bundle == null ? null : bundle.findUnresolved(cursor.getValue()).orElse(null);
+          bundle == null ? null : bundle.findUnresolved(lookUpCursor.getValue()).orElse(null);
       if (bundle == null || id == null) {
         lookUpCursors.remove(requestId);
       } else {
@@ -187,7 +215,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
                   () ->
                       new InvalidProofException(
                           "the replica reported " + id + " as ordered, but has no proof")));
-          queue.recordProgress(requestId, ClusterAccess.getNowMs());
+          recordProgress(requestId, bundle);
           lookUpCount--;
           startLookUps();
         },
@@ -195,7 +223,6 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
   }
 
   private void fail(Throwable error) {
-    lookUpCursors.clear();
     onFailure.accept(this, ReplicaFailure.fromError(error));
   }
 }

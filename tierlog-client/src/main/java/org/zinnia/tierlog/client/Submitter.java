@@ -1,18 +1,44 @@
 package org.zinnia.tierlog.client;
 
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps sending bundles along a route until each has a verified result. */
+/**
+ * Keeps sending bundles until each has a verified result.
+ *
+ * <p>It normally has one call, along its route. A <em>stall</em> lasts while some bundle has waited
+ * for the stall timeout, whatever else gets results. The client cannot tell a lying replica from a
+ * slow cluster, so each round of a stall allows for both: it adds calls to other replicas, and it
+ * shrinks the window. When the stall ends, one call remains.
+ */
 final class Submitter {
+  /** The first round adds one call and the second two. Later rounds replace the oldest two. */
+  private static final int MAX_CALLS = 4;
+
+  private static final int REPLACED_CALLS_PER_ROUND = 2;
+
+  /** Rounds are 1, 2 and then this many resend timeouts apart, which P4's 5 s still covers. */
+  private static final int MAX_ROUND_INTERVAL_TIMEOUTS = 3;
+
   private final ClusterAccess cluster;
   private final ReplicaRoute route;
-  private final SendQueue queue = new SendQueue();
-  private @Nullable SubmitCall currentCall;
+  private final long resendTimeoutMs;
+  private final SendQueue queue;
 
-  /** The call before a move stays open: a replica that was only slow may still answer first. */
-  private @Nullable SubmitCall previousCall;
+  /** The calls that send, oldest first. */
+  private final List<SubmitCall> calls = new ArrayList<>();
+
+  /** Looks for a further replica during a stall. */
+  private @Nullable ReplicaSearch search;
+
+  /** The rounds of the current stall, or 0 if there is none. */
+  private int roundCount;
+
+  private long nextRoundMs = Long.MIN_VALUE;
+
+  /** When the last call failed, if there has been no call since. */
+  private @Nullable Long disconnectedMs;
 
   private boolean isSelecting;
   private boolean isTimerSet;
@@ -20,6 +46,8 @@ final class Submitter {
   Submitter(ClusterAccess cluster, ReplicaRoute route) {
     this.cluster = cluster;
     this.route = route;
+    this.resendTimeoutMs = cluster.getGenesis().parameters().resendTimeoutMs();
+    this.queue = new SendQueue(resendTimeoutMs);
   }
 
   ReplicaRoute getRoute() {
@@ -32,74 +60,142 @@ final class Submitter {
   }
 
   void close() {
-    Stream.of(currentCall, previousCall).filter(Objects::nonNull).forEach(SubmitCall::cancel);
-    failBundles(TierlogException.createClosed());
-  }
-
-  private void failBundles(Throwable error) {
-    queue.getBundles().forEach(bundle -> bundle.fail(error));
+    calls.forEach(SubmitCall::cancel);
+    queue.failBundles(TierlogException.createClosed());
   }
 
   private void sendBundles() {
-    if (!isSelecting && !queue.isEmpty()) {
+    if (queue.isEmpty()) {
+      return;
+    }
+    if (roundCount > 0) {
+      searchForReplica();
+    } else if (!isSelecting) {
       isSelecting = true;
-      cluster.handleResult(route.selectReplica(), this::sendBundles, this::failBundles);
+      cluster.handleResult(route.selectReplica(), this::followRoute, queue::failBundles);
+    }
+    calls.forEach(SubmitCall::sendBundles);
+    setTimer();
+  }
+
+  private void followRoute(int replica) {
+    isSelecting = false;
+    if (roundCount == 0 && !hasCall(replica)) {
+      calls.forEach(SubmitCall::stopSending);
+      calls.clear();
+      openCall(replica);
     }
   }
 
-  private void sendBundles(int replica) {
-    isSelecting = false;
-    SubmitCall call = currentCall;
-    if (call == null || call.getReplica() != replica) {
-      retireCurrentCall();
-      queue.markAllUnsent(ClusterAccess.getNowMs());
-      call = new SubmitCall(cluster, queue, replica, this::onFailure, route::reportProgress);
-      currentCall = call;
+  private void searchForReplica() {
+    if (search == null && calls.size() < (roundCount == 1 ? 2 : MAX_CALLS)) {
+      search = new ReplicaSearch(cluster, this::hasCall);
+      cluster.handleResult(
+          search.start(),
+          replica -> {
+            search = null;
+            openCall(replica);
+            sendBundles();
+          },
+          queue::failBundles);
     }
+  }
+
+  private boolean hasCall(int replica) {
+    return calls.stream().anyMatch(call -> call.getReplica() == replica);
+  }
+
+  private void openCall(int replica) {
+    if (disconnectedMs != null) {
+      // Time without a call does not count against the next replica, which may have just restarted.
+      long nowMs = ClusterAccess.getNowMs();
+      long graceMs = Math.min(nowMs - disconnectedMs, cluster.getStallTimeoutMs());
+      nextRoundMs = Math.max(nextRoundMs, nowMs + graceMs);
+      disconnectedMs = null;
+    }
+    SubmitCall call = new SubmitCall(cluster, queue, replica, this::onFailure, this::onProgress);
+    calls.add(call);
     call.sendBundles();
     setTimer();
   }
 
-  private void retireCurrentCall() {
-    if (currentCall != null) {
-      if (previousCall != null) {
-        previousCall.cancel();
-      }
-      currentCall.stopSending();
-      previousCall = currentCall;
-      currentCall = null;
-    }
-  }
-
   private void onFailure(SubmitCall call, ReplicaFailure failure) {
-    boolean isCurrent = call.equals(currentCall);
-    if (isCurrent) {
+    call.cancel();
+    if (calls.remove(call)) {
       route.reportFailure(call.getReplica(), failure);
-      retireCurrentCall();
+      if (calls.isEmpty()) {
+        disconnectedMs = ClusterAccess.getNowMs();
+      }
+      sendBundles();
     } else if (failure.kind() == ReplicaFailure.Kind.INVALID) {
       cluster.recordFailure(call.getReplica(), failure);
     }
-    if (failure.kind() != ReplicaFailure.Kind.STALLED) {
-      call.cancel();
+  }
+
+  private void onProgress(SubmitCall call) {
+    if (roundCount > 0
+        && queue.getLongestWaitMs(ClusterAccess.getNowMs()) < cluster.getStallTimeoutMs()) {
+      endStall(call);
     }
     sendBundles();
   }
 
-  private void setTimer() {
-    if (!isTimerSet && currentCall != null && !queue.isEmpty()) {
-      isTimerSet = true;
-      cluster.scheduleTask(
-          cluster.getStallTimeoutMs() - queue.getLongestWaitMs(ClusterAccess.getNowMs()),
-          this::checkProgress);
+  /** Keeps the call that ended the stall, unless its replica has stalled too often. */
+  private void endStall(SubmitCall winner) {
+    roundCount = 0;
+    nextRoundMs = Long.MIN_VALUE;
+    if (search != null) {
+      search.cancel();
+      search = null;
     }
+    if (calls.isEmpty()) {
+      return;
+    }
+    SubmitCall kept =
+        calls.contains(winner)
+                && cluster.getRanking().forgiveStall(winner.getReplica(), ClusterAccess.getNowMs())
+            ? winner
+            : calls.getLast();
+    calls.remove(kept);
+    calls.forEach(SubmitCall::stopSending);
+    calls.clear();
+    calls.add(kept);
+    route.useReplica(kept.getReplica());
+  }
+
+  /** The delay is capped, since the end of a stall can bring the next round forward. */
+  private void setTimer() {
+    if (!isTimerSet && !calls.isEmpty() && !queue.isEmpty()) {
+      isTimerSet = true;
+      cluster.scheduleTask(Math.min(getRoundDelayMs(), resendTimeoutMs / 4), this::checkProgress);
+    }
+  }
+
+  private long getRoundDelayMs() {
+    long nowMs = ClusterAccess.getNowMs();
+    long stallMs = nowMs + cluster.getStallTimeoutMs() - queue.getLongestWaitMs(nowMs);
+    return Math.max(stallMs, nextRoundMs) - nowMs;
   }
 
   private void checkProgress() {
     isTimerSet = false;
-    long timeoutMs = cluster.getStallTimeoutMs();
-    if (currentCall != null && queue.getLongestWaitMs(ClusterAccess.getNowMs()) >= timeoutMs) {
-      onFailure(currentCall, ReplicaFailure.createStall(timeoutMs));
+    if (!calls.isEmpty() && getRoundDelayMs() <= 0) {
+      startRound();
     }
     setTimer();
+  }
+
+  private void startRound() {
+    roundCount++;
+    nextRoundMs =
+        ClusterAccess.getNowMs()
+            + Math.min(roundCount, MAX_ROUND_INTERVAL_TIMEOUTS) * resendTimeoutMs;
+    queue.shrinkWindow();
+    ReplicaFailure stall = ReplicaFailure.createStall(cluster.getStallTimeoutMs());
+    calls.forEach(call -> route.reportFailure(call.getReplica(), stall));
+    while (calls.size() > MAX_CALLS - REPLACED_CALLS_PER_ROUND) {
+      calls.removeFirst().stopSending();
+    }
+    sendBundles();
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -57,6 +58,53 @@ class FailoverTest extends ClientTestBase {
     cluster.getReplica(FakeCluster.MEMBER_COUNT - 1).behavior = Behavior.CORRECT;
 
     assertThat(saveText(client, "a").getIndex()).isZero();
+  }
+
+  @Test
+  void replicaThatTricklesResultsIsBypassed() throws Exception {
+    restartWithShortTimeouts();
+    TierlogClient client = connectFifoClient();
+    getOwnReplica().behavior = Behavior.TRICKLING;
+
+    List<Submission> submissions =
+        IntStream.range(0, 60).mapToObj(_ -> client.submit(Bytes.wrap(new byte[140_000]))).toList();
+
+    assertThat(submissions.getLast().receipt().get().getIndex()).isEqualTo(59);
+    assertThat(cluster.countArrivals()).isGreaterThan(getOwnReplica().arrivals.size());
+  }
+
+  @Test
+  void stallOfAllReplicasLeavesFewBundles() throws Exception {
+    restartWithShortTimeouts();
+    TierlogClient client = connectFifoClient();
+    cluster.setBehaviorOfAll(Behavior.CENSORING);
+    List<Submission> submissions = new ArrayList<>();
+    // One for each linger period, which without a stall would give a bundle each.
+    for (int i = 0; i < 150; i++) {
+      submissions.add(client.submit(Bytes.EMPTY));
+      Thread.sleep(cluster.getGenesis().parameters().bundleLingerMs());
+    }
+    cluster.setBehaviorOfAll(Behavior.CORRECT);
+
+    assertThat(submissions.getLast().receipt().get().getIndex()).isEqualTo(149);
+    assertThat(
+            IntStream.range(0, FakeCluster.MEMBER_COUNT)
+                .mapToObj(cluster::getReplica)
+                .flatMap(replica -> replica.arrivals.stream())
+                .map(FakeReplica.Arrival::header)
+                .distinct())
+        .hasSizeLessThan(50);
+  }
+
+  @Test
+  void replicaThatEndsItsOwnStallIsForgivenTwice() {
+    ReplicaRanking ranking = new ReplicaRanking(0, context.getVerifier().getEpochs());
+    List<Boolean> verdicts = new ArrayList<>();
+    for (long nowMs : List.of(0L, 10_000L, 20_000L)) {
+      ranking.recordFailure(0, ReplicaFailure.Kind.STALLED, nowMs);
+      verdicts.add(ranking.forgiveStall(0, nowMs));
+    }
+    assertThat(verdicts).containsExactly(true, true, false);
   }
 
   @Test

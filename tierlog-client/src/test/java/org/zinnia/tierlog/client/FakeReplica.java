@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.FakeLog.Snapshot;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
@@ -54,6 +55,8 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     PAUSED,
     /** Reports a healthy status and drops every bundle. */
     CENSORING,
+    /** Orders one bundle for each {@link #TRICKLE_INTERVAL_MS}. */
+    TRICKLING,
     WRONG_INDEX,
     TOO_FEW_REPLIES,
     REPEATED_REPLY,
@@ -69,6 +72,8 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     OMITTED_ENTRIES,
     ALTERED_STATE
   }
+
+  static final int TRICKLE_INTERVAL_MS = 100;
 
   /** The headers of all bundles that arrived, and when. */
   record Arrival(BundleHeader header, long timeNs) {}
@@ -87,6 +92,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   @Override
   public StreamObserver<SubmitRequest> submit(StreamObserver<SubmitResponse> responses) {
+    ((ServerCallStreamObserver<SubmitResponse>) responses).setOnCancelHandler(() -> {});
     boolean isServed = admitCall(responses);
     TreeMap<Long, SubmitRequest> waiting = new TreeMap<>();
     return new StreamObserver<>() {
@@ -106,6 +112,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
           result.setSuperseded(SubmitResult.Superseded.getDefaultInstance());
           responses.onNext(SubmitResponse.newBuilder().addResults(result.build()).build());
         } else {
+          if (behavior == Behavior.TRICKLING) {
+            LockSupport.parkNanos(TRICKLE_INTERVAL_MS * 1_000_000L);
+          }
           waiting.put(request.getRequestId(), request);
           waiting.values().removeIf(next -> orderBundle(next, responses));
         }
