@@ -6,6 +6,7 @@ import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.lane.LaneWindow;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
@@ -28,12 +29,14 @@ final class EpochRuntime {
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
     this.topLayer = new TopLayer(context, start, lanes, counters, executedStates);
+    List<LaneWindow> windows = LaneWindow.createAll(epoch.getParameters(), epoch.getLaneCount());
     for (int lane = 0; lane < epoch.getLaneCount(); lane++) {
       lanes.add(
           new Lane(
               context,
               start,
               lane,
+              windows.get(lane),
               counters,
               topLayer.getEngine()::getLeader,
               topLayer::isCatchingUp));

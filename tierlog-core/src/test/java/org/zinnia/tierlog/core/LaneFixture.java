@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
 import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.lane.LaneWindow;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -49,8 +50,10 @@ public final class LaneFixture {
     start =
         new EpochStart(
             cluster.getEpoch(), null, MerkleAccumulator.EMPTY, List.of(), RecoveryStage.WAITING);
+    List<LaneWindow> windows =
+        LaneWindow.createAll(start.epoch().getParameters(), start.epoch().getLaneCount());
     for (int lane = 0; lane < cluster.getEpoch().getLaneCount(); lane++) {
-      lanes.add(new Lane(context, start, lane, counters, () -> 0, () -> false));
+      lanes.add(new Lane(context, start, lane, windows.get(lane), counters, () -> 0, () -> false));
     }
   }
 

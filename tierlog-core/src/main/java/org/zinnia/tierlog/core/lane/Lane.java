@@ -74,6 +74,7 @@ public final class Lane {
       ReplicaContext context,
       EpochStart start,
       int index,
+      LaneWindow window,
       StreamCounters counters,
       IntSupplier topLayerLeader,
       BooleanSupplier isCatchingUp) {
@@ -84,8 +85,8 @@ public final class Lane {
         new LaneChain(start.getOrderedTip(index).batch(), epoch.getParameters().laneWindowBytes());
     this.isSuspended = start.getOrderedTip(index).isSuspended();
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
-    this.window = new LaneWindow(epoch.getParameters());
-    this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes());
+    this.window = window;
+    this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.relay = new Relay(context, epoch, committee);
     int firstPeerIndex =
         Relay.getSlot(epoch, context.getSelf()) + 1 + epoch.getLane(context.getSelf());
@@ -171,8 +172,8 @@ public final class Lane {
     return window.getDelayMs(context.getNowMs());
   }
 
-  long getWindowWeight() {
-    return window.getWeight();
+  LaneWindow getWindow() {
+    return window;
   }
 
   public long getOrderedByteCount() {
@@ -272,7 +273,7 @@ public final class Lane {
     for (HeldBatch batch : chain.getPath(0, tip)) {
       orderedByteCount += batch.proposal().getBatch().byteCount();
     }
-    window.onOrdered(tip.height(), chain.getWeight(tip), context.getNowMs());
+    window.onOrdered(tip.height(), context.getNowMs());
     chain.advanceRoot(tip);
     certificates.removeUpTo(tip.height());
     waitingSinceMs = chain.hasContentAbove(tip.height()) ? context.getNowMs() : Long.MAX_VALUE;
@@ -423,8 +424,8 @@ public final class Lane {
   private void onHeld(int sender, Proposal proposal) {
     int leader = committee.getLeader(proposal.getView());
     lastSeenLeader = leader >= 0 ? leader : lastSeenLeader;
-    window.onHeld(proposal.getHeight(), chain.getWeight(proposal.getRef()), context.getNowMs());
     if (proposal.getBatch().hasContent()) {
+      window.onHeld(proposal.getHeight(), chain.getWeight(proposal.getRef()), context.getNowMs());
       waitingSinceMs = Math.min(waitingSinceMs, context.getNowMs());
     }
     offerCertificate(sender, true, proposal.getJustify());

@@ -30,6 +30,7 @@ final class LaneValidator extends TierHost {
   private final int windowBytes;
   private final IntSupplier topLayerLeader;
   private final LaneIntake intake;
+  private final BatchPacer pacer;
   private final Engine engine;
 
   /**
@@ -56,6 +57,7 @@ final class LaneValidator extends TierHost {
     this.windowBytes = parameters.laneWindowBytes();
     this.topLayerLeader = topLayerLeader;
     this.intake = new LaneIntake(context, parameters, committee.getEngine(), counters);
+    this.pacer = new BatchPacer(lane.getWindow(), context.clock(), parameters.laneIntervalMs());
     EngineConfig config =
         new EngineConfig(
             committee,
@@ -76,7 +78,7 @@ final class LaneValidator extends TierHost {
 
   void onBundle(int sender, PeerMessage.BundleForward.Route route, VerifiedBundle bundle) {
     intake.setView(engine.getView(), engine.getLeader());
-    intake.onBundle(sender, route, bundle, lane.getWindowWeight() / 2);
+    intake.onBundle(sender, route, bundle, lane.getWindow().getWeight() / 2);
   }
 
   /** Follows a commit that tier 2 has ordered, before its batches leave the chain. */
@@ -119,12 +121,12 @@ final class LaneValidator extends TierHost {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    long weight = chain.getWeight(parent);
-    boolean hasBundles = !intake.isEmpty() && weight < lane.getWindowWeight();
-    if (!hasBundles) {
+    long credit = intake.isEmpty() ? 0 : pacer.updateCredit(chain.getWeight(parent));
+    if (credit <= 0) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
-    proposedBody = intake.takeBatch(lane.getWindowWeight() - weight);
+    proposedBody = intake.takeBatch(credit);
+    pacer.spendCredit(proposedBody.getBatch().byteCount());
     return proposedBody.getBatch();
   }
 

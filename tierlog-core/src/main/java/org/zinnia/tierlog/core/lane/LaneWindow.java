@@ -1,80 +1,117 @@
 package org.zinnia.tierlog.core.lane;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.zinnia.tierlog.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
- * How far a lane should run ahead of its ordered tip: as much as it has recently had ordered in one
- * target delay. By Little's law a lane that is held back by this has that delay, whatever the
- * cluster's capacity is, and the excess waits in the leader's fair queue. A lane that is ordered
- * sooner gets up to twice as much, so that it can follow a burst.
+ * A lane's congestion control. The window is what the lane orders in a target delay, and the leader
+ * paces its batches so that the unordered backlog approaches it. By Little's law a lane that is
+ * held back then has that delay, whatever the cluster's capacity is, and the excess waits in the
+ * leader's fair queue instead of in front of every member.
  *
- * <p>Every replica computes it from the committed log, so all can tell a congested lane from a
- * faulty one.
+ * <p>Every replica computes the window from the committed log, so all can tell a congested lane
+ * from a faulty one. The alternatives are in journal/overload.md.
  */
-final class LaneWindow {
-  /**
-   * The peak is remembered for one to two periods, so that a leader change in tier 2 does not
-   * shrink the window.
-   */
-  private static final int PEAK_PERIOD_DELAYS = 3;
+public final class LaneWindow {
+  private static final double MIN_WEIGHT = 256 << 10;
 
-  /**
-   * The window of an idle lane is this fraction of the maximum, and less where the machines are
-   * slow.
-   */
-  private static final int MIN_WINDOW_DIVISOR = 4;
+  /** The first windows assume this rate of all lanes together, and less of slow machines. */
+  private static final double INITIAL_WEIGHT_PER_MS = 24_000;
+
+  /** Few lanes do not make one leader faster. */
+  private static final int MIN_INITIAL_SHARE_COUNT = 4;
 
   private static final int FULL_SPEED_INTERVAL_MS = 50;
 
-  private final long targetDelayMs;
-  private final long minWeight;
-  private final long maxWeight;
-  private final Deque<Sample> samples = new ArrayDeque<>();
-  private final NavigableMap<Long, Long> heldTimesMs = new TreeMap<>();
+  /** The time constant of the rate's moving average, in target delays. */
+  private static final double RATE_SMOOTHING = 0.3;
+
+  /** Late batches reduce the window to what is ordered in this share of the target delay. */
+  private static final double DRAIN_FACTOR = 0.9;
+
+  /** Below this share of the target delay there is no queue, and the initial window returns. */
+  private static final double UNLOADED_FACTOR = 0.6;
+
+  /** A raised target is this multiple of the delay, which lets the window grow. */
+  private static final double RAISED_TARGET_FACTOR = 1.5;
+
+  private static final int MAX_TARGET_FACTOR = 3;
+
+  private final Parameters parameters;
+  private final List<LaneWindow> allWindows;
+  private final double initialWeight;
+
+  /** The unordered batches that have bundles, by height. */
+  private final NavigableMap<Long, Flight> flights = new TreeMap<>();
+
+  private double weight;
+  private double targetDelayMs;
+  private double orderedWeightPerMs;
   private long congestedUntilMs = Long.MIN_VALUE;
 
-  /** How long the last ordered batch waited. */
+  /** How long the last ordered batch waited, and when it was ordered. */
   private long delayMs;
 
-  private long recentWeight;
-  private long peakWeight;
-  private long previousPeakWeight;
-  private long peakPeriod;
+  private long orderedMs;
 
-  private record Sample(long timeMs, long weight) {}
+  /** The end of the first stall since a batch was last on time. Older batches are not judged. */
+  private long stallEndMs = Long.MIN_VALUE;
 
-  LaneWindow(Parameters parameters) {
-    this.targetDelayMs = parameters.resendTimeoutMs() * 3L / 4;
-    this.delayMs = targetDelayMs;
-    this.maxWeight = parameters.laneWindowBytes();
-    this.minWeight = computeMinWeight(parameters);
+  private @Nullable Plateau plateau;
+
+  /** When a batch arrived, and the unordered weight up to and including it at that time. */
+  private record Flight(long heldMs, long backlogWeight) {}
+
+  /** A run of late batches with about one delay, and the mean lane's highest rate in it. */
+  private record Plateau(long startMs, long delayMs, double meanWeightPerMs) {}
+
+  private LaneWindow(Parameters parameters, int laneCount, List<LaneWindow> allWindows) {
+    this.parameters = parameters;
+    this.allWindows = allWindows;
+    this.initialWeight =
+        INITIAL_WEIGHT_PER_MS
+            * parameters.resendTimeoutMs()
+            / Math.max(laneCount, MIN_INITIAL_SHARE_COUNT)
+            * FULL_SPEED_INTERVAL_MS
+            / Math.max(parameters.laneIntervalMs(), FULL_SPEED_INTERVAL_MS);
+    this.weight = initialWeight;
+    this.targetDelayMs = parameters.resendTimeoutMs();
   }
 
-  /**
-   * With distant or dead replicas, ordering takes the whole target delay without any queueing, so
-   * the window cannot grow. At full speed it therefore holds at least a full batch, which is a
-   * lane's share of the target load for that long.
-   */
-  private static long computeMinWeight(Parameters parameters) {
-    long weight = parameters.laneWindowBytes() / MIN_WINDOW_DIVISOR;
-    return parameters.laneIntervalMs() > FULL_SPEED_INTERVAL_MS
-        ? weight * FULL_SPEED_INTERVAL_MS / parameters.laneIntervalMs()
-        : Math.max(weight, Limits.MAX_BATCH_BYTES);
-  }
-
-  /**
-   * Reports a new batch, which brings its branch to {@code backlogWeight} above the ordered tip.
-   */
-  void onHeld(long height, long backlogWeight, long nowMs) {
-    heldTimesMs.putIfAbsent(height, nowMs);
-    if (backlogWeight >= getWeight() * 3 / 4) {
-      congestedUntilMs = nowMs + 2 * targetDelayMs;
+  /** Returns the windows of one epoch's lanes, which share the cluster's capacity. */
+  public static List<LaneWindow> createAll(Parameters parameters, int laneCount) {
+    List<LaneWindow> windows = new ArrayList<>();
+    while (windows.size() < laneCount) {
+      windows.add(new LaneWindow(parameters, laneCount, windows));
     }
+    return List.copyOf(windows);
+  }
+
+  long getWeight() {
+    return (long) weight;
+  }
+
+  /**
+   * Returns the rate at which the leader may propose: one window in each delay while {@code
+   * backlogWeight} equals the window, twice that with no backlog, and none at twice the window. A
+   * delay below half the target counts as that half, which keeps batches small.
+   */
+  double getPacingWeightPerMs(long backlogWeight) {
+    double pacingDelayMs = Math.clamp((double) delayMs, targetDelayMs / 2, targetDelayMs);
+    return backlogWeight >= parameters.laneWindowBytes()
+        ? 0
+        : Math.max(0, 2 * weight - backlogWeight) / pacingDelayMs;
+  }
+
+  /** Reports a batch with bundles, which is {@code backlogWeight} above the ordered tip. */
+  void onHeld(long height, long backlogWeight, long nowMs) {
+    flights.putIfAbsent(height, new Flight(nowMs, backlogWeight));
+    updateCongestion(backlogWeight, nowMs);
   }
 
   /**
@@ -85,37 +122,98 @@ final class LaneWindow {
     return nowMs < congestedUntilMs;
   }
 
-  void onOrdered(long height, long weight, long nowMs) {
-    delayMs = nowMs - heldTimesMs.getOrDefault(height, nowMs);
-    heldTimesMs.headMap(height, true).clear();
-    samples.add(new Sample(nowMs, weight));
-    recentWeight += weight;
-    while (samples.getFirst().timeMs() <= nowMs - targetDelayMs) {
-      recentWeight -= samples.removeFirst().weight();
-    }
-    long period = nowMs / (PEAK_PERIOD_DELAYS * targetDelayMs);
-    if (period != peakPeriod) {
-      peakPeriod = period;
-      previousPeakWeight = peakWeight;
-      peakWeight = 0;
-    }
-    peakWeight = Math.max(peakWeight, recentWeight);
-  }
-
   /** Returns how long the last ordered batch waited, or 0 if nothing has been ordered recently. */
   long getDelayMs(long nowMs) {
-    return samples.isEmpty()
-            || nowMs - samples.getLast().timeMs() > Math.max(delayMs, targetDelayMs)
-        ? 0
-        : delayMs;
+    return nowMs - orderedMs > Math.max(delayMs, parameters.resendTimeoutMs()) ? 0 : delayMs;
   }
 
-  long getWeight() {
-    return Math.clamp(
-        Math.max(peakWeight, previousPeakWeight)
-            * targetDelayMs
-            / Math.clamp(delayMs, targetDelayMs / 2, targetDelayMs),
-        minWeight,
-        maxWeight);
+  void onOrdered(long height, long nowMs) {
+    Map.Entry<Long, Flight> newest = flights.floorEntry(height);
+    if (newest == null) {
+      return;
+    }
+    Flight flight = newest.getValue();
+    long elapsedMs = nowMs - orderedMs;
+    long waitingMs = Math.min(elapsedMs, nowMs - flights.firstEntry().getValue().heldMs());
+    flights.headMap(height, true).clear();
+    // A replica that had to pull the batch has seen only the end of its delay.
+    delayMs = Math.max(parameters.blockIntervalMs(), nowMs - flight.heldMs());
+    orderedMs = nowMs;
+    if (delayMs <= targetDelayMs) {
+      updateRate(flight, elapsedMs);
+      onTimelyBatch(elapsedMs);
+    } else if (stallEndMs == Long.MIN_VALUE && waitingMs > parameters.blockTimeoutMs()) {
+      // One leader change is not congestion, and its backlog needs the whole window.
+      stallEndMs = nowMs;
+    } else if (flight.heldMs() >= stallEndMs) {
+      updateRate(flight, elapsedMs);
+      onLateBatch(flight);
+    }
+  }
+
+  private void updateRate(Flight flight, long elapsedMs) {
+    double sample = (double) flight.backlogWeight() / delayMs;
+    orderedWeightPerMs +=
+        (sample - orderedWeightPerMs) * Math.min(1, elapsedMs / (RATE_SMOOTHING * targetDelayMs));
+  }
+
+  private void onTimelyBatch(long elapsedMs) {
+    plateau = null;
+    stallEndMs = Long.MIN_VALUE;
+    targetDelayMs =
+        Math.clamp(RAISED_TARGET_FACTOR * delayMs, parameters.resendTimeoutMs(), targetDelayMs);
+    weight = Math.max(weight, computeTargetWeight());
+    if (delayMs < UNLOADED_FACTOR * targetDelayMs) {
+      double factor = Math.pow(targetDelayMs / delayMs, (double) elapsedMs / delayMs);
+      weight = Math.max(weight, Math.min(weight * factor, initialWeight));
+    }
+  }
+
+  /**
+   * The first target, the resend timeout, covers the slowest quorum of the declared network. Slow
+   * disks or lost packets can exceed it without any queue. That shows as a delay that stays the
+   * same while the reduced windows cost a quarter of the throughput, and the target then rises
+   * above it.
+   */
+  private void onLateBatch(Flight flight) {
+    if (plateau != null && flight.backlogWeight() > MIN_WEIGHT) {
+      weight = Math.min(weight, Math.max(MIN_WEIGHT, DRAIN_FACTOR * computeTargetWeight()));
+      if (!flights.isEmpty()) {
+        updateCongestion(flights.lastEntry().getValue().backlogWeight(), orderedMs);
+      }
+    }
+    double meanWeightPerMs = computeMeanWeightPerMs();
+    if (plateau == null || Math.abs(delayMs - plateau.delayMs()) > plateau.delayMs() / 7) {
+      plateau = new Plateau(orderedMs, delayMs, meanWeightPerMs);
+    } else if (meanWeightPerMs > plateau.meanWeightPerMs()) {
+      plateau = new Plateau(plateau.startMs(), plateau.delayMs(), meanWeightPerMs);
+    } else if (flight.heldMs() > plateau.startMs() + targetDelayMs / 2
+        && meanWeightPerMs < 0.75 * plateau.meanWeightPerMs()) {
+      targetDelayMs =
+          Math.min(
+              RAISED_TARGET_FACTOR * delayMs, MAX_TARGET_FACTOR * parameters.resendTimeoutMs());
+      plateau = null;
+    }
+  }
+
+  /** No lane is held below the mean of all lanes, so lanes with one bottleneck converge. */
+  private double computeTargetWeight() {
+    return Math.min(
+        targetDelayMs * Math.max(orderedWeightPerMs, computeMeanWeightPerMs()),
+        parameters.laneWindowBytes());
+  }
+
+  private double computeMeanWeightPerMs() {
+    double totalWeightPerMs = 0;
+    for (LaneWindow window : allWindows) {
+      totalWeightPerMs += window.getDelayMs(orderedMs) > 0 ? window.orderedWeightPerMs : 0;
+    }
+    return totalWeightPerMs / allWindows.size();
+  }
+
+  private void updateCongestion(long backlogWeight, long nowMs) {
+    if (backlogWeight >= weight * 3 / 4) {
+      congestedUntilMs = nowMs + (long) (1.5 * targetDelayMs);
+    }
   }
 }

@@ -33,6 +33,9 @@ public record Parameters(
   /** An interval of this divided by the cores per replica leaves half of them for instructions. */
   private static final int ROUND_COST_CORE_MS = 96;
 
+  /** Two thirds of the lanes can have 100 MB/s in flight for 2.5 s. */
+  private static final int TOTAL_WINDOW_BYTES = 384 << 20;
+
   private static final int MAX_TIME_MS = 600_000;
   private static final long DEFAULT_EPOCH_DURATION_MS = 24 * 3_600_000L;
 
@@ -75,7 +78,10 @@ public record Parameters(
         blockTimeoutMs,
         Math.max(1000, 5 * roundTripMs + 2 * (laneIntervalMs + blockIntervalMs)),
         Math.max(50, laneIntervalMs / 2),
-        Math.max(2 * Limits.MAX_BATCH_BYTES, (96 << 20) / committeeCount),
+        Math.clamp(
+            TOTAL_WINDOW_BYTES / committeeCount,
+            2 * Limits.MAX_BATCH_BYTES,
+            TOTAL_WINDOW_BYTES / 4),
         DEFAULT_EPOCH_DURATION_MS);
   }
 
