@@ -26,6 +26,7 @@
     <module>tierlog-ledger</module>
     <module>tierlog-server</module>
     <module>tierlog-client</module>
+    <module>tierlog-gateway</module>
     <module>tierlog-lab</module>
     <module>tierlog-cli</module>
   </modules>
@@ -117,6 +118,11 @@
       </dependency>
       <dependency>
         <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
         <artifactId>tierlog-lab</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -149,6 +155,22 @@
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
         <version>1.87</version>
+      </dependency>
+      <dependency>
+        <groupId>org.eclipse.jetty</groupId>
+        <artifactId>jetty-server</artifactId>
+        <version>12.1.15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.slf4j</groupId>
+        <artifactId>slf4j-jdk14</artifactId>
+        <version>2.0.20</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rocksdb</groupId>
+        <artifactId>rocksdbjni</artifactId>
+        <version>11.8.1</version>
+        <classifier>linux64</classifier>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>
@@ -240,6 +262,27 @@
           <groupId>io.github.ascopes</groupId>
           <artifactId>protobuf-maven-plugin</artifactId>
           <version>3.10.3</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>generate</goal>
+              </goals>
+              <configuration>
+                <protocVersion>${protobuf.version}</protocVersion>
+                <sourceDirectories>
+                  <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
+                </sourceDirectories>
+                <failOnMissingSources>false</failOnMissingSources>
+                <binaryMavenPlugins>
+                  <binaryMavenPlugin>
+                    <groupId>io.grpc</groupId>
+                    <artifactId>protoc-gen-grpc-java</artifactId>
+                    <version>${grpc.version}</version>
+                  </binaryMavenPlugin>
+                </binaryMavenPlugins>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>

@@ -14,10 +14,14 @@
   <description>The tierlog command.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client,*:tierlog-lab</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client,*:tierlog-gateway,*:tierlog-lab</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-gateway</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-lab</artifactId>

@@ -52,6 +52,7 @@ public final class Tierlog {
     root.addSubcommand(new SubmitCommand());
     root.addSubcommand(new ReadCommand());
     root.addSubcommand(new VerifyCommand());
+    root.addSubcommand(new GatewayCommand());
     root.addSubcommand(new PlanCommand());
     root.addSubcommand(new SimulateCommand());
     root.addSubcommand(new LabCommand());

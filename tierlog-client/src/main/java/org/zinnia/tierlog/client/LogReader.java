@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
@@ -54,8 +54,8 @@ final class LogReader {
     return startRead(route, 0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
   }
 
-  CompletableFuture<Outcome> getOutcome(long index) {
-    return startRead(route, executionWaitMs, attempt -> queries.getOutcome(attempt, index));
+  CompletableFuture<BlockOutcomes> getBlockOutcomes(long index) {
+    return startRead(route, executionWaitMs, attempt -> queries.getBlockOutcomes(attempt, index));
   }
 
   CompletableFuture<Balance> getBalance(AccountId account) {

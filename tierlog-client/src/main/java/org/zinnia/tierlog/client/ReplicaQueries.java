@@ -20,8 +20,8 @@ import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -142,7 +142,7 @@ final class ReplicaQueries {
                 attempt.replica(), checkpoint, response.getSlicesList(), firstIndex, maxCount));
   }
 
-  CompletableFuture<Outcome> getOutcome(Attempt attempt, long index) {
+  CompletableFuture<BlockOutcomes> getBlockOutcomes(Attempt attempt, long index) {
     return callCertified(
         attempt,
         LogGrpc.getGetOutcomesMethod(),
@@ -157,7 +157,7 @@ final class ReplicaQueries {
               "the outcomes do not lead to the certified outcome root");
           InvalidProofException.checkProof(
               proof.outcomes().containsIndex(index), "the outcomes omit index %d", index);
-          return proof.outcomes().getOutcome(index);
+          return proof.outcomes();
         });
   }
 

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /**
@@ -107,6 +108,43 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
+   * Signs exactly one bundle, for a caller that assigns identifiers itself, on streams that {@link
+   * #submit} does not use. The caller must leave no gap, keep within the size of a bundle and bound
+   * what is in flight. Each future completes as that of {@link #submit} does.
+   */
+  public List<CompletableFuture<Receipt>> submitBundle(
+      RetryToken firstToken, List<Bytes> instructions) {
+    int member = cluster.getCredentials().member();
+    Checks.checkRange("member of the identifier", firstToken.id().member(), member, member);
+    List<CompletableFuture<Receipt>> receipts =
+        Stream.generate(CompletableFuture<Receipt>::new).limit(instructions.size()).toList();
+    var _ =
+        runOnLoop(
+                () -> {
+                  sendBundle(
+                      new PendingBundle(
+                          cluster.getCredentials(), firstToken, instructions, receipts, _ -> {}));
+                  return CompletableFuture.completedFuture(true);
+                })
+            .exceptionally(
+                error -> {
+                  receipts.forEach(receipt -> receipt.completeExceptionally(error));
+                  return false;
+                });
+    return receipts;
+  }
+
+  /**
+   * Returns where some of the member's streams continue, as the highest of several replicas'
+   * answers. A sequence can be too low, but never too high.
+   */
+  public CompletableFuture<List<Long>> getNextSequences(List<Integer> streamNumbers) {
+    streamNumbers.forEach(
+        stream -> Checks.checkRange("stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1));
+    return runOnLoop(() -> reader.getNextSequences(streamNumbers));
+  }
+
+  /**
    * Returns the receipt of any member's instruction. Absence has no proof: empty means that several
    * replicas did not have it, and it may still be ordered later.
    */
@@ -138,8 +176,13 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Waits until the outcome of the instruction at {@code index} is certified, and thus final. */
   public CompletableFuture<Outcome> getOutcome(long index) {
+    return getBlockOutcomes(index).thenApply(outcomes -> outcomes.getOutcome(index));
+  }
+
+  /** Like {@link #getOutcome}, for every instruction of the block that ordered {@code index}. */
+  public CompletableFuture<BlockOutcomes> getBlockOutcomes(long index) {
     Checks.checkRange("index", index, 0, Limits.MAX_COUNTER);
-    return runOnLoop(() -> reader.getOutcome(index));
+    return runOnLoop(() -> reader.getBlockOutcomes(index));
   }
 
   /** Returns a certified balance that reflects every receipt and read that this client has had. */

@@ -1,0 +1,128 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.gateway.Gateway;
+import org.zinnia.tierlog.gateway.GatewaySettings;
+import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.payment.StreamSet;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.server.runtime.LineLogHandler;
+import org.zinnia.tierlog.server.runtime.LogFormat;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "gateway",
+    description = "Serve HTTP and gRPC to a member's programs, signing and verifying for them.")
+final class GatewayCommand implements Callable<Integer> {
+  private static final int MAX_RETENTION_HOURS = 10 * 365 * 24;
+
+  static final class TlsOptions {
+    @Option(
+        names = "--tls-cert",
+        required = true,
+        paramLabel = "FILE",
+        description = "The gateway's certificate chain, in PEM.")
+    Path certificateChain;
+
+    @Option(
+        names = "--tls-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "Its private key, in PEM.")
+    Path privateKey;
+
+    @Option(
+        names = "--tls-client-ca",
+        required = true,
+        paramLabel = "FILE",
+        description = "The authorities whose certificates admit a caller, in PEM.")
+    Path clientAuthority;
+  }
+
+  @Mixin ClientOptions client = new ClientOptions();
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory of the key table, which is rebuilt from the log if it is lost.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "Where to serve HTTP (default: ${DEFAULT-VALUE}).")
+  Address httpAddress = new Address("127.0.0.1", 7480);
+
+  @Option(
+      names = "--grpc",
+      paramLabel = "HOST:PORT",
+      description = "Where to serve gRPC (default: ${DEFAULT-VALUE}).")
+  Address grpcAddress = new Address("127.0.0.1", 7481);
+
+  @Option(
+      names = "--retention-h",
+      paramLabel = "H",
+      description = "How long keys are remembered at least (default: ${DEFAULT-VALUE}).")
+  int retentionHours = 24;
+
+  @Option(
+      names = "--instance",
+      paramLabel = "N",
+      description =
+          "0 to 31. A member's instances run side by side, each with its own idempotency keys"
+              + " (default: ${DEFAULT-VALUE}).")
+  int instance;
+
+  @Option(
+      names = "--log-format",
+      paramLabel = "FORMAT",
+      description = "text or json (default: text).")
+  LogFormat logFormat = LogFormat.TEXT;
+
+  @ArgGroup(exclusive = false, heading = "TLS, which any address but loopback requires:%n")
+  @Nullable TlsOptions tls;
+
+  @Override
+  public Integer call() throws IOException {
+    GatewaySettings settings = createSettings();
+    LineLogHandler.install(logFormat, client.member);
+    try (ClientContext context = client.createContext();
+        Gateway gateway = new Gateway(settings, context.getGenesis(), client.newClient(context))) {
+      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "shutdown"));
+      System.getLogger(GatewayCommand.class.getName())
+          .log(Logger.Level.INFO, "ready: HTTP on " + httpAddress + ", gRPC on " + grpcAddress);
+      gateway.awaitTermination();
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private GatewaySettings createSettings() {
+    Checks.checkRange("--retention-h", retentionHours, 1, MAX_RETENTION_HOURS);
+    return new GatewaySettings(
+        StreamSet.forInstance(client.member, instance),
+        dataDirectory,
+        Duration.ofHours(retentionHours),
+        Duration.ofSeconds(client.timeoutS),
+        resolveAddress(httpAddress),
+        resolveAddress(grpcAddress),
+        tls == null
+            ? null
+            : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority));
+  }
+
+  private static InetSocketAddress resolveAddress(Address address) {
+    return new InetSocketAddress(address.host(), address.port());
+  }
+}

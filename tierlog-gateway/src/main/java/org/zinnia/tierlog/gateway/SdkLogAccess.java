@@ -1,0 +1,122 @@
+package org.zinnia.tierlog.gateway;
+
+import java.lang.System.Logger;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.zinnia.tierlog.client.ConflictException;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.payment.LogAccess;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
+final class SdkLogAccess implements LogAccess {
+  private static final Logger LOGGER = System.getLogger(SdkLogAccess.class.getName());
+  private static final Executor AFTER_RETRY_DELAY =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
+  /** Each attempt has the SDK's read timeout and asks several replicas. */
+  private static final int MAX_READ_ATTEMPTS = 10;
+
+  /** Claims tell gateway processes apart, so all of them use the same writer id. */
+  private static final long WRITER_ID = 0;
+
+  private final TierlogClient client;
+  private long certifiedTimeMs;
+  private long certifiedAtNs = System.nanoTime();
+
+  SdkLogAccess(TierlogClient client) {
+    this.client = client;
+  }
+
+  @Override
+  public CompletableFuture<List<LogEntry>> submitBundle(
+      InstructionId firstId, List<Bytes> instructions) {
+    List<CompletableFuture<Receipt>> receipts =
+        client.submitBundle(new RetryToken(firstId, WRITER_ID), instructions).stream()
+            .map(receipt -> receipt.exceptionally(SdkLogAccess::getWinner))
+            .toList();
+    return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> {
+              observeTime(receipts.getLast().join().getCheckpoint().timestampMs());
+              return receipts.stream().map(receipt -> receipt.join().getEntry()).toList();
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {
+    return client.getNextSequences(streams);
+  }
+
+  @Override
+  public CompletableFuture<LogEntry> readEntry(InstructionId id) {
+    return readUntilPresent(
+        "instruction " + id,
+        () -> client.lookUp(id).thenApply(receipt -> receipt.map(Receipt::getEntry)),
+        1);
+  }
+
+  @Override
+  public CompletableFuture<List<LogEntry>> readEntries(long firstIndex) {
+    return readUntilPresent(
+        "index " + firstIndex,
+        () ->
+            client
+                .readRange(firstIndex, Integer.MAX_VALUE)
+                .thenApply(page -> Optional.of(page.entries()).filter(list -> !list.isEmpty())),
+        1);
+  }
+
+  @Override
+  public synchronized long getCertifiedTimeMs() {
+    return certifiedTimeMs;
+  }
+
+  /** A wall clock that is slow would shorten the retention, so it is only a lower bound. */
+  @Override
+  public synchronized long estimateTimeMs() {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - certifiedAtNs);
+    return Math.max(System.currentTimeMillis(), certifiedTimeMs + elapsedMs);
+  }
+
+  private synchronized void observeTime(long timestampMs) {
+    if (timestampMs > certifiedTimeMs) {
+      certifiedTimeMs = timestampMs;
+      certifiedAtNs = System.nanoTime();
+    }
+  }
+
+  private static Receipt getWinner(Throwable failure) {
+    if (failure instanceof ConflictException conflict) {
+      return conflict.getWinner();
+    }
+    throw new CompletionException(failure);
+  }
+
+  private static <T> CompletableFuture<T> readUntilPresent(
+      String subject, Supplier<CompletableFuture<Optional<T>>> read, int attempt) {
+    CompletableFuture<T> result =
+        read.get()
+            .thenApply(
+                answer ->
+                    answer.orElseThrow(
+                        () -> new IllegalStateException("no replica has returned " + subject)));
+    return attempt == MAX_READ_ATTEMPTS
+        ? result
+        : result.exceptionallyComposeAsync(
+            failure -> {
+              LOGGER.log(Logger.Level.WARNING, "reading " + subject + " again: " + failure);
+              return readUntilPresent(subject, read, attempt + 1);
+            },
+            AFTER_RETRY_DELAY);
+  }
+}

@@ -1,0 +1,63 @@
+package org.zinnia.tierlog.gateway.api;
+
+import java.lang.System.Logger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** A request has failed. The message is for the caller. */
+public final class ApiException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final Logger LOGGER = System.getLogger(ApiException.class.getName());
+
+  /** Each kind has one HTTP status and one gRPC code. */
+  public enum Kind {
+    INVALID,
+    NOT_FOUND,
+    OVERLOADED,
+    UNAVAILABLE,
+    TIMEOUT,
+    INTERNAL
+  }
+
+  private final Kind kind;
+
+  ApiException(Kind kind, String message) {
+    super(message, null, false, false);
+    this.kind = kind;
+  }
+
+  /** Classifies what an operation has thrown, and logs it if it is a defect. */
+  public static ApiException fromFailure(RuntimeException failure) {
+    return switch (failure) {
+      case ApiException known -> known;
+      case IllegalArgumentException invalid ->
+          new ApiException(Kind.INVALID, String.valueOf(invalid.getMessage()));
+      default -> {
+        LOGGER.log(Logger.Level.ERROR, "a request failed", failure);
+        yield new ApiException(Kind.INTERNAL, "internal error; see the gateway's log");
+      }
+    };
+  }
+
+  /** Waits until {@code deadlineNs} on {@link System#nanoTime}, and translates any failure. */
+  static <T> T awaitResult(CompletableFuture<T> future, long deadlineNs) {
+    try {
+      return future.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      throw new ApiException(
+          Kind.TIMEOUT, "the log has not answered in time; repeat the same request");
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new ApiException(Kind.UNAVAILABLE, "the request was cancelled");
+    }
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+}

@@ -1,0 +1,151 @@
+package org.zinnia.tierlog.gateway.grpc;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.zinnia.tierlog.gateway.api.Admission;
+import org.zinnia.tierlog.gateway.api.ApiException;
+import org.zinnia.tierlog.gateway.api.GatewayService;
+import org.zinnia.tierlog.gateway.api.LogFeeds;
+import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsRequest;
+import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
+import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
+import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
+import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
+import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
+import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
+import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
+import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
+import org.zinnia.tierlog.gateway.v1.GetReceiptResponse;
+import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
+import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+
+/** Maps each gRPC method to an operation of {@link GatewayService}. */
+final class GrpcApi extends GatewayGrpc.GatewayImplBase {
+  private final Admission admission;
+
+  GrpcApi(Admission admission) {
+    this.admission = admission;
+  }
+
+  @Override
+  public void submitPayments(
+      SubmitPaymentsRequest request, StreamObserver<SubmitPaymentsResponse> responses) {
+    answerUnary(
+        request,
+        responses,
+        service ->
+            Messages.encodeResults(service.submitPayments(Messages.decodePayments(request))));
+  }
+
+  @Override
+  public void getPayment(GetPaymentRequest request, StreamObserver<GetPaymentResponse> responses) {
+    answerUnary(
+        request,
+        responses,
+        service -> Messages.encodeState(service.getPayment(request.getIdempotencyKey())));
+  }
+
+  @Override
+  public void getReceipt(GetReceiptRequest request, StreamObserver<GetReceiptResponse> responses) {
+    answerUnary(
+        request,
+        responses,
+        service ->
+            GetReceiptResponse.newBuilder()
+                .setReceiptJson(service.getReceipt(request.getIdempotencyKey()).formatJson())
+                .build());
+  }
+
+  @Override
+  public void getBalance(GetBalanceRequest request, StreamObserver<GetBalanceResponse> responses) {
+    answerUnary(
+        request,
+        responses,
+        service ->
+            Messages.encodeBalance(service.getBalance(AccountId.parse(request.getAccount()))));
+  }
+
+  @Override
+  public void followLog(FollowLogRequest request, StreamObserver<FollowLogResponse> responses) {
+    answerStreaming(
+        request,
+        responses,
+        (feeds, sink) ->
+            feeds.followLog(
+                request.getFirstIndex(),
+                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                page -> sink.accept(Messages.encodeEntries(page))));
+  }
+
+  @Override
+  public void followIncomingPayments(
+      FollowIncomingPaymentsRequest request,
+      StreamObserver<FollowIncomingPaymentsResponse> responses) {
+    answerStreaming(
+        request,
+        responses,
+        (feeds, sink) ->
+            feeds.followIncomingPayments(
+                request.getMember(),
+                request.getFirstIndex(),
+                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                page -> sink.accept(Messages.encodeIncomingPayments(page))));
+  }
+
+  private <R> void answerUnary(
+      Message request, StreamObserver<R> responses, Function<GatewayService, R> operation) {
+    runCall(request, responses, service -> responses.onNext(operation.apply(service)));
+  }
+
+  /** Uses a thread of its own, because gRPC runs no handler of a call until its method returns. */
+  private <R> void answerStreaming(
+      Message request, StreamObserver<R> responses, BiConsumer<LogFeeds, Consumer<R>> feed) {
+    ServerCallStreamObserver<R> call = (ServerCallStreamObserver<R>) responses;
+    Consumer<R> sink =
+        response -> {
+          while (!call.isReady() && !Thread.currentThread().isInterrupted()) {
+            LockSupport.park();
+          }
+          call.onNext(response);
+        };
+    Thread thread =
+        Thread.ofVirtual()
+            .unstarted(
+                () -> runCall(request, call, service -> feed.accept(service.getFeeds(), sink)));
+    call.setOnReadyHandler(() -> LockSupport.unpark(thread));
+    call.setOnCancelHandler(thread::interrupt);
+    thread.start();
+  }
+
+  private void runCall(
+      Message request, StreamObserver<?> responses, Consumer<GatewayService> operation) {
+    try {
+      admission.runRequest(request.getSerializedSize(), operation);
+      responses.onCompleted();
+    } catch (RuntimeException e) {
+      responses.onError(encodeFailure(ApiException.fromFailure(e)));
+    }
+  }
+
+  private static StatusRuntimeException encodeFailure(ApiException failure) {
+    Status status =
+        switch (failure.getKind()) {
+          case INVALID -> Status.INVALID_ARGUMENT;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case UNAVAILABLE -> Status.UNAVAILABLE;
+          case TIMEOUT -> Status.DEADLINE_EXCEEDED;
+          case INTERNAL -> Status.INTERNAL;
+        };
+    return status.withDescription(failure.getMessage()).asRuntimeException();
+  }
+}

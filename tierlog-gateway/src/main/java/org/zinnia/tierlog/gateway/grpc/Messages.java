@@ -1,0 +1,108 @@
+package org.zinnia.tierlog.gateway.grpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.zinnia.tierlog.client.Balance;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.gateway.api.IncomingPayment;
+import org.zinnia.tierlog.gateway.api.LogFeeds;
+import org.zinnia.tierlog.gateway.api.PaymentFields;
+import org.zinnia.tierlog.gateway.api.PaymentState;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
+import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
+import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
+import org.zinnia.tierlog.gateway.v1.Outcome;
+import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
+import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
+import org.zinnia.tierlog.gateway.v1.SubmitStatus;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** Converts between the gateway's records and their protobuf messages. */
+final class Messages {
+  private Messages() {}
+
+  static List<Payment> decodePayments(SubmitPaymentsRequest request) {
+    return IntStream.range(0, request.getPaymentsCount())
+        .mapToObj(
+            position -> {
+              var message = request.getPayments(position);
+              return new PaymentFields(
+                      message.getIdempotencyKey(),
+                      message.getFrom(),
+                      message.getTo(),
+                      message.getAmount(),
+                      Bytes.wrap(message.getAttachment().toByteArray()))
+                  .toPaymentAt(position);
+            })
+        .toList();
+  }
+
+  static SubmitPaymentsResponse encodeResults(List<SubmitResult> results) {
+    SubmitPaymentsResponse.Builder response = SubmitPaymentsResponse.newBuilder();
+    for (SubmitResult result : results) {
+      response
+          .addResultsBuilder()
+          .setIdempotencyKey(result.idempotencyKey())
+          .setStatus(SubmitStatus.valueOf("SUBMIT_STATUS_" + result.status()))
+          .setId(result.id().toString())
+          .setIndex(result.index());
+    }
+    return response.build();
+  }
+
+  static GetPaymentResponse encodeState(PaymentState state) {
+    return GetPaymentResponse.newBuilder()
+        .setIdempotencyKey(state.idempotencyKey())
+        .setId(state.id().toString())
+        .setIndex(state.index())
+        .setOutcome(Outcome.valueOf("OUTCOME_" + state.outcome()))
+        .build();
+  }
+
+  static GetBalanceResponse encodeBalance(Balance balance) {
+    return GetBalanceResponse.newBuilder()
+        .setAccount(balance.account().toString())
+        .setAmount(balance.amount())
+        .setLogSize(balance.logSize())
+        .build();
+  }
+
+  static FollowLogResponse encodeEntries(LogFeeds.EntryPage page) {
+    FollowLogResponse.Builder response = FollowLogResponse.newBuilder();
+    for (LogEntry entry : page.entries()) {
+      response
+          .addEntriesBuilder()
+          .setIndex(entry.index())
+          .setId(entry.id().toString())
+          .setInstruction(wrapBytes(entry.instruction()));
+    }
+    return response.setNextIndex(page.nextIndex()).build();
+  }
+
+  static FollowIncomingPaymentsResponse encodeIncomingPayments(LogFeeds.PaymentPage page) {
+    FollowIncomingPaymentsResponse.Builder response = FollowIncomingPaymentsResponse.newBuilder();
+    for (IncomingPayment payment : page.payments()) {
+      response
+          .addPaymentsBuilder()
+          .setIndex(payment.index())
+          .setId(payment.id().toString())
+          .getPaymentBuilder()
+          .setIdempotencyKey(Objects.requireNonNullElse(payment.idempotencyKey(), ""))
+          .setFrom(payment.from().toString())
+          .setTo(payment.to().toString())
+          .setAmount(payment.amount())
+          .setAttachment(wrapBytes(payment.attachment()));
+    }
+    return response.setNextIndex(page.nextIndex()).build();
+  }
+
+  private static ByteString wrapBytes(Bytes bytes) {
+    return UnsafeByteOperations.unsafeWrap(bytes.asByteBuffer());
+  }
+}

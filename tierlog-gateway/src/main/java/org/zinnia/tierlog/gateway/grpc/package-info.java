@@ -1,0 +1,2 @@
+/** The gRPC API that {@code gateway.proto} describes. */
+package org.zinnia.tierlog.gateway.grpc;

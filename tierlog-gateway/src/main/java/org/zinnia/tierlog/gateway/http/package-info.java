@@ -1,0 +1,2 @@
+/** The HTTP/JSON API that {@code openapi.yaml} describes. */
+package org.zinnia.tierlog.gateway.http;

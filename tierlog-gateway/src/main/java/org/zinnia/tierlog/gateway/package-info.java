@@ -1,0 +1,2 @@
+/** The gateway process: a member's client key behind HTTP and gRPC. See {@code docs/gateway.md}. */
+package org.zinnia.tierlog.gateway;

@@ -1,0 +1,131 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.security.SecureRandom;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/**
+ * An instruction that a gateway wrote. A payment is a transfer whose attachment starts with the
+ * envelope and the key. Any other record starts with the envelope, so the ledger ignores it.
+ *
+ * <pre>
+ * envelope = "TLG1" | kind (1) | timestamp in ms (8)
+ * </pre>
+ *
+ * @param timestampMs not before the time at which the gateway created the record
+ * @param payment present exactly if {@code kind} is {@link Kind#PAYMENT}
+ */
+public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payment) {
+  private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
+  private static final int NONCE_BYTES = 16;
+  private static final int MAX_ENVELOPE_AND_KEY_BYTES = 17 + Payment.MAX_KEY_LENGTH;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** What a record means to {@link StreamFence} and {@link KeyRecovery}. */
+  public enum Kind {
+    PAYMENT('P'),
+    /** A process starts to write the stream. */
+    CLAIM('C'),
+    /** Occupies a sequence for which a predecessor may have signed a payment. */
+    FILLER('F'),
+    /** The process has nothing in flight on the stream, and signs nothing more. */
+    RELEASE('R');
+
+    private final char code;
+
+    Kind(char code) {
+      this.code = code;
+    }
+
+    private static Kind fromCode(int code) {
+      for (Kind kind : values()) {
+        if (kind.code == code) {
+          return kind;
+        }
+      }
+      throw new IllegalArgumentException("record kind is " + code + ", expected P, C, F or R");
+    }
+  }
+
+  static Bytes encodePayment(Payment payment, long timestampMs) {
+    Transfer transfer = payment.transfer();
+    Encoder encoder = new Encoder(MAX_ENVELOPE_AND_KEY_BYTES + transfer.attachment().getLength());
+    Bytes attachment =
+        writeEnvelope(encoder, Kind.PAYMENT, timestampMs)
+            .writeString(payment.idempotencyKey())
+            .writeFixedBytes(transfer.attachment())
+            .toBytes();
+    return replaceAttachment(transfer, attachment).toBytes();
+  }
+
+  /** The nonce keeps two processes from both taking one claim for their own. */
+  static Bytes encodeClaim(long timestampMs) {
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    return writeEnvelope(new Encoder(), Kind.CLAIM, timestampMs)
+        .writeFixedBytes(Bytes.wrap(nonce))
+        .toBytes();
+  }
+
+  static Bytes encodeFiller(long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.FILLER, timestampMs).toBytes();
+  }
+
+  static Bytes encodeRelease(long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.RELEASE, timestampMs).toBytes();
+  }
+
+  /** Returns empty for an instruction that no gateway wrote. */
+  public static Optional<GatewayRecord> parse(Bytes instruction) {
+    try {
+      if (hasMagicAt(instruction, 0)) {
+        return Optional.of(decode(instruction, null));
+      } else if (hasMagicAt(instruction, Transfer.HEADER_BYTES)) {
+        Transfer transfer = Transfer.parse(instruction);
+        return Optional.of(decode(transfer.attachment(), transfer));
+      }
+      return Optional.empty();
+    } catch (DecodeException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  static boolean hasKind(Bytes instruction, Kind kind) {
+    return parse(instruction).filter(parsed -> parsed.kind() == kind).isPresent();
+  }
+
+  private static GatewayRecord decode(Bytes bytes, @Nullable Transfer transfer) {
+    Decoder decoder = new Decoder(bytes);
+    decoder.skipBytes(MAGIC.getLength());
+    Kind kind = Kind.fromCode(decoder.readByte());
+    long timestampMs = decoder.readLong();
+    Checks.checkArgument(
+        (kind == Kind.PAYMENT) == (transfer != null), "only a transfer can be of kind PAYMENT");
+    if (transfer == null) {
+      return new GatewayRecord(kind, timestampMs, null);
+    }
+    String key = decoder.readString(Payment.MAX_KEY_LENGTH);
+    Bytes attachment = decoder.readFixedBytes(bytes.getLength() - decoder.getOffset());
+    return new GatewayRecord(
+        kind, timestampMs, new Payment(key, replaceAttachment(transfer, attachment)));
+  }
+
+  private static boolean hasMagicAt(Bytes bytes, int offset) {
+    return bytes.getLength() >= offset + MAGIC.getLength()
+        && bytes.slice(offset, MAGIC.getLength()).equals(MAGIC);
+  }
+
+  private static Encoder writeEnvelope(Encoder encoder, Kind kind, long timestampMs) {
+    return encoder.writeFixedBytes(MAGIC).writeByte(kind.code).writeLong(timestampMs);
+  }
+
+  private static Transfer replaceAttachment(Transfer transfer, Bytes attachment) {
+    return new Transfer(transfer.payer(), transfer.payee(), transfer.amount(), attachment);
+  }
+}

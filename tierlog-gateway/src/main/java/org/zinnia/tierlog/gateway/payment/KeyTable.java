@@ -1,0 +1,25 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index of a prefix of each of the gateway's streams, by idempotency key. It is derived from the
+ * log, so it may lose any suffix of its updates, or all of them. One thread at a time uses it.
+ */
+public interface KeyTable {
+  /** One key. {@code timestampMs} is that of its record. */
+  record Row(String key, long timestampMs, SavedPayment saved) {}
+
+  @Nullable SavedPayment findPayment(String key);
+
+  /** Returns the first sequence of {@code stream} that the table does not cover. */
+  long getNextSequence(int stream);
+
+  /** Atomically adds {@code rows} and sets the next sequence of some streams. */
+  void addRows(List<Row> rows, Map<Integer, Long> nextSequences);
+
+  /** May remove rows whose timestamp is below {@code cutoffMs}, and removes no others. */
+  void removeExpiredRows(long cutoffMs);
+}

@@ -1,0 +1,34 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * What this package needs of the log. Every returned entry is verified, and nothing here relies on
+ * the absence of an entry, which has no proof.
+ */
+public interface LogAccess {
+  /**
+   * Signs one bundle, and completes with the entries that hold its identifiers, whoever wrote them.
+   * Once signed, any suffix of the bundle may be ordered at any later time.
+   */
+  CompletableFuture<List<LogEntry>> submitBundle(InstructionId firstId, List<Bytes> instructions);
+
+  /** Returns, for each stream, a sequence that may be below the next one but is never above it. */
+  CompletableFuture<List<Long>> getNextSequences(List<Integer> streams);
+
+  /** Returns the entry of an identifier that is known to be ordered. */
+  CompletableFuture<LogEntry> readEntry(InstructionId id);
+
+  /** Returns consecutive entries from an index that is known to be in the log. */
+  CompletableFuture<List<LogEntry>> readEntries(long firstIndex);
+
+  /** Returns a time that has passed: the latest certified timestamp. Keys expire by it. */
+  long getCertifiedTimeMs();
+
+  /** Returns the current time, erring towards the future. Records are stamped with it. */
+  long estimateTimeMs();
+}

@@ -1,0 +1,40 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.util.regex.Pattern;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/** A caller's transfer, and the key under which it is saved at most once. */
+public record Payment(String idempotencyKey, Transfer transfer) {
+  static final int MAX_KEY_LENGTH = 128;
+
+  /** Leaves room in an instruction for the transfer's header and the gateway's envelope. */
+  static final int MAX_ATTACHMENT_BYTES = 1_000_000;
+
+  private static final int DIGEST_BYTES = 16;
+
+  /** A key is one URL path segment without escapes, so it cannot be {@code .} or {@code ..}. */
+  private static final Pattern KEY = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9_.:=+@~-]+");
+
+  public Payment {
+    checkKey(idempotencyKey);
+    Checks.checkRange(
+        "attachment size in bytes", transfer.attachment().getLength(), 0, MAX_ATTACHMENT_BYTES);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code key} is a valid idempotency key. */
+  public static void checkKey(String key) {
+    Checks.checkRange("idempotency key length", key.length(), 1, MAX_KEY_LENGTH);
+    Checks.checkArgument(
+        KEY.matcher(key).matches(),
+        "idempotency key is \"%s\", expected letters, digits and _.:=+@~- but not . or .. alone",
+        key);
+  }
+
+  /** Returns the digest that distinguishes a retry from another payment under the same key. */
+  Bytes computeDigest() {
+    return Hash.compute(transfer.toBytes()).toBytes().slice(0, DIGEST_BYTES);
+  }
+}

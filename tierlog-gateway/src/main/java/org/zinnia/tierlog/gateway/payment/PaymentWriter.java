@@ -1,0 +1,295 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * Signs each idempotency key once. A key is in {@code pendingPayments} from its acceptance until it
+ * is in the table, so no retry can miss it. Not thread-safe: every method must run on the executor
+ * that {@link #start} was given.
+ */
+public final class PaymentWriter {
+  /** Bounds the payments that are not yet saved. */
+  static final long MAX_PENDING_BYTES = 64 << 20;
+
+  /** Charged for each payment besides its bytes. It also bounds a bundle's instruction count. */
+  private static final int PAYMENT_OVERHEAD_BYTES = 256;
+
+  private static final int TARGET_BUNDLE_BYTES = 512 << 10;
+
+  private record PendingPayment(
+      String key,
+      long timestampMs,
+      Bytes instruction,
+      Bytes digest,
+      CompletableFuture<SavedPayment> saved) {
+    int getChargedBytes() {
+      return instruction.getLength() + PAYMENT_OVERHEAD_BYTES;
+    }
+  }
+
+  private record SentBundle(
+      List<PendingPayment> payments, CompletableFuture<List<LogEntry>> entries) {}
+
+  private static final class StreamState {
+    final int stream;
+    final ArrayDeque<SentBundle> sentBundles = new ArrayDeque<>();
+
+    /** Every sequence below it is verified, and none since the fence is another process's. */
+    long verifiedSequence;
+
+    int inFlightCount;
+
+    StreamState(int stream, long firstSequence) {
+      this.stream = stream;
+      this.verifiedSequence = firstSequence;
+    }
+
+    long getNextSequence() {
+      return verifiedSequence + inFlightCount;
+    }
+  }
+
+  private final LogAccess log;
+  private final StreamSet streams;
+  private final KeyTable table;
+  private final Duration retention;
+  private final Executor executor;
+  private final List<StreamState> streamStates = new ArrayList<>();
+  private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
+  private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private long pendingBytes;
+  private boolean isStopping;
+
+  private PaymentWriter(
+      LogAccess log, StreamSet streams, KeyTable table, Duration retention, Executor executor) {
+    this.log = log;
+    this.streams = streams;
+    this.table = table;
+    this.retention = retention;
+    this.executor = executor;
+  }
+
+  /**
+   * Fences earlier processes and completes {@code table}, blocking meanwhile. The caller may be any
+   * thread.
+   */
+  public static PaymentWriter start(
+      LogAccess log, StreamSet streams, KeyTable table, Duration retention, Executor executor) {
+    Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams);
+    PaymentWriter writer = new PaymentWriter(log, streams, table, retention, executor);
+    new KeyRecovery(log, streams, table, firstSequences).recoverKeys(writer.getCutoffMs());
+    firstSequences.forEach(
+        (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
+    return writer;
+  }
+
+  /** Completes once the streams are released, and fails with the cause of any other end. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Accepts all of {@code payments}, or returns empty and accepts none if too many are pending. */
+  public Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {
+    checkRunning();
+    if (pendingBytes >= MAX_PENDING_BYTES) {
+      return Optional.empty();
+    }
+    boolean wasIdle = pendingPayments.isEmpty();
+    long timestampMs = log.estimateTimeMs();
+    List<CompletableFuture<SubmitResult>> results =
+        payments.stream().map(payment -> submitPayment(payment, timestampMs)).toList();
+    if (wasIdle) {
+      sendPayments();
+    }
+    return Optional.of(results);
+  }
+
+  /** Returns empty for an unknown key. The future is incomplete while the payment is pending. */
+  public Optional<CompletableFuture<SavedPayment>> findPayment(String key) {
+    checkRunning();
+    PendingPayment pending = pendingPayments.get(key);
+    if (pending != null) {
+      return Optional.of(pending.saved());
+    }
+    try {
+      return Optional.ofNullable(table.findPayment(key)).map(CompletableFuture::completedFuture);
+    } catch (KeyTableException e) {
+      fail(e);
+      throw e;
+    }
+  }
+
+  /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
+  public void sendPayments() {
+    while (!unsentPayments.isEmpty() && !termination.isDone()) {
+      StreamState state =
+          Collections.min(streamStates, Comparator.comparingInt(other -> other.inFlightCount));
+      int maxCount = streams.window() - state.inFlightCount;
+      if (maxCount == 0) {
+        return;
+      }
+      sendBundle(state, pollBundle(maxCount));
+    }
+  }
+
+  /**
+   * Removes expired keys, and fails if a successor has claimed a stream, which an idle process
+   * would not notice otherwise. Called every few seconds.
+   */
+  public void runMaintenance() {
+    table.removeExpiredRows(getCutoffMs());
+    // Replicas that do not answer show nothing, so a failure of the read is ignored.
+    var _ =
+        log.getNextSequences(streams.getStreams()).thenAcceptAsync(this::checkOwnership, executor);
+  }
+
+  /** Accepts nothing more, saves what is pending and then releases the streams. */
+  public void releaseStreams() {
+    if (!isStopping) {
+      isStopping = true;
+      sendReleasesIfDrained();
+    }
+  }
+
+  /** Signs nothing more and fails the pending payments, which may still be ordered. */
+  public void fail(Throwable cause) {
+    termination.completeExceptionally(cause);
+    pendingPayments.values().forEach(pending -> pending.saved().completeExceptionally(cause));
+  }
+
+  private void checkRunning() {
+    Checks.checkState(!isStopping && !termination.isDone(), "the gateway is stopping");
+  }
+
+  private long getCutoffMs() {
+    return log.getCertifiedTimeMs() - retention.toMillis();
+  }
+
+  private CompletableFuture<SubmitResult> submitPayment(Payment payment, long timestampMs) {
+    String key = payment.idempotencyKey();
+    Bytes digest = payment.computeDigest();
+    Optional<CompletableFuture<SavedPayment>> earlier = findPayment(key);
+    Status statusIfEqual = earlier.isPresent() ? Status.REPLAYED : Status.SAVED;
+    // A conflict also waits for the earlier payment, which a crash could still discard.
+    return earlier
+        .orElseGet(() -> enqueuePayment(payment, timestampMs, digest))
+        .thenApply(
+            saved ->
+                new SubmitResult(
+                    key,
+                    saved.digest().equals(digest) ? statusIfEqual : Status.CONFLICT,
+                    saved.id(),
+                    saved.index()));
+  }
+
+  private CompletableFuture<SavedPayment> enqueuePayment(
+      Payment payment, long timestampMs, Bytes digest) {
+    PendingPayment pending =
+        new PendingPayment(
+            payment.idempotencyKey(),
+            timestampMs,
+            GatewayRecord.encodePayment(payment, timestampMs),
+            digest,
+            new CompletableFuture<>());
+    pendingPayments.put(pending.key(), pending);
+    unsentPayments.add(pending);
+    pendingBytes += pending.getChargedBytes();
+    return pending.saved();
+  }
+
+  private List<PendingPayment> pollBundle(int maxCount) {
+    List<PendingPayment> payments = new ArrayList<>();
+    int bundleBytes = 0;
+    do {
+      payments.add(unsentPayments.remove());
+      bundleBytes += payments.getLast().getChargedBytes();
+    } while (payments.size() < maxCount
+        && !unsentPayments.isEmpty()
+        && bundleBytes + unsentPayments.element().getChargedBytes() <= TARGET_BUNDLE_BYTES);
+    return payments;
+  }
+
+  private void sendBundle(StreamState state, List<PendingPayment> payments) {
+    CompletableFuture<List<LogEntry>> entries =
+        log.submitBundle(
+            streams.createId(state.stream, state.getNextSequence()),
+            payments.stream().map(PendingPayment::instruction).toList());
+    state.inFlightCount += payments.size();
+    state.sentBundles.add(new SentBundle(payments, entries));
+    var _ = entries.whenCompleteAsync((_, _) -> recordResults(state), executor);
+  }
+
+  /** Takes results in the order of sequence, so that the table covers a prefix of the stream. */
+  private void recordResults(StreamState state) {
+    try {
+      while (!termination.isDone()
+          && !state.sentBundles.isEmpty()
+          && state.sentBundles.element().entries().isDone()) {
+        recordBundle(state, state.sentBundles.remove());
+        sendReleasesIfDrained();
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void recordBundle(StreamState state, SentBundle bundle) {
+    List<LogEntry> entries = bundle.entries().join();
+    List<KeyTable.Row> rows = new ArrayList<>(entries.size());
+    for (int i = 0; i < entries.size(); i++) {
+      PendingPayment pending = bundle.payments().get(i);
+      LogEntry entry = entries.get(i);
+      if (!entry.instruction().equals(pending.instruction())) {
+        throw new FencedException(state.stream);
+      }
+      SavedPayment saved = new SavedPayment(entry.id(), entry.index(), pending.digest());
+      rows.add(new KeyTable.Row(pending.key(), pending.timestampMs(), saved));
+    }
+    state.verifiedSequence += rows.size();
+    state.inFlightCount -= rows.size();
+    table.addRows(rows, Map.of(state.stream, state.verifiedSequence));
+    for (int i = 0; i < rows.size(); i++) {
+      PendingPayment pending = bundle.payments().get(i);
+      pendingPayments.remove(pending.key());
+      pendingBytes -= pending.getChargedBytes();
+      pending.saved().complete(rows.get(i).saved());
+    }
+  }
+
+  private void checkOwnership(List<Long> nextSequences) {
+    for (int i = 0; i < streamStates.size() && !isStopping; i++) {
+      if (nextSequences.get(i) > streamStates.get(i).getNextSequence()) {
+        fail(new FencedException(streamStates.get(i).stream));
+      }
+    }
+  }
+
+  /** A release promises that nothing is in flight, so it follows the last verified sequence. */
+  private void sendReleasesIfDrained() {
+    if (isStopping && pendingPayments.isEmpty() && !termination.isDone()) {
+      List<Bytes> release = List.of(GatewayRecord.encodeRelease(log.estimateTimeMs()));
+      var _ =
+          CompletableFuture.allOf(
+                  streamStates.stream()
+                      .map(state -> streams.createId(state.stream, state.verifiedSequence))
+                      .map(id -> log.submitBundle(id, release))
+                      .toArray(CompletableFuture[]::new))
+              .thenRun(() -> termination.complete(null));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The native option objects of a {@link RocksKeyTable}. Write buffers, indexes and filters are all
+ * charged to one cache, so the table's memory does not grow with the number of keys.
+ */
+final class RocksSettings implements AutoCloseable {
+  private static final long CACHE_BYTES = 512 << 20;
+  private static final long WRITE_BUFFER_BYTES = 64 << 20;
+
+  /** Most look-ups are of new keys, and each false positive reads a block. */
+  private static final int FILTER_BITS_PER_KEY = 12;
+
+  private static final int MAX_OPEN_FILES = 4096;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final LRUCache cache = new LRUCache(CACHE_BYTES);
+  private final WriteBufferManager writeBuffers =
+      new WriteBufferManager(3 * WRITE_BUFFER_BYTES, cache);
+  private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+  private final WriteOptions writeOptions = new WriteOptions();
+  private final DBOptions databaseOptions =
+      new DBOptions()
+          .setCreateIfMissing(true)
+          // Even without the write-ahead log, next sequences are then never ahead of their rows.
+          .setAtomicFlush(true)
+          .setWriteBufferManager(writeBuffers)
+          .setMaxTotalWalSize(2 * WRITE_BUFFER_BYTES)
+          .setMaxOpenFiles(MAX_OPEN_FILES)
+          .setMaxLogFileSize(1 << 20)
+          .setKeepLogFileNum(4);
+  private final ColumnFamilyOptions familyOptions =
+      new ColumnFamilyOptions()
+          .setWriteBufferSize(WRITE_BUFFER_BYTES)
+          .setMemtableWholeKeyFiltering(true)
+          .setMemtablePrefixBloomSizeRatio(0.03)
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setTableFormatConfig(
+              new BlockBasedTableConfig()
+                  .setBlockCache(cache)
+                  .setFilterPolicy(filter)
+                  .setIndexType(IndexType.kTwoLevelIndexSearch)
+                  .setPartitionFilters(true)
+                  .setCacheIndexAndFilterBlocks(true));
+
+  DBOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  ColumnFamilyOptions getFamilyOptions() {
+    return familyOptions;
+  }
+
+  WriteOptions getWriteOptions() {
+    return writeOptions;
+  }
+
+  @Override
+  public void close() {
+    List.of(familyOptions, databaseOptions, writeOptions, filter, writeBuffers, cache)
+        .forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,374 @@
+openapi: 3.0.3
+info:
+  title: tierlog gateway
+  version: "1"
+  description: |
+    A member's access to the log. The gateway holds the member's client key, signs each payment and
+    verifies every answer of the replicas.
+
+    Every error is a problem document (RFC 9457). After a 429, 503 or 504, or a lost connection,
+    send the same request again: a payment is saved at most once for each idempotency key.
+
+    On a loopback address the gateway serves plain HTTP. On any other it requires TLS and a client
+    certificate.
+  license:
+    name: Apache-2.0
+    url: https://www.apache.org/licenses/LICENSE-2.0
+servers:
+  - url: http://127.0.0.1:7480
+paths:
+  /v1/payments:
+    post:
+      operationId: submitPayment
+      summary: Save one payment
+      description: Returns once the payment has its final index. It does not wait for the outcome.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: With or without surrounding double quotes.
+          schema: { $ref: "#/components/schemas/IdempotencyKey" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Transfer" }
+      responses:
+        "201":
+          description: This request saved the payment.
+          headers:
+            Location:
+              schema: { type: string }
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SubmitResult" }
+        "200":
+          description: An earlier request saved the same payment.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SubmitResult" }
+        "409":
+          description: The key belongs to another payment. This one is not in the log.
+          content:
+            application/problem+json:
+              schema: { $ref: "#/components/schemas/Problem" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payment-batches:
+    post:
+      operationId: submitPayments
+      summary: Save up to 1,000 payments
+      description: |
+        Each payment has its own key and result, and they may be ordered in any order. If one is
+        invalid, none is submitted. The body has 4 MiB at most.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [payments]
+              properties:
+                payments:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: { $ref: "#/components/schemas/Payment" }
+      responses:
+        "200":
+          description: One result for each payment, in the order of the request. Check each `status`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: { $ref: "#/components/schemas/SubmitResult" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payments/{key}:
+    get:
+      operationId: getPayment
+      summary: Get a payment's index and outcome
+      description: Waits until the payment is saved and its outcome is certified.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: Both are final.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/PaymentState" }
+        "404": { $ref: "#/components/responses/UnknownKey" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payments/{key}/receipt:
+    get:
+      operationId: getReceipt
+      summary: Get a payment's receipt
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: The receipt file of docs/formats.md, which `tierlog verify` checks offline.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "404": { $ref: "#/components/responses/UnknownKey" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/accounts/{account}/balance:
+    get:
+      operationId: getBalance
+      summary: Get any account's certified balance
+      description: It reflects every payment that this gateway has reported saved.
+      parameters:
+        - name: account
+          in: path
+          required: true
+          schema: { $ref: "#/components/schemas/Account" }
+      responses:
+        "200":
+          description: The balance after exactly the instructions below `log_size`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account, amount, log_size]
+                properties:
+                  account: { $ref: "#/components/schemas/Account" }
+                  amount: { type: integer, format: int64, minimum: 0 }
+                  log_size: { $ref: "#/components/schemas/Index" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/log:
+    get:
+      operationId: followLog
+      summary: Follow every instruction from an index
+      parameters:
+        - $ref: "#/components/parameters/FirstIndex"
+        - $ref: "#/components/parameters/EndIndex"
+      responses:
+        "200":
+          description: One page on each line. An idle log yields empty pages.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [entries, next_index]
+                properties:
+                  entries:
+                    type: array
+                    items: { $ref: "#/components/schemas/LogEntry" }
+                  next_index: { $ref: "#/components/schemas/NextIndex" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/members/{member}/incoming-payments:
+    get:
+      operationId: followIncomingPayments
+      summary: Follow the settled transfers to one member's accounts from an index
+      parameters:
+        - name: member
+          in: path
+          required: true
+          schema: { type: integer, minimum: 0, maximum: 999 }
+        - $ref: "#/components/parameters/FirstIndex"
+        - $ref: "#/components/parameters/EndIndex"
+      responses:
+        "200":
+          description: One page on each line. Pages without payments show progress.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [payments, next_index]
+                properties:
+                  payments:
+                    type: array
+                    items: { $ref: "#/components/schemas/IncomingPayment" }
+                  next_index: { $ref: "#/components/schemas/NextIndex" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Check readiness
+      responses:
+        "200":
+          description: The gateway accepts payments. While it starts or stops, it answers 503.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [member]
+                properties:
+                  member: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: Get this file
+      responses:
+        "200":
+          description: This file.
+          content:
+            application/yaml: {}
+        default: { $ref: "#/components/responses/Error" }
+components:
+  parameters:
+    Key:
+      name: key
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/IdempotencyKey" }
+    FirstIndex:
+      name: first_index
+      in: query
+      schema: { type: integer, format: int64, minimum: 0, default: 0 }
+    EndIndex:
+      name: end_index
+      in: query
+      description: The response ends before this index. Without it, the response does not end.
+      schema: { $ref: "#/components/schemas/Index" }
+  responses:
+    UnknownKey:
+      description: The gateway has no payment under the key, or the key has expired.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    Overloaded:
+      description: The gateway is at a limit, and has submitted nothing.
+      headers:
+        Retry-After:
+          description: Seconds to wait.
+          schema: { type: integer }
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    Error:
+      description: |
+        400: invalid input, which `detail` names. 413: the body is too large. 415: the body is not
+        `application/json`. 421: without TLS, `Host` must be `localhost` or an IP address.
+        429: too many requests are in progress. 503: the gateway is starting or stopping, or no
+        replica answered. 504: the log has not answered in time. After a 503 or 504 a payment may
+        still be saved.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+  schemas:
+    IdempotencyKey:
+      type: string
+      description: Not `.` or `..`. Every member can read it in the log.
+      pattern: "^[A-Za-z0-9_.:=+@~-]{1,128}$"
+      example: invoice-1042
+    Account:
+      type: string
+      description: "`member:index`"
+      pattern: "^[0-9]{1,9}:[0-9]{1,9}$"
+      example: "0:0"
+    Amount:
+      type: integer
+      format: int64
+      minimum: 1
+      description: In minor units.
+    Attachment:
+      type: string
+      format: byte
+      description: Up to 1,000,000 bytes, such as an ISO 20022 message. It is never interpreted.
+    Index:
+      type: integer
+      format: int64
+      minimum: 0
+    NextIndex:
+      type: integer
+      format: int64
+      description: The `first_index` with which to resume after this page.
+    InstructionId:
+      type: string
+      description: "`member:stream:sequence`"
+      example: "0:256:1"
+    Transfer:
+      type: object
+      additionalProperties: false
+      required: [from, to, amount]
+      properties:
+        from: { $ref: "#/components/schemas/Account" }
+        to: { $ref: "#/components/schemas/Account" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        attachment: { $ref: "#/components/schemas/Attachment" }
+    Payment:
+      type: object
+      additionalProperties: false
+      required: [idempotency_key, from, to, amount]
+      properties:
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        from: { $ref: "#/components/schemas/Account" }
+        to: { $ref: "#/components/schemas/Account" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        attachment: { $ref: "#/components/schemas/Attachment" }
+    SubmitResult:
+      type: object
+      description: "`id` and `index` are those of the payment that holds the key."
+      required: [idempotency_key, status, id, index]
+      properties:
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        status:
+          type: string
+          enum: [saved, replayed, conflict]
+          description: |
+            `saved`: by this request. `replayed`: by an earlier one. `conflict`: an earlier request
+            saved another payment under the key, and this one is not in the log.
+        id: { $ref: "#/components/schemas/InstructionId" }
+        index: { $ref: "#/components/schemas/Index" }
+    PaymentState:
+      type: object
+      required: [idempotency_key, id, index, outcome]
+      properties:
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        id: { $ref: "#/components/schemas/InstructionId" }
+        index: { $ref: "#/components/schemas/Index" }
+        outcome:
+          type: string
+          description: Only `settled` has moved money; see docs/ledger.md.
+          enum:
+            - settled
+            - malformed
+            - not_payer_member
+            - unknown_account
+            - insufficient_funds
+            - balance_overflow
+    Receipt:
+      type: object
+      description: The other fields are the proof.
+      additionalProperties: true
+      required: [format, id, index]
+      properties:
+        format: { type: string }
+        id: { $ref: "#/components/schemas/InstructionId" }
+        index: { $ref: "#/components/schemas/Index" }
+    LogEntry:
+      type: object
+      required: [index, id, instruction]
+      properties:
+        index: { $ref: "#/components/schemas/Index" }
+        id: { $ref: "#/components/schemas/InstructionId" }
+        instruction: { type: string, format: byte }
+    IncomingPayment:
+      type: object
+      description: "`idempotency_key` is the payer's, and absent if the payer used no gateway."
+      required: [index, id, from, to, amount, attachment]
+      properties:
+        index: { $ref: "#/components/schemas/Index" }
+        id: { $ref: "#/components/schemas/InstructionId" }
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        from: { $ref: "#/components/schemas/Account" }
+        to: { $ref: "#/components/schemas/Account" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        attachment: { $ref: "#/components/schemas/Attachment" }
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        title: { type: string }
+        status: { type: integer }
+        detail: { type: string }

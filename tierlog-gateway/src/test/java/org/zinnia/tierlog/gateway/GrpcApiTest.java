@@ -1,0 +1,142 @@
+package org.zinnia.tierlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.ReceiptFile;
+import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsRequest;
+import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
+import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
+import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
+import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
+import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
+import org.zinnia.tierlog.gateway.v1.IncomingPayment;
+import org.zinnia.tierlog.gateway.v1.Outcome;
+import org.zinnia.tierlog.gateway.v1.Payment;
+import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
+import org.zinnia.tierlog.gateway.v1.SubmitResult;
+import org.zinnia.tierlog.gateway.v1.SubmitStatus;
+
+@Timeout(120)
+class GrpcApiTest {
+  private static GatewayFixture fixture;
+  private static ManagedChannel channel;
+  private static GatewayGrpc.GatewayBlockingStub stub;
+
+  @BeforeAll
+  static void startGateway(@TempDir Path directory) throws Exception {
+    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    channel =
+        NettyChannelBuilder.forAddress("127.0.0.1", fixture.gateway.getGrpcPort())
+            .usePlaintext()
+            .build();
+    stub = GatewayGrpc.newBlockingStub(channel);
+  }
+
+  @AfterAll
+  static void stopGateway() {
+    channel.shutdownNow();
+    fixture.close();
+  }
+
+  @Test
+  void savesAKeyOnceAndServesItsOutcomeReceiptAndBalance() {
+    Payment payment = createPayment("a", "1:0", 10);
+    List<SubmitResult> results = submitPayments(payment, payment, createPayment("a", "1:0", 11));
+    long index = results.getFirst().getIndex();
+
+    assertThat(results)
+        .extracting(SubmitResult::getStatus)
+        .containsExactly(
+            SubmitStatus.SUBMIT_STATUS_SAVED,
+            SubmitStatus.SUBMIT_STATUS_REPLAYED,
+            SubmitStatus.SUBMIT_STATUS_CONFLICT);
+    assertThat(results).extracting(SubmitResult::getIndex).containsOnly(index);
+    assertThat(
+            stub.getPayment(GetPaymentRequest.newBuilder().setIdempotencyKey("a").build())
+                .getOutcome())
+        .isEqualTo(Outcome.OUTCOME_SETTLED);
+    String receipt =
+        stub.getReceipt(GetReceiptRequest.newBuilder().setIdempotencyKey("a").build())
+            .getReceiptJson();
+    assertThat(ReceiptFile.parseJson(receipt.getBytes(UTF_8)).index()).isEqualTo(index);
+    assertThat(
+            stub.getBalance(GetBalanceRequest.newBuilder().setAccount("0:0").build()).getLogSize())
+        .isGreaterThan(index);
+  }
+
+  @Test
+  void streamsPaymentsOfTheMaximumSizeToTheirPayee() {
+    List<Payment> expected = new ArrayList<>();
+    long endIndex = 0;
+    for (int i = 0; i < 2; i++) {
+      expected.add(createPayment("k".repeat(127) + i, "2:0", 1_000_000));
+      endIndex = submitPayments(expected.getLast()).getFirst().getIndex() + 1;
+    }
+
+    List<IncomingPayment> incoming = new ArrayList<>();
+    stub.followIncomingPayments(
+            FollowIncomingPaymentsRequest.newBuilder().setMember(2).setEndIndex(endIndex).build())
+        .forEachRemaining(page -> incoming.addAll(page.getPaymentsList()));
+
+    assertThat(incoming).extracting(IncomingPayment::getPayment).isEqualTo(expected);
+  }
+
+  @Test
+  void cancelledFollowersFreeTheirQuota() throws Exception {
+    for (int count = 0; count < 20; count++) {
+      try (Context.CancellableContext context = Context.current().withCancellation()) {
+        var page = context.call(() -> stub.followLog(FollowLogRequest.getDefaultInstance()).next());
+        assertThat(page.getEntries(0).getIndex()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void reportsMistakesByStatusCode() {
+    assertThatThrownBy(() -> submitPayments(createPayment("", "1:0", 0)))
+        .hasMessageStartingWith("INVALID_ARGUMENT: payments[0]: idempotency key length is 0");
+    assertThatThrownBy(() -> submitPayments(createPayment("big", "1:0", 1_000_001)))
+        .hasMessageContaining("attachment size in bytes is 1000001");
+    assertThatThrownBy(
+            () -> stub.getPayment(GetPaymentRequest.newBuilder().setIdempotencyKey("x").build()))
+        .hasMessageStartingWith("NOT_FOUND");
+  }
+
+  @Test
+  void hasAConstantForEachOutcome() {
+    for (var outcome : org.zinnia.tierlog.protocol.ledger.Outcome.values()) {
+      assertThat(Outcome.getDescriptor().findValueByName("OUTCOME_" + outcome)).isNotNull();
+    }
+  }
+
+  private static Payment createPayment(String key, String payee, int attachmentBytes) {
+    return Payment.newBuilder()
+        .setIdempotencyKey(key)
+        .setFrom("0:0")
+        .setTo(payee)
+        .setAmount(1)
+        .setAttachment(ByteString.copyFrom(new byte[attachmentBytes]))
+        .build();
+  }
+
+  private static List<SubmitResult> submitPayments(Payment... payments) {
+    return stub.submitPayments(
+            SubmitPaymentsRequest.newBuilder().addAllPayments(List.of(payments)).build())
+        .getResultsList();
+  }
+}

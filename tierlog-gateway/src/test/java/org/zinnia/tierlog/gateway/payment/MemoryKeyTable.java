@@ -1,0 +1,56 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A key table that removes rows as early as it may, and can lose a suffix of its updates. */
+final class MemoryKeyTable implements KeyTable {
+  private final Map<String, Row> rowsByKey = new HashMap<>();
+  private final Map<Integer, Long> nextSequences = new HashMap<>();
+  private final List<Consumer<MemoryKeyTable>> updates = new ArrayList<>();
+
+  int getUpdateCount() {
+    return updates.size();
+  }
+
+  /** Returns the table as it was after {@code updateCount} updates. */
+  MemoryKeyTable copyPrefix(int updateCount) {
+    MemoryKeyTable copy = new MemoryKeyTable();
+    updates.subList(0, updateCount).forEach(copy::applyUpdate);
+    return copy;
+  }
+
+  @Override
+  public SavedPayment findPayment(String key) {
+    Row row = rowsByKey.get(key);
+    return row == null ? null : row.saved();
+  }
+
+  @Override
+  public long getNextSequence(int stream) {
+    return nextSequences.getOrDefault(stream, 0L);
+  }
+
+  @Override
+  public void addRows(List<Row> rows, Map<Integer, Long> sequences) {
+    Map<Integer, Long> sequencesNow = Map.copyOf(sequences);
+    applyUpdate(
+        table -> {
+          rows.forEach(row -> table.rowsByKey.put(row.key(), row));
+          table.nextSequences.putAll(sequencesNow);
+        });
+  }
+
+  @Override
+  public void removeExpiredRows(long cutoffMs) {
+    applyUpdate(table -> table.rowsByKey.values().removeIf(row -> row.timestampMs() < cutoffMs));
+  }
+
+  private void applyUpdate(Consumer<MemoryKeyTable> update) {
+    updates.add(update);
+    update.accept(this);
+  }
+}

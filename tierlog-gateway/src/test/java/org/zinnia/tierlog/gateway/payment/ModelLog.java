@@ -1,0 +1,72 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** The log's sequencing rules, and a replica that keeps every signed bundle for later. */
+final class ModelLog {
+  static final int MEMBER = 0;
+
+  record SignedBundle(InstructionId firstId, List<Bytes> instructions) {
+    long getEndSequence() {
+      return firstId.sequence() + instructions.size();
+    }
+  }
+
+  final List<LogEntry> entries = new ArrayList<>();
+  long timeMs = 1_000_000;
+
+  private final Map<Integer, List<LogEntry>> entriesByStream = new HashMap<>();
+  private final List<SignedBundle> signedBundles = new ArrayList<>();
+
+  List<LogEntry> getStream(int stream) {
+    return entriesByStream.computeIfAbsent(stream, _ -> new ArrayList<>());
+  }
+
+  SignedBundle signBundle(InstructionId firstId, List<Bytes> instructions) {
+    signedBundles.add(new SignedBundle(firstId, instructions));
+    return signedBundles.getLast();
+  }
+
+  boolean isDecided(SignedBundle bundle) {
+    return bundle.getEndSequence() <= getStream(bundle.firstId().stream()).size();
+  }
+
+  List<LogEntry> getWinners(SignedBundle bundle) {
+    return List.copyOf(
+        getStream(bundle.firstId().stream())
+            .subList((int) bundle.firstId().sequence(), (int) bundle.getEndSequence()));
+  }
+
+  /** Returns the bundles that hold their stream's next sequence, in the order of signing. */
+  List<SignedBundle> findOrderableBundles() {
+    signedBundles.removeIf(this::isDecided);
+    return signedBundles.stream()
+        .filter(
+            bundle -> bundle.firstId().sequence() <= getStream(bundle.firstId().stream()).size())
+        .toList();
+  }
+
+  /** Trims the bundle's duplicates, or drops it if it follows a gap. */
+  void orderBundle(SignedBundle bundle) {
+    InstructionId firstId = bundle.firstId();
+    List<LogEntry> stream = getStream(firstId.stream());
+    while (firstId.sequence() <= stream.size() && stream.size() < bundle.getEndSequence()) {
+      Bytes instruction = bundle.instructions().get((int) (stream.size() - firstId.sequence()));
+      InstructionId id = new InstructionId(MEMBER, firstId.stream(), stream.size());
+      entries.add(new LogEntry(entries.size(), id, instruction));
+      stream.add(entries.getLast());
+    }
+  }
+
+  /** Orders an instruction of another member, under the same stream and sequence as {@code id}. */
+  void orderForeignInstruction(InstructionId id, Bytes instruction) {
+    InstructionId foreignId = new InstructionId(MEMBER + 1, id.stream(), id.sequence());
+    entries.add(new LogEntry(entries.size(), foreignId, instruction));
+  }
+}

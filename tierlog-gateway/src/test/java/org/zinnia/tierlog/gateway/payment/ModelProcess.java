@@ -1,0 +1,117 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * One gateway process on a {@link ModelLog}, without threads. While it starts, each of its bundles
+ * is decided before {@link #submitBundle} returns; afterwards the test decides when.
+ */
+final class ModelProcess implements LogAccess {
+  /** Ends the start of a process that has been killed. */
+  static final class KilledException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private record Submission(
+      ModelLog.SignedBundle bundle, CompletableFuture<List<LogEntry>> result) {}
+
+  final MemoryKeyTable table;
+  PaymentWriter writer;
+  boolean isKilled;
+  int readEntryCount;
+
+  /** Runs during the start, between signing a bundle and ordering it. */
+  Runnable onStartBundleSigned = () -> {};
+
+  private final ModelLog log;
+  private final Random random;
+  private final List<Submission> submissions = new ArrayList<>();
+
+  ModelProcess(ModelLog log, MemoryKeyTable table, Random random) {
+    this.log = log;
+    this.table = table;
+    this.random = random;
+  }
+
+  void start(StreamSet streams, Duration retention) {
+    writer = PaymentWriter.start(this, streams, table, retention, Runnable::run);
+  }
+
+  /** Delivers each decided bundle's result with the given probability, so in any order. */
+  void deliverResults(double probability) {
+    for (Submission submission : List.copyOf(submissions)) {
+      if (log.isDecided(submission.bundle()) && random.nextDouble() < probability) {
+        submissions.remove(submission);
+        submission.result().complete(log.getWinners(submission.bundle()));
+      }
+    }
+  }
+
+  /** Runs without faults until nothing is in flight. */
+  void drainSubmissions() {
+    writer.sendPayments();
+    while (!submissions.isEmpty()) {
+      submissions.forEach(submission -> log.orderBundle(submission.bundle()));
+      deliverResults(1);
+      writer.sendPayments();
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<LogEntry>> submitBundle(
+      InstructionId firstId, List<Bytes> instructions) {
+    if (isKilled) {
+      return CompletableFuture.failedFuture(new KilledException());
+    }
+    ModelLog.SignedBundle bundle = log.signBundle(firstId, instructions);
+    if (writer != null) {
+      submissions.add(new Submission(bundle, new CompletableFuture<>()));
+      return submissions.getLast().result();
+    }
+    onStartBundleSigned.run();
+    if (isKilled) {
+      return CompletableFuture.failedFuture(new KilledException());
+    }
+    log.orderBundle(bundle);
+    return CompletableFuture.completedFuture(log.getWinners(bundle));
+  }
+
+  /** Half of the answers are too low, as if every replica that was asked lagged or lied. */
+  @Override
+  public CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {
+    int lag = random.nextBoolean() ? 0 : random.nextInt(8);
+    return CompletableFuture.completedFuture(
+        streams.stream().map(stream -> Math.max(0L, log.getStream(stream).size() - lag)).toList());
+  }
+
+  @Override
+  public CompletableFuture<LogEntry> readEntry(InstructionId id) {
+    readEntryCount++;
+    return CompletableFuture.completedFuture(log.getStream(id.stream()).get((int) id.sequence()));
+  }
+
+  @Override
+  public CompletableFuture<List<LogEntry>> readEntries(long firstIndex) {
+    int end = (int) Math.min(log.entries.size(), firstIndex + 1 + random.nextInt(6));
+    readEntryCount += end - (int) firstIndex;
+    return CompletableFuture.completedFuture(
+        List.copyOf(log.entries.subList((int) firstIndex, end)));
+  }
+
+  @Override
+  public long getCertifiedTimeMs() {
+    return log.timeMs;
+  }
+
+  @Override
+  public long estimateTimeMs() {
+    return log.timeMs;
+  }
+}

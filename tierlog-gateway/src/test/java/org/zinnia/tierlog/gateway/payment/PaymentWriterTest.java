@@ -1,0 +1,121 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+class PaymentWriterTest {
+  private static final int STREAM = 256;
+  private static final int WINDOW = 16;
+  private static final StreamSet STREAMS = new StreamSet(ModelLog.MEMBER, STREAM, 1, WINDOW);
+  private static final Duration RETENTION = Duration.ofHours(1);
+
+  private final ModelLog log = new ModelLog();
+  private final Random random = new Random(1);
+  private final ModelProcess first = startProcess(new MemoryKeyTable());
+
+  @Test
+  void answersARetryAndAConflictOnlyOnceTheFirstPaymentIsSaved() {
+    List<CompletableFuture<SubmitResult>> results =
+        first
+            .writer
+            .trySubmit(List.of(createPayment("a", 1), createPayment("a", 1), createPayment("a", 2)))
+            .orElseThrow();
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+
+    first.drainSubmissions();
+
+    assertThat(results)
+        .extracting(result -> result.join().status())
+        .containsExactly(Status.SAVED, Status.REPLAYED, Status.CONFLICT);
+    assertThat(results).extracting(result -> result.join().index()).containsOnly(2L);
+  }
+
+  @Test
+  void writesFillersAfterACrashButNotAfterARelease() {
+    assertThat(log.entries).hasSize(2);
+    first.writer.releaseStreams();
+    first.drainSubmissions();
+    assertThat(first.writer.getTermination()).isCompleted();
+
+    startProcess(first.table);
+    assertThat(log.entries).hasSize(5);
+
+    startProcess(first.table);
+    assertThat(log.entries).hasSize(6 + WINDOW);
+  }
+
+  @Test
+  void refusesWhileTooManyBytesArePending() {
+    Bytes attachment = Bytes.wrap(new byte[Payment.MAX_ATTACHMENT_BYTES]);
+    int acceptedCount = 0;
+    while (first
+        .writer
+        .trySubmit(List.of(createPayment("k" + acceptedCount, 1, attachment)))
+        .isPresent()) {
+      acceptedCount++;
+    }
+    assertThat(acceptedCount)
+        .isEqualTo(Math.ceilDiv(PaymentWriter.MAX_PENDING_BYTES, attachment.getLength()));
+    assertThat(first.writer.findPayment("k" + acceptedCount)).isEmpty();
+
+    first.drainSubmissions();
+
+    assertThat(first.writer.trySubmit(List.of(createPayment("later", 1)))).isPresent();
+  }
+
+  @Test
+  void anIdleProcessStopsWhenItHasASuccessor() {
+    startProcess(new MemoryKeyTable());
+
+    first.writer.runMaintenance();
+
+    assertThatThrownBy(first.writer.getTermination()::join)
+        .hasCauseInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void rebuildsWithoutReadingExpiredPaymentsOrOtherMembersTraffic() {
+    savePayments(first, IntStream.range(0, 5000).mapToObj(i -> createPayment("k" + i, 1)).toList());
+    log.timeMs += RETENTION.toMillis() + 1;
+    savePayments(first, List.of(createPayment("recent", 1)));
+    for (int i = 0; i < 5000; i++) {
+      log.orderForeignInstruction(STREAMS.createId(STREAM, i), Bytes.EMPTY);
+    }
+
+    ModelProcess second = startProcess(new MemoryKeyTable());
+
+    assertThat(second.writer.findPayment("recent")).isPresent();
+    assertThat(second.writer.findPayment("k4999")).isEmpty();
+    assertThat(second.readEntryCount).isLessThan(100);
+  }
+
+  @Test
+  void rejectsATableThatIsAheadOfTheLog() {
+    savePayments(first, List.of(createPayment("a", 1)));
+    ModelProcess other = new ModelProcess(new ModelLog(), first.table, random);
+
+    assertThatThrownBy(() -> other.start(STREAMS, RETENTION))
+        .hasMessageContaining("the key table is of another log");
+  }
+
+  private ModelProcess startProcess(MemoryKeyTable table) {
+    ModelProcess process = new ModelProcess(log, table, random);
+    process.start(STREAMS, RETENTION);
+    return process;
+  }
+
+  private static void savePayments(ModelProcess process, List<Payment> payments) {
+    assertThat(process.writer.trySubmit(payments)).isPresent();
+    process.drainSubmissions();
+  }
+}

@@ -1,0 +1,116 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
+class RocksKeyTableTest {
+  private static final StreamSet STREAMS = StreamSet.forInstance(3, 0);
+  private static final int STREAM = STREAMS.firstStream();
+
+  /** A generation then spans 1,000 ms. */
+  private static final Duration RETENTION = Duration.ofSeconds(4);
+
+  @TempDir Path directory;
+
+  @Test
+  void keepsRowsAndSequencesAcrossARestartUntilTheyExpire() throws IOException {
+    KeyTable.Row older = createRow(1, 1999);
+    KeyTable.Row younger = createRow(2, 2000);
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      table.addRows(List.of(older, younger), Map.of(STREAM, 3L));
+    }
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThat(table.getNextSequence(STREAM)).isEqualTo(3);
+      assertThat(table.getNextSequence(STREAM + 1)).isZero();
+      table.removeExpiredRows(1999);
+      assertThat(table.findPayment(older.key())).isEqualTo(older.saved());
+      table.removeExpiredRows(2000);
+      assertThat(table.findPayment(older.key())).isNull();
+      assertThat(table.findPayment(younger.key())).isEqualTo(younger.saved());
+    }
+  }
+
+  @Test
+  void refusesASecondUserAndAnotherInstance() throws IOException {
+    try (RocksKeyTable _ = openTable(STREAMS)) {
+      assertThatThrownBy(() -> openTable(STREAMS)).hasMessageContaining("LOCK");
+    }
+    assertThatThrownBy(() -> openTable(StreamSet.forInstance(3, 1)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("first stream 256, expected");
+  }
+
+  @Test
+  void neverTakesADamagedRowForAnUnknownKeyAndThenStartsEmpty() throws IOException {
+    List<KeyTable.Row> rows = fillTable();
+    for (Path file : listTableFiles()) {
+      byte[] content = Files.readAllBytes(file);
+      if (content.length > 10_000) {
+        content[content.length / 3] ^= 1;
+        Files.write(file, content);
+      }
+    }
+
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThatThrownBy(
+              () -> rows.forEach(row -> assertThat(table.findPayment(row.key())).isNotNull()))
+          .isInstanceOf(KeyTableException.class);
+    }
+    assertTableIsEmpty();
+  }
+
+  @Test
+  void startsEmptyWhenAFileIsMissing() throws IOException {
+    fillTable();
+    Files.delete(listTableFiles().getFirst());
+
+    assertTableIsEmpty();
+  }
+
+  /** Opening the table a second time moves the rows from the write-ahead log to table files. */
+  private List<KeyTable.Row> fillTable() throws IOException {
+    List<KeyTable.Row> rows = IntStream.range(0, 2000).mapToObj(i -> createRow(i, 0)).toList();
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      table.addRows(rows, Map.of(STREAM, (long) rows.size()));
+    }
+    openTable(STREAMS).close();
+    return rows;
+  }
+
+  private void assertTableIsEmpty() throws IOException {
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThat(table.getNextSequence(STREAM)).isZero();
+    }
+  }
+
+  private List<Path> listTableFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(".sst")).toList();
+    }
+  }
+
+  private RocksKeyTable openTable(StreamSet streams) throws IOException {
+    return RocksKeyTable.open(directory, Hash.ZERO, streams, RETENTION);
+  }
+
+  private static KeyTable.Row createRow(int sequence, long timestampMs) {
+    Payment payment = Payments.createPayment("key-" + sequence, sequence + 1);
+    return new KeyTable.Row(
+        payment.idempotencyKey(),
+        timestampMs,
+        new SavedPayment(
+            STREAMS.createId(STREAM, sequence), 10L * sequence, payment.computeDigest()));
+  }
+}
