@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       LabUpCommand.class,
       LabStatusCommand.class,
+      LabUsageCommand.class,
       LabFaultCommand.class,
       LabDownCommand.class,
       LabInitCommand.class

@@ -22,7 +22,7 @@ class BenchStagesCommandTest {
   }
 
   @Test
-  void aRunHasEveryStageAndTheyAreInCausalOrder() {
+  void aRunHasEveryStageInCausalOrderAndEveryReplicaReportsItsUsage() {
     runCommand("lab up --members 4 --dir %s", lab).assertSuccess();
     runCommand("bench --rate 1000 --duration-s 3 --zipf 0 --lab %s", lab).assertSuccess();
 
@@ -38,5 +38,9 @@ class BenchStagesCommandTest {
             "verification",
             "total");
     assertThat(stages.findValues("p50_ms")).noneMatch(durationMs -> durationMs.asLong() < 0);
+
+    JsonNode usage = runCommand("lab usage --duration-s 2 --json --dir %s", lab).parseJson();
+    assertThat(usage.get("replica_count").asInt()).isEqualTo(4);
+    assertThat(usage.findValues("mean")).hasSize(3).allMatch(mean -> mean.asDouble() > 0);
   }
 }

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -78,6 +79,11 @@ public record ProcessId(long pid, long startTicks, String bootId) {
 
   public boolean hasExited() {
     return readState() == State.EXITED;
+  }
+
+  /** Returns the user and system time of all threads, unless the process has exited. */
+  public Optional<Duration> readCpuTime() {
+    return ProcessHandle.of(pid).flatMap(process -> process.info().totalCpuDuration());
   }
 
   /** Sends {@code signal}, unless the process has exited. */

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.server.transport.TrafficCounters;
 
 /**
  * The file in which a lab replica publishes its status, which spares {@code lab status} a TLS
@@ -25,8 +26,10 @@ public final class ReportFile {
   private static final int MAX_READ_ATTEMPTS = 3;
   private static final int MAX_BODY_BYTES = 1 << 16;
 
-  /** A report, and the Unix time at which its replica last confirmed it. */
-  public record Content(long writtenAtMs, ReplicaReport report) {
+  /**
+   * A report, the Unix time at which its replica last confirmed it, and what it had sent by then.
+   */
+  public record Content(long writtenAtMs, ReplicaReport report, TrafficCounters.Count sent) {
     boolean isFresh() {
       return System.currentTimeMillis() - writtenAtMs <= MAX_AGE_MS;
     }
@@ -35,7 +38,13 @@ public final class ReportFile {
   private ReportFile() {}
 
   public static void writeContent(RandomAccessFile file, Content content) throws IOException {
-    Bytes body = new Encoder().writeLong(content.writtenAtMs()).write(content.report()).toBytes();
+    Bytes body =
+        new Encoder()
+            .writeLong(content.writtenAtMs())
+            .write(content.report())
+            .writeLong(content.sent().messageCount())
+            .writeLong(content.sent().byteCount())
+            .toBytes();
     file.seek(0);
     file.write(new Encoder().write(Hash.compute(body)).writeBytes(body).toBytes().toArray());
   }
@@ -49,7 +58,13 @@ public final class ReportFile {
         Bytes body = frame.readBytes(MAX_BODY_BYTES);
         if (hash.equals(Hash.compute(body))) {
           return Optional.of(
-              Decoder.decodeAll(body, in -> new Content(in.readLong(), ReplicaReport.decode(in))));
+              Decoder.decodeAll(
+                  body,
+                  in ->
+                      new Content(
+                          in.readLong(),
+                          ReplicaReport.decode(in),
+                          new TrafficCounters.Count(in.readLong(), in.readLong()))));
         }
       } catch (NoSuchFileException | DecodeException _) {
         return Optional.empty();

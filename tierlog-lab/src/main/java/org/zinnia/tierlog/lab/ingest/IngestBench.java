@@ -15,6 +15,7 @@ import org.zinnia.tierlog.lab.cluster.LabCreator;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
+import org.zinnia.tierlog.lab.cluster.ProcessId;
 import org.zinnia.tierlog.lab.cluster.ShutdownHook;
 import org.zinnia.tierlog.lab.cluster.SingleReplicaLauncher;
 import org.zinnia.tierlog.protocol.Checks;
@@ -77,15 +78,14 @@ public final class IngestBench {
     Epoch epoch = Epoch.createFirst(lab.getGenesis(), Crypto.createNative());
     int member = ScriptedPeers.selectFollower(epoch);
     ScriptedLog log = new ScriptedLog(lab, epoch, member);
-    MeasuredProcess script = new MeasuredProcess(ProcessHandle.current().pid());
+    MeasuredProcess script = new MeasuredProcess(ProcessId.findCurrentProcess());
     List<Integer> cpus = script.readAllowedCpus();
     try (RoundSource rounds = new RoundSource(lab, epoch, options, log);
         ScriptedPeers peers = new ScriptedPeers(lab, epoch, member, log)) {
       MeasuredProcess replica =
           new MeasuredProcess(
               SingleReplicaLauncher.startReplica(
-                      lab, member, options.coreCount(), options.jvmOptions())
-                  .pid());
+                  lab, member, options.coreCount(), options.jvmOptions()));
       int scriptCpuCount = cpus.size() - options.coreCount();
       replica.pinThreads(cpus.subList(scriptCpuCount, cpus.size()));
       script.pinThreads(scriptCpuCount == 0 ? cpus : cpus.subList(0, scriptCpuCount));

@@ -14,10 +14,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.lab.cluster.ProcessId;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** Pins a Linux JVM process to cores, and reads its CPU time and live heap. */
-record MeasuredProcess(long pid) {
+record MeasuredProcess(ProcessId id) {
   private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
   private static final Pattern THREAD_NUMBER = Pattern.compile("[-#\\d ]+$");
@@ -38,13 +39,12 @@ record MeasuredProcess(long pid) {
   /** Restricts every thread, and those that they start later, to {@code cpus}. */
   void pinThreads(List<Integer> cpus) throws IOException, InterruptedException {
     String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-    runTool("taskset", "--all-tasks", "--cpu-list", "--pid", cpuList, Long.toString(pid));
+    runTool("taskset", "--all-tasks", "--cpu-list", "--pid", cpuList, Long.toString(id.pid()));
   }
 
   Duration readCpuTime() {
-    return ProcessHandle.of(pid)
-        .flatMap(process -> process.info().totalCpuDuration())
-        .orElseThrow(() -> new IllegalStateException("process " + pid + " has exited"));
+    return id.readCpuTime()
+        .orElseThrow(() -> new IllegalStateException("process " + id.pid() + " has exited"));
   }
 
   /** Returns the CPU nanoseconds of the running threads, by name without its number. */
@@ -67,11 +67,11 @@ record MeasuredProcess(long pid) {
   long measureLiveHeapBytes() throws IOException, InterruptedException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     return Long.parseLong(
-        findGroup(HISTOGRAM_TOTAL, runTool(jcmd, Long.toString(pid), "GC.class_histogram")));
+        findGroup(HISTOGRAM_TOTAL, runTool(jcmd, Long.toString(id.pid()), "GC.class_histogram")));
   }
 
   private Path getDirectory() {
-    return Path.of("/proc", Long.toString(pid));
+    return Path.of("/proc", Long.toString(id.pid()));
   }
 
   private static String findGroup(Pattern pattern, String text) {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.lab.cluster.ReportFile;
 import org.zinnia.tierlog.server.ReplicaProcess;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.transport.TrafficCounters;
 
 /** The main class of a lab replica. Its arguments are the lab directory and the member id. */
 public final class LabReplica {
@@ -68,12 +69,17 @@ public final class LabReplica {
       long writtenAtMs = 0;
       while (true) {
         hooks.setFaults(faultState.readFaults());
-        ReplicaStatus status = Objects.requireNonNull(currentServer.get()).getStatus();
+        ReplicaServer server = Objects.requireNonNull(currentServer.get());
+        ReplicaStatus status = server.getStatus();
         long nowMs = System.currentTimeMillis();
         if (!status.equals(writtenStatus)
             || Math.abs(nowMs - writtenAtMs) >= ReportFile.REFRESH_INTERVAL_MS) {
           ReportFile.writeContent(
-              reportFile, new ReportFile.Content(nowMs, ReplicaReport.create(status)));
+              reportFile,
+              new ReportFile.Content(
+                  nowMs,
+                  ReplicaReport.create(status),
+                  server.getTrafficCounters().getTotal(TrafficCounters.Direction.SENT)));
           writtenStatus = status;
           writtenAtMs = nowMs;
           hooks.flushTrace();

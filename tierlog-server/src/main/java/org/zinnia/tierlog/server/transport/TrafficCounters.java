@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.transport;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +43,14 @@ public final class TrafficCounters {
           }
         });
     return counts;
+  }
+
+  /** Returns the total of all message types. */
+  public Count getTotal(Direction direction) {
+    Collection<Count> counts = getCounts(direction).values();
+    return new Count(
+        counts.stream().mapToLong(Count::messageCount).sum(),
+        counts.stream().mapToLong(Count::byteCount).sum());
   }
 
   static Class<?> getType(PeerMessage message) {
