@@ -49,6 +49,13 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Double durationS;
 
   @Option(
+      names = "--warm-up-s",
+      paramLabel = "W",
+      description =
+          "Leave the first W seconds out of the result. At --rate they precede --duration-s.")
+  int warmUpS;
+
+  @Option(
       names = "--payload-bytes",
       paramLabel = "B",
       description = "Instruction size at --rate (default: " + Load.DEFAULT_PAYLOAD_BYTES + ").")
@@ -115,6 +122,7 @@ final class BenchCommand implements Callable<Integer> {
     BenchOptions options =
         new BenchOptions(
             createLoad(),
+            warmUpS,
             zipfExponent,
             seed,
             faultsFile == null ? FaultSchedule.EMPTY : FaultSchedule.readFile(faultsFile),
@@ -151,11 +159,10 @@ final class BenchCommand implements Callable<Integer> {
 
   private static int printResult(Output output, BenchResult result) {
     output.printResult(result, () -> BenchSummary.formatResult(result));
-    if (result.savedCount() < result.offeredCount()) {
-      output.printProgress(
-          "tierlog: "
-              + (result.offeredCount() - result.savedCount())
-              + " instructions got no receipt");
+    long unansweredCount =
+        result.offeredCount() - result.savedCount() + result.unansweredWarmUpCount();
+    if (unansweredCount > 0) {
+      output.printProgress("tierlog: " + unansweredCount + " instructions got no receipt");
     }
     if (result.inconsistentRetryCount() > 0) {
       output.printProgress(

@@ -67,7 +67,8 @@ public final class Bench {
     try (Workload workload = openWorkload();
         ScheduledFaults faults =
             new ScheduledFaults(
-                FaultRunner.create(lab, options.faults(), progress), workload.getFirstOffsetUs());
+                FaultRunner.create(lab, options.faults(), progress),
+                Math.max(workload.getFirstOffsetUs(), options.warmUpS() * 1_000_000L));
         LabClients clients = LabClients.open(lab)) {
       progress.accept("connecting the clients");
       LoadTarget target =
@@ -101,7 +102,8 @@ public final class Bench {
       throws IOException, InterruptedException {
     TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
     RunStatistics statistics;
-    try (Recorder recorder = new Recorder(clock, payloads, history, stageTrace, progress);
+    try (Recorder recorder =
+            new Recorder(clock, options.warmUpS(), payloads, history, stageTrace, progress);
         Readers readers = new Readers(clock, history)) {
       Sender sender = new Sender(target, payloads, clock, recorder);
       faults.startFaults(clock);
@@ -125,6 +127,7 @@ public final class Bench {
           new PoissonWorkload(
               lab.getMemberCount(),
               ratePerS,
+              options.warmUpS(),
               durationS,
               payloadBytes,
               options.zipfExponent(),
@@ -182,8 +185,13 @@ public final class Bench {
         options.load() instanceof Load.Rate rate
             ? rate.toString()
             : "trace to " + workload.getLastOffsetUs() + " us";
-    return "cluster %s, %s, zipf %s, seed %d, start %s"
+    return "cluster %s, %s, warm-up %d s, zipf %s, seed %d, start %s"
         .formatted(
-            lab.getClusterId(), load, options.zipfExponent(), options.seed(), options.startAt());
+            lab.getClusterId(),
+            load,
+            options.warmUpS(),
+            options.zipfExponent(),
+            options.seed(),
+            options.startAt());
   }
 }

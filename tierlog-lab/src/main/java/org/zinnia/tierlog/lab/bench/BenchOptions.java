@@ -9,6 +9,7 @@ import org.zinnia.tierlog.protocol.Checks;
 /**
  * The settings of a run.
  *
+ * @param warmUpS the first seconds of the run, which the result leaves out
  * @param zipfExponent the skew of payees, and for a rate load also of members
  * @param drainS how long to wait for receipts after the last row
  * @param shard null for a whole run, whose result then omits the state for merging
@@ -16,6 +17,7 @@ import org.zinnia.tierlog.protocol.Checks;
  */
 public record BenchOptions(
     Load load,
+    int warmUpS,
     double zipfExponent,
     long seed,
     FaultSchedule faults,
@@ -29,9 +31,11 @@ public record BenchOptions(
   public static final double DEFAULT_DRAIN_S = 60;
 
   private static final int MAX_READERS = 1000;
+  private static final int MAX_WARM_UP_S = 3600;
   private static final int MAX_DRAIN_S = 24 * 3600;
 
   public BenchOptions {
+    Checks.checkRange("--warm-up-s", warmUpS, 0, MAX_WARM_UP_S);
     Checks.checkRange("--readers", readerCount, 0, MAX_READERS);
     Checks.checkArgument(
         drainS >= 0 && drainS <= MAX_DRAIN_S,
@@ -45,6 +49,7 @@ public record BenchOptions(
       double ratePerS, double durationS, FaultSchedule faults) {
     return new BenchOptions(
         new Load.Rate(ratePerS, durationS, Load.DEFAULT_PAYLOAD_BYTES),
+        0,
         DEFAULT_ZIPF_EXPONENT,
         DEFAULT_SEED,
         faults,

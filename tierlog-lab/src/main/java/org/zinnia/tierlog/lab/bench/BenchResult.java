@@ -12,8 +12,10 @@ import org.zinnia.tierlog.lab.fault.FaultSelector;
  * rank got no receipt.
  *
  * @param inconsistentRetryCount retries whose receipt had another index than the first receipt
+ * @param unansweredWarmUpCount rows of the warm-up without a receipt
  * @param faultErrors why a fault could not be applied or undone
  * @param windows the instructions that were scheduled in each 10 s window, if there were any
+ * @param timeline the same for each second
  * @param shard what {@code bench merge} needs; present only in the result of a shard
  */
 public record BenchResult(
@@ -28,10 +30,12 @@ public record BenchResult(
     long retryCount,
     long unansweredRetryCount,
     long inconsistentRetryCount,
+    long unansweredWarmUpCount,
     long readCount,
     List<ResolvedFault> faults,
     List<String> faultErrors,
     List<Window> windows,
+    List<Window> timeline,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardState shard) {
   public record Latency(
       @Nullable Double p50, @Nullable Double p99, @Nullable Double p999, @Nullable Double max) {}
@@ -65,6 +69,9 @@ public record BenchResult(
    */
   @JsonIgnore
   public boolean isSuccessful() {
-    return savedCount == offeredCount && inconsistentRetryCount == 0 && faultErrors.isEmpty();
+    return savedCount == offeredCount
+        && unansweredWarmUpCount == 0
+        && inconsistentRetryCount == 0
+        && faultErrors.isEmpty();
   }
 }

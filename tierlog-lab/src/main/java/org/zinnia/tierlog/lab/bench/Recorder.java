@@ -49,7 +49,7 @@ final class Recorder implements AutoCloseable {
   private final CompletableFuture<RunStatistics> result;
 
   // The recorder's thread owns the rest.
-  private final RunStatistics statistics = new RunStatistics();
+  private final RunStatistics statistics;
   private final Set<Attempt> unanswered = new HashSet<>();
   private LatencyHistogram recentLatencies = new LatencyHistogram();
   private long nextProgressUs = PROGRESS_INTERVAL_US;
@@ -57,11 +57,13 @@ final class Recorder implements AutoCloseable {
 
   Recorder(
       RunClock clock,
+      int warmUpS,
       PayloadFactory payloads,
       @Nullable HistoryWriter history,
       TraceFile stageTrace,
       Consumer<String> progress) {
     this.clock = clock;
+    this.statistics = new RunStatistics(warmUpS);
     this.payloads = payloads;
     this.history = history;
     this.stageTrace = stageTrace;
@@ -128,7 +130,7 @@ final class Recorder implements AutoCloseable {
 
   private void processSent(Attempt attempt) {
     unanswered.add(attempt);
-    statistics.recordSendLag(attempt.sentUs - attempt.row.offsetUs());
+    statistics.recordSendLag(attempt.row.offsetUs(), attempt.sentUs);
     if (!attempt.isRetry()) {
       statistics.recordOffer(attempt.row.member(), attempt.row.offsetUs());
     }
@@ -152,7 +154,7 @@ final class Recorder implements AutoCloseable {
   }
 
   private void traceStages(Attempt attempt, long completedUs) {
-    if (attempt.token != null) {
+    if (attempt.token != null && !statistics.isWarmUp(attempt.row.offsetUs())) {
       InstructionId id = attempt.token.id();
       stageTrace.recordEvent(
           id, TracePoint.SCHEDULED, startWallClockMs + attempt.row.offsetUs() / 1000);

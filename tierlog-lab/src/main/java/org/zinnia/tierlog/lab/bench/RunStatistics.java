@@ -7,11 +7,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The measurements of a run, in a form that merges across shards without loss. Not thread-safe. */
+/**
+ * The measurements of a run, in a form that merges across shards without loss. It ignores the
+ * instructions that were scheduled during the warm-up. Not thread-safe.
+ */
 final class RunStatistics {
   /** The form in a shard's result. */
   record Snapshot(
-      Map<Integer, LatencyHistogram.Snapshot> windows,
+      int warmUpS,
+      Map<Integer, LatencyHistogram.Snapshot> seconds,
       Map<Integer, LatencyHistogram.Snapshot> members,
       LatencyHistogram.Snapshot sendLag,
       CommitTimeline.Snapshot timeline,
@@ -20,11 +24,16 @@ final class RunStatistics {
       long retryCount,
       long answeredRetryCount,
       long inconsistentRetryCount,
+      long unansweredWarmUpCount,
       long readCount) {}
 
-  private static final long WINDOW_S = 10;
+  private static final int WINDOW_S = 10;
 
-  private final Map<Integer, LatencyHistogram> windows = new TreeMap<>();
+  private final int warmUpS;
+
+  /** By the second of the run in which an instruction was scheduled. */
+  private final Map<Integer, LatencyHistogram> seconds = new TreeMap<>();
+
   private final Map<Integer, LatencyHistogram> members = new HashMap<>();
   private final LatencyHistogram sendLag = new LatencyHistogram();
   private final CommitTimeline timeline = new CommitTimeline();
@@ -33,32 +42,49 @@ final class RunStatistics {
   private long retryCount;
   private long answeredRetryCount;
   private long inconsistentRetryCount;
+  private long unansweredWarmUpCount;
   private long readCount;
+
+  RunStatistics(int warmUpS) {
+    this.warmUpS = warmUpS;
+  }
 
   /** Counts a distinct instruction. It is infinitely slow unless {@link #recordReceipt} follows. */
   void recordOffer(int member, long scheduledUs) {
+    if (isWarmUp(scheduledUs)) {
+      return;
+    }
     firstScheduledUs = Math.min(firstScheduledUs, scheduledUs);
-    getWindow(scheduledUs).recordOffer();
+    getSecond(scheduledUs).recordOffer();
     getHistogram(members, member).recordOffer();
   }
 
   /** Records an instruction's first receipt, against the scheduled time of its first row. */
   void recordReceipt(int member, long scheduledUs, long completedUs) {
+    timeline.recordReceipt(completedUs);
+    if (isWarmUp(scheduledUs)) {
+      return;
+    }
     lastReceiptUs = Math.max(lastReceiptUs, completedUs);
-    getWindow(scheduledUs).recordLatency(completedUs - scheduledUs);
+    getSecond(scheduledUs).recordLatency(completedUs - scheduledUs);
     getHistogram(members, member).recordLatency(completedUs - scheduledUs);
     timeline.recordOutstanding(scheduledUs, completedUs);
-    timeline.recordReceipt(completedUs);
   }
 
   /** Records that an instruction had no receipt when the run ended at {@code endUs}. */
   void recordUnanswered(long scheduledUs, long endUs) {
-    timeline.recordOutstanding(scheduledUs, endUs);
+    if (isWarmUp(scheduledUs)) {
+      unansweredWarmUpCount++;
+    } else {
+      timeline.recordOutstanding(scheduledUs, endUs);
+    }
   }
 
-  void recordSendLag(long lagUs) {
-    sendLag.recordOffer();
-    sendLag.recordLatency(lagUs);
+  void recordSendLag(long scheduledUs, long sentUs) {
+    if (!isWarmUp(scheduledUs)) {
+      sendLag.recordOffer();
+      sendLag.recordLatency(sentUs - scheduledUs);
+    }
   }
 
   void recordRetry(boolean isAnswered) {
@@ -79,6 +105,10 @@ final class RunStatistics {
       List<String> faultErrors,
       BenchResult.@Nullable ShardState shard) {
     LatencyHistogram total = new LatencyHistogram();
+    Map<Integer, LatencyHistogram> windows = new TreeMap<>();
+    seconds.forEach(
+        (second, histogram) ->
+            getHistogram(windows, second - (second - warmUpS) % WINDOW_S).addHistogram(histogram));
     windows.values().forEach(total::addHistogram);
     long savedCount = total.getCompletedCount();
     return new BenchResult(
@@ -97,18 +127,19 @@ final class RunStatistics {
         retryCount,
         retryCount - answeredRetryCount,
         inconsistentRetryCount,
+        unansweredWarmUpCount,
         readCount,
         faults,
         faultErrors,
-        windows.entrySet().stream()
-            .map(entry -> summarizeWindow(entry.getKey(), entry.getValue()))
-            .toList(),
+        summarizeWindows(windows),
+        summarizeWindows(seconds),
         shard);
   }
 
   Snapshot createSnapshot() {
     return new Snapshot(
-        createSnapshots(windows),
+        warmUpS,
+        createSnapshots(seconds),
         createSnapshots(members),
         sendLag.createSnapshot(),
         timeline.createSnapshot(),
@@ -117,11 +148,12 @@ final class RunStatistics {
         retryCount,
         answeredRetryCount,
         inconsistentRetryCount,
+        unansweredWarmUpCount,
         readCount);
   }
 
   void addSnapshot(Snapshot snapshot) {
-    snapshot.windows().forEach((window, part) -> getHistogram(windows, window).addSnapshot(part));
+    snapshot.seconds().forEach((second, part) -> getHistogram(seconds, second).addSnapshot(part));
     snapshot.members().forEach((member, part) -> getHistogram(members, member).addSnapshot(part));
     sendLag.addSnapshot(snapshot.sendLag());
     timeline.addSnapshot(snapshot.timeline());
@@ -130,20 +162,32 @@ final class RunStatistics {
     retryCount += snapshot.retryCount();
     answeredRetryCount += snapshot.answeredRetryCount();
     inconsistentRetryCount += snapshot.inconsistentRetryCount();
+    unansweredWarmUpCount += snapshot.unansweredWarmUpCount();
     readCount += snapshot.readCount();
   }
 
-  private LatencyHistogram getWindow(long scheduledUs) {
-    return getHistogram(windows, (int) (scheduledUs / (WINDOW_S * 1_000_000)));
+  private LatencyHistogram getSecond(long scheduledUs) {
+    return getHistogram(seconds, (int) (scheduledUs / 1_000_000));
+  }
+
+  boolean isWarmUp(long scheduledUs) {
+    return scheduledUs < warmUpS * 1_000_000L;
   }
 
   private static LatencyHistogram getHistogram(Map<Integer, LatencyHistogram> histograms, int id) {
     return histograms.computeIfAbsent(id, _ -> new LatencyHistogram());
   }
 
-  private static BenchResult.Window summarizeWindow(int window, LatencyHistogram histogram) {
+  private static List<BenchResult.Window> summarizeWindows(
+      Map<Integer, LatencyHistogram> byStartS) {
+    return byStartS.entrySet().stream()
+        .map(entry -> summarizeWindow(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private static BenchResult.Window summarizeWindow(int startS, LatencyHistogram histogram) {
     return new BenchResult.Window(
-        window * WINDOW_S,
+        startS,
         histogram.getOfferedCount(),
         histogram.getCompletedCount(),
         histogram.computeQuantileMs(LatencyHistogram.P50),

@@ -10,9 +10,9 @@ import org.zinnia.tierlog.lab.history.HistoryEvent;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
 
 /**
- * The faults of a run. The schedule counts time from the first row; results and histories count it
- * from the start of the run. A fault that fails becomes part of the result instead of discarding
- * it.
+ * The faults of a run. The schedule counts time from the first measured row; results and histories
+ * count it from the start of the run. A fault that fails becomes part of the result instead of
+ * discarding it.
  */
 final class ScheduledFaults implements AutoCloseable {
   private final FaultRunner runner;

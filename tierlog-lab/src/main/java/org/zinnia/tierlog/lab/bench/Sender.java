@@ -16,6 +16,11 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 final class Sender {
   private static final long BACKLOG_INTERVAL_US = 5_000;
 
+  /**
+   * Waking for each row of a high rate costs more CPU than sending it. The delay counts as latency.
+   */
+  private static final long MIN_PARK_US = 500;
+
   /** Bounds how long one member's backlog can delay the rows that are due. */
   private static final int MAX_BACKLOG_ROWS_PER_PASS = 1024;
 
@@ -69,7 +74,7 @@ final class Sender {
       if (nowUs >= timeUs) {
         return nowUs;
       }
-      clock.parkUntil(Math.min(timeUs, nextBacklogPassUs));
+      clock.parkUntil(Math.max(nowUs + MIN_PARK_US, Math.min(timeUs, nextBacklogPassUs)));
     }
   }
 

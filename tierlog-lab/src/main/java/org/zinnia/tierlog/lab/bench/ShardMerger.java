@@ -24,7 +24,7 @@ public final class ShardMerger {
    * @throws IllegalArgumentException if a shard is missing, repeated or from another run
    */
   public static BenchResult mergeResults(List<Path> files) throws IOException {
-    RunStatistics statistics = new RunStatistics();
+    List<RunStatistics.Snapshot> snapshots = new ArrayList<>();
     List<BenchResult.ResolvedFault> faults = new ArrayList<>();
     List<String> faultErrors = new ArrayList<>();
     Map<Integer, Path> filesByShard = new HashMap<>();
@@ -52,7 +52,7 @@ public final class ShardMerger {
           String.valueOf(previous),
           file,
           shard.index());
-      statistics.addSnapshot(shard.statistics());
+      snapshots.add(shard.statistics());
       faults.addAll(result.faults());
       faultErrors.addAll(result.faultErrors());
     }
@@ -64,6 +64,8 @@ public final class ShardMerger {
             .toList();
     Checks.checkArgument(
         missingShards.isEmpty(), "missing shards %s of %d", missingShards, shardCount);
+    RunStatistics statistics = new RunStatistics(snapshots.getFirst().warmUpS());
+    snapshots.forEach(statistics::addSnapshot);
     faults.sort(Comparator.comparingLong(BenchResult.ResolvedFault::startUs));
     return statistics.createResult(faults, faultErrors, null);
   }

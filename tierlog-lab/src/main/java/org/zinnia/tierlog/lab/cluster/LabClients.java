@@ -46,9 +46,10 @@ public final class LabClients implements AutoCloseable {
             this::refreshFaults, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Uses a quarter of the cores, since the lab's replicas may need the rest. */
+  /** Uses a quarter of the cores beside a lab's replicas, and half of them on several hosts. */
   public static LabClients open(LabDirectory lab) {
-    return open(lab, Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+    int coresPerThread = lab.hasSeveralHosts() ? 2 : 4;
+    return open(lab, Math.max(2, Runtime.getRuntime().availableProcessors() / coresPerThread));
   }
 
   public static LabClients open(LabDirectory lab, int threadCount) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.lab.json.Json;
 
 class RunStatisticsTest {
-  private final RunStatistics statistics = new RunStatistics();
+  private RunStatistics statistics = new RunStatistics(0);
 
   @TempDir Path directory;
 
@@ -68,8 +68,28 @@ class RunStatisticsTest {
   }
 
   @Test
+  void warmUpCountsOnlyIfItLosesAnInstruction() {
+    statistics = new RunStatistics(5);
+    recordInstruction(statistics, 0, 1_000_000, 4_900_000);
+    recordInstruction(statistics, 0, 5_000_000, 5_001_000);
+    recordInstruction(statistics, 0, 14_900_000, 14_902_000);
+
+    BenchResult result = createResult();
+    assertThat(result.latencyMs().max()).isEqualTo(2.0);
+    assertThat(result.maxCommitGapMs()).isEqualTo(2);
+    assertThat(result.windows()).containsExactly(new BenchResult.Window(5, 2, 2, 1.0, 2.0));
+    assertThat(result.timeline())
+        .containsExactly(
+            new BenchResult.Window(5, 1, 1, 1.0, 1.0), new BenchResult.Window(14, 1, 1, 2.0, 2.0));
+    assertThat(result.isSuccessful()).isTrue();
+    statistics.recordUnanswered(2_000_000, 20_000_000);
+    assertThat(createResult().isSuccessful()).isFalse();
+  }
+
+  @Test
   void mergedShardsEqualOneProcess() throws IOException {
-    List<RunStatistics> shards = Stream.generate(RunStatistics::new).limit(4).toList();
+    statistics = new RunStatistics(3);
+    List<RunStatistics> shards = Stream.generate(() -> new RunStatistics(3)).limit(4).toList();
     SplittableRandom random = new SplittableRandom(1);
     for (long scheduledUs = 5000;
         scheduledUs < 35_000_000;
@@ -121,7 +141,7 @@ class RunStatisticsTest {
   private static void recordInstruction(
       RunStatistics target, int member, long scheduledUs, long completedUs) {
     target.recordOffer(member, scheduledUs);
-    target.recordSendLag(scheduledUs % 997);
+    target.recordSendLag(scheduledUs, scheduledUs + scheduledUs % 997);
     target.recordReceipt(member, scheduledUs, completedUs);
   }
 }

@@ -74,12 +74,12 @@ class SenderTest {
 
   @Test
   void shardsTogetherSendWhatOneProcessSends() throws Exception {
-    sendRows(new PoissonWorkload(4, 10_000, 0.05, 200, 1.2, 1), Shard.WHOLE, LONG_DRAIN_US);
+    sendRows(new PoissonWorkload(4, 10_000, 0, 0.05, 200, 1.2, 1), Shard.WHOLE, LONG_DRAIN_US);
     List<Hash> expectedHashes = log.entries.stream().map(LogSource.Entry::payloadHash).toList();
     log.entries.clear();
     for (int index = 0; index < 3; index++) {
       sendRows(
-          new PoissonWorkload(4, 10_000, 0.05, 200, 1.2, 1), new Shard(index, 3), LONG_DRAIN_US);
+          new PoissonWorkload(4, 10_000, 0, 0.05, 200, 1.2, 1), new Shard(index, 3), LONG_DRAIN_US);
     }
 
     assertThat(log.entries)
@@ -102,7 +102,7 @@ class SenderTest {
         HistoryWriter history = new HistoryWriter(getHistoryFile());
         Recorder recorder =
             new Recorder(
-                clock, PAYLOADS, history, TraceFile.createForBench(directory, 0), _ -> {})) {
+                clock, 0, PAYLOADS, history, TraceFile.createForBench(directory, 0), _ -> {})) {
       new Sender(log, PAYLOADS, clock, recorder).sendRows(workload, shard, drainUs);
       return recorder.finishRun().createResult(List.of(), List.of(), null);
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -30,8 +31,18 @@ class WorkloadTest {
   @TempDir Path directory;
 
   @Test
+  void warmUpRisesToTheRateAndPrecedesTheDuration() {
+    long[] countsBySecond = new long[6];
+    readRows(new PoissonWorkload(4, 10_000, 4, 2, 400, 1, 7))
+        .forEach(row -> countsBySecond[(int) (row.offsetUs() / 1_000_000)]++);
+
+    assertThat(Arrays.stream(countsBySecond).map(count -> Math.round(count / 500.0) * 500))
+        .containsExactly(2500L, 7500L, 10_000L, 10_000L, 10_000L, 10_000L);
+  }
+
+  @Test
   void poissonRowsFollowTheRateAndZipfAndTheSeed() {
-    List<TraceRow> rows = readRows(new PoissonWorkload(4, 10_000, 10, 400, 1, 7));
+    List<TraceRow> rows = readRows(new PoissonWorkload(4, 10_000, 0, 10, 400, 1, 7));
     long longGapCount =
         IntStream.range(1, rows.size())
             .filter(i -> rows.get(i).offsetUs() - rows.get(i - 1).offsetUs() > 100)
@@ -44,8 +55,8 @@ class WorkloadTest {
     assertThat(rows.stream().filter(row -> row.member() == 3).count())
         .isCloseTo(12_000, within(500L));
     assertThat(rows)
-        .isEqualTo(readRows(new PoissonWorkload(4, 10_000, 10, 400, 1, 7)))
-        .isNotEqualTo(readRows(new PoissonWorkload(4, 10_000, 10, 400, 1, 8)));
+        .isEqualTo(readRows(new PoissonWorkload(4, 10_000, 0, 10, 400, 1, 7)))
+        .isNotEqualTo(readRows(new PoissonWorkload(4, 10_000, 0, 10, 400, 1, 8)));
   }
 
   @Test
