@@ -94,6 +94,11 @@ public final class EntryRouter {
     return !streams.isEmpty();
   }
 
+  /** Lists the lanes that were given bundles, and whose ordered tip has not moved since. */
+  public List<Integer> listStalledLanes() {
+    return selector.listStalledLanes();
+  }
+
   public Admission submit(VerifiedBundle bundle) {
     StreamId id = bundle.getHeader().stream();
     if (counters.isOrdered(bundle.getHeader())) {

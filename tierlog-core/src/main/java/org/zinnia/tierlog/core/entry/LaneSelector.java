@@ -59,6 +59,15 @@ final class LaneSelector {
     return lanes.get(lane).isSuspended() || lanes.get(lane).getWaitingMs() > timeoutMs * 3 / 4;
   }
 
+  /** Lists the unsuspended lanes that are stalled, or have not moved since they lost a bundle. */
+  List<Integer> listStalledLanes() {
+    return IntStream.range(0, lanes.size())
+        .filter(
+            lane -> !lanes.get(lane).isSuspended() && (isStalled(lane) || isAtSuspectedTip(lane)))
+        .boxed()
+        .toList();
+  }
+
   boolean isCongested(int lane) {
     return lanes.get(lane).isCongested();
   }
@@ -138,8 +147,12 @@ final class LaneSelector {
   private boolean isSuspected(int lane) {
     Suspicion suspicion = suspicions.get(lane);
     return suspicion != null
-        && (context.getNowMs() < suspicion.untilMs()
-            || lanes.get(lane).getChain().getRoot().equals(suspicion.tip()));
+        && (context.getNowMs() < suspicion.untilMs() || isAtSuspectedTip(lane));
+  }
+
+  private boolean isAtSuspectedTip(int lane) {
+    Suspicion suspicion = suspicions.get(lane);
+    return suspicion != null && lanes.get(lane).getChain().getRoot().equals(suspicion.tip());
   }
 
   private long getLoad(int lane) {
