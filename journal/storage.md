@@ -49,6 +49,8 @@ built: it needs a native call, and would send a peer's catch-up reads to the dis
 
 ## Telling damage from a torn tail
 
+[Damage on every disk at once](damage.md) later replaced the cut, the `must-mark` file and the rule against searching.
+
 A power loss keeps any subset of unsynced writes, so a valid record after a bad one proves nothing.
 
 - Each header carries the position synced when it was written. Alone, this misses the last group

@@ -58,6 +58,7 @@ public final class Replica {
 
   private static final int MAX_COMMITS_PER_PASS = 8;
 
+  private final Epoch firstEpoch;
   private final ReplicaContext context;
 
   private final ExecutedStates executedStates = new ExecutedStates();
@@ -71,6 +72,9 @@ public final class Replica {
   private StreamCounters counters;
   private EpochRuntime runtime;
   private EntryRouter entry;
+
+  /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
+  private boolean isRestoringTip;
 
   /**
    * Resumes from what {@code store} holds.
@@ -92,6 +96,7 @@ public final class Replica {
     SyncQueue syncQueue = new SyncQueue(store, listener);
     Outbox outbox = new Outbox(keys.member(), network, clock);
     DiskTrust diskTrust = new DiskTrust(store, syncQueue, store.getRecoveredState().marker());
+    this.firstEpoch = firstEpoch;
     this.context =
         new ReplicaContext(keys, clock, random, store, listener, outbox, syncQueue, diskTrust);
     this.history =
@@ -108,8 +113,13 @@ public final class Replica {
   /** Starts a recovery at the store's committed height, which is in or after {@code knownEpoch}. */
   private void resumeFromStore(Epoch knownEpoch) {
     ReplicaStore store = context.store();
-    RecoveredState recovered = store.getRecoveredState();
-    Epoch epoch = knownEpoch.advanceTo(store.getCommittedHeight(), store.getBoundaries());
+    isRestoringTip = getTipLag() > 0;
+    // Engines that are created at an old block would store a safety state below the real one.
+    RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
+    Epoch epoch =
+        isRestoringTip
+            ? firstEpoch
+            : knownEpoch.advanceTo(store.getCommittedHeight(), store.getBoundaries());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = new EpochRuntime(context, start, counters, executedStates);
@@ -158,6 +168,10 @@ public final class Replica {
     int passCount = 0;
     do {
       clock.beginPoll();
+      if (isRestoringTip) {
+        restoreTip();
+        continue;
+      }
       for (Envelope local = context.outbox().takeLoopback();
           local != null;
           local = context.outbox().takeLoopback()) {
@@ -201,7 +215,21 @@ public final class Replica {
             .toList(),
         runtime.getTopLayer().getCheckpoint(),
         executedStates.getExecutedHeight(),
-        context.store().getMissingBlockCount());
+        context.store().getMissingBlockCount() + getTipLag());
+  }
+
+  private long getTipLag() {
+    return context.store().getSalvage().getTipLag();
+  }
+
+  private void restoreTip() {
+    history.poll();
+    snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
+    backfill.poll();
+    if (getTipLag() == 0) {
+      resumeFromStore(runtime.getEpoch());
+      context.clock().requestPoll();
+    }
   }
 
   private void pollSync() {
@@ -283,6 +311,9 @@ public final class Replica {
   }
 
   private void dispatch(Envelope envelope) {
+    if (isRestoringTip && !(envelope.message() instanceof PeerMessage.Sync)) {
+      return;
+    }
     int sender = envelope.sender();
     switch (envelope.message()) {
       case PeerMessage.ReplyRequest request -> replySigner.onRequest(sender, request);

@@ -15,8 +15,11 @@ import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -104,6 +107,36 @@ final class MemoryStore implements ReplicaStore {
   @Override
   public List<Span> getSpans() {
     return List.of(new Span(0, blocks.size()));
+  }
+
+  @Override
+  public Salvage getSalvage() {
+    return new Salvage() {
+      @Override
+      public long getTipLag() {
+        return 0;
+      }
+
+      @Override
+      public @Nullable CommittedBlock findBlock(long height) {
+        return null;
+      }
+
+      @Override
+      public boolean hasAllBatches(CommittedBlock block) {
+        return true;
+      }
+
+      @Override
+      public List<Proposal> findAncestors(long height) {
+        return List.of();
+      }
+
+      @Override
+      public @Nullable StoredBatch findBatch(long height, ProposalRef ref) {
+        return null;
+      }
+    };
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 
 /**
  * Handles damage in the batches of old blocks, which are nearly all of a store's bytes, without
- * cutting the log. The block names the batch by hash and its encoding is canonical, so a peer's
+ * reopening the store. The block names the batch by hash and its encoding is canonical, so a peer's
  * copy is written over the same range. A block is old once execution has a snapshot at or above it:
  * only clients and peers read it again, and they can ask elsewhere meanwhile. Thread-safe.
  */
@@ -23,16 +23,19 @@ final class BatchRepair {
   private static final System.Logger LOGGER = System.getLogger(BatchRepair.class.getName());
 
   private final Disk disk;
-  private final LogIndex index;
+  private final long secret;
+  private final DerivedState state;
   private final CommittedLog log;
   private final ExecutionStore outcomes;
 
   /** One at a time. The scrub, or a later read, finds any other again. */
   private final AtomicReference<@Nullable DamagedBatch> damagedBatch = new AtomicReference<>();
 
-  BatchRepair(Disk disk, LogIndex index, CommittedLog log, ExecutionStore outcomes) {
+  BatchRepair(
+      Disk disk, long secret, DerivedState state, CommittedLog log, ExecutionStore outcomes) {
     this.disk = disk;
-    this.index = index;
+    this.secret = secret;
+    this.state = state;
     this.log = log;
     this.outcomes = outcomes;
   }
@@ -44,16 +47,20 @@ final class BatchRepair {
     throw reportDamage(position);
   }
 
-  /** Returns a check of the records below {@code syncedPosition}. */
+  /** Returns a check of the records below {@code syncedPosition}, which skips known holes. */
   Scrub.Part createScrubPart(long syncedPosition) {
     return new Scrub.Part(
         syncedPosition,
         position -> {
           SegmentReader.Result result = new SegmentReader(disk).readRecord(position);
-          if (result == null) {
+          long next =
+              result == null
+                  ? state.queryDamage(damage -> damage.skipHole(position))
+                  : result.nextPosition();
+          if (next == position) {
             throw reportDamage(position);
           }
-          return result.nextPosition();
+          return next;
         });
   }
 
@@ -71,7 +78,10 @@ final class BatchRepair {
     try (DiskFile file = disk.openFile(Positions.getFileName(position))) {
       file.write(
           Positions.getOffset(position),
-          Frame.encode(position, 0, RecordCodec.encodeRecord(new BatchEntry(copy))));
+          Frame.encode(
+              position,
+              new RecordStamp(secret, 0, RecordStamp.UNKNOWN_VERSION),
+              RecordCodec.encodeRecord(new BatchEntry(copy))));
       file.sync();
     }
     damagedBatch.set(null);
@@ -85,7 +95,7 @@ final class BatchRepair {
   }
 
   private RuntimeException reportDamage(long position) {
-    for (SpanIndex span : index.getSpans()) {
+    for (SpanIndex span : state.getIndex().getSpans()) {
       DamagedBatch damaged = findOldBatch(span, position);
       if (damaged != null) {
         damagedBatch.compareAndSet(null, damaged);

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 
 /** A file that is replaced atomically: one frame per chunk, tagged with the number that follow. */
 record ChunkFile(Disk disk, String name) {
@@ -13,7 +14,9 @@ record ChunkFile(Disk disk, String name) {
     try (DiskFile file = disk.openFile(getDraftName())) {
       long offset = 0;
       for (int i = 0; i < chunks.size(); i++) {
-        List<Bytes> parts = Frame.encode(offset, chunks.size() - 1L - i, List.of(chunks.get(i)));
+        int remainingCount = chunks.size() - 1 - i;
+        List<Bytes> parts =
+            Frame.encode(offset, out -> out.writeInt(remainingCount), List.of(chunks.get(i)));
         file.write(offset, parts);
         offset += Frame.countBytes(parts);
       }
@@ -30,13 +33,13 @@ record ChunkFile(Disk disk, String name) {
   List<Bytes> readChunks() {
     List<Bytes> chunks = new ArrayList<>();
     for (long offset = 0; ; ) {
-      Frame frame = Frame.readHeader(disk, name, offset, offset);
+      Frame frame = Frame.readHeader(disk, name, offset, offset, Integer.BYTES);
       Bytes chunk = frame == null ? null : frame.readPayload(disk, name, offset);
       if (frame == null || chunk == null) {
         return List.of();
       }
       chunks.add(chunk);
-      if (frame.tag() == 0) {
+      if (new Decoder(frame.tag()).readInt() == 0) {
         return chunks;
       }
       offset = frame.getEndAddress();

@@ -15,7 +15,7 @@ record DamageReporter(Disk disk, boolean isReadOnly) {
                 + "; the replica repairs it at its next start");
     if (!isReadOnly) {
       try {
-        FlagFile.VERIFY.setDurably(disk);
+        VerifyFlag.setDurably(disk);
       } catch (RuntimeException e) {
         exception.addSuppressed(e);
       }

@@ -2,72 +2,115 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.zinnia.tierlog.consensus.EngineState;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
-import org.zinnia.tierlog.storage.LogRecord.EngineStateEntry;
-import org.zinnia.tierlog.storage.LogRecord.MarkerEntry;
+import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
+import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
 
 /**
  * Everything that is computed from the log's records, by the same code when they are appended and
- * when they are replayed. Its encoding is the content of an index checkpoint.
+ * when they are replayed. Its encoding is the content of an index checkpoint. Thread-safe.
  */
 final class DerivedState implements Encodable {
   private final LogIndex index;
   private final UncommittedState uncommitted;
+  private final DamageMap damage;
+  private SafetyState safety;
 
   /** Creates the state of an empty log. */
   DerivedState(DamageReporter reporter) {
     index = new LogIndex(reporter);
     uncommitted = new UncommittedState();
+    damage = new DamageMap();
+    safety = SafetyState.INITIAL;
   }
 
   /** Restores what {@link #encode} wrote. */
   DerivedState(DamageReporter reporter, Decoder in) {
     index = new LogIndex(reporter, in);
     uncommitted = UncommittedState.decode(in);
+    damage = DamageMap.decode(in);
+    safety = SafetyState.decode(in);
   }
 
   @Override
-  public void encode(Encoder out) {
-    out.write(index).write(uncommitted);
+  public synchronized void encode(Encoder out) {
+    out.write(index).write(uncommitted).write(damage).write(safety);
   }
 
   LogIndex getIndex() {
     return index;
   }
 
-  void applyRecord(long position, LogRecord record) {
+  synchronized SafetyState getSafetyState() {
+    return safety;
+  }
+
+  synchronized void applyRecord(long position, LogRecord record) {
     switch (record) {
       case SegmentHeader _, SegmentEnd _ -> {}
       case BatchEntry(BatchRecord batch) -> uncommitted.addProposal(position, batch.proposal());
       case BlockEntry(Proposal proposal) -> uncommitted.addProposal(position, proposal);
-      case EngineStateEntry(EngineState state) -> uncommitted.setEngineState(state);
-      case MarkerEntry(RecoveryMarker marker) -> uncommitted.setMarker(marker);
-      case CommitEntry(CommittedBlock block) -> {
-        index.addBlock(position, block);
-        uncommitted.removeSuperseded(block.proposal());
-      }
+      case SafetyEntry(SafetyState state) -> safety = state;
+      case CommitEntry(CommittedBlock block) -> applyCommit(position, block);
       case SnapshotEntry(CertifiedSnapshot snapshot) -> {
-        index.addSnapshot(position, snapshot);
-        uncommitted.removeSuperseded(snapshot.block());
+        if (index.addSnapshot(position, snapshot)) {
+          uncommitted.removeSuperseded(snapshot.block());
+        }
       }
     }
+  }
+
+  /**
+   * Steps over unreadable records, and returns whether they included the latest safety state.
+   *
+   * @param safetyVersion the version at the hole's end
+   */
+  synchronized boolean applyHole(long start, long end, long safetyVersion) {
+    damage.addHole(start, end, uncommitted.getProposals());
+    boolean isSafetyLost = safetyVersion != safety.version();
+    if (isSafetyLost) {
+      safety = safety.markLost(safetyVersion);
+    }
+    return isSafetyLost;
+  }
+
+  synchronized <T> T queryDamage(Function<DamageMap, T> query) {
+    return query.apply(damage);
+  }
+
+  /**
+   * See {@link Salvage#getTipLag}. A safety state of a later epoch shows that a boundary is lost.
+   */
+  synchronized long getTipLag() {
+    return Math.max(
+        damage.getLastDetachedHeight() - index.getHeight(),
+        Math.max(0, safety.getEpoch() - index.getBoundaries().size()));
+  }
+
+  /** Returns a proposal that no intact commit record names, or null. */
+  synchronized @Nullable StoredProposal findProposal(ProposalRef ref) {
+    return uncommitted.getProposals().stream()
+        .filter(proposal -> proposal.ref().equals(ref))
+        .findFirst()
+        .orElse(damage.findOrphan(ref));
   }
 
   /** Returns whether the index files, and the records that a replica starts from, are all there. */
@@ -82,7 +125,7 @@ final class DerivedState implements Encodable {
             .allMatch(proposal -> reader.readRecord(proposal.position()) != null);
   }
 
-  RecoveredState readRecoveredState(CommittedLog log) {
+  synchronized RecoveredState readRecoveredState(CommittedLog log) {
     LogTip tip = log.readTip(index.getSpans().getLast());
     if (tip.lastBlock() != null) {
       // A superseded proposal may have been appended after the last commit.
@@ -90,7 +133,7 @@ final class DerivedState implements Encodable {
     }
     List<StoredBatch> batches = new ArrayList<>();
     List<Proposal> blocks = new ArrayList<>();
-    for (UncommittedState.StoredProposal proposal : uncommitted.getCurrentProposals()) {
+    for (StoredProposal proposal : uncommitted.getCurrentProposals()) {
       if (proposal.engine().isTopLayer()) {
         blocks.add(log.readRecord(proposal.position(), BlockEntry.class).proposal());
       } else {
@@ -98,6 +141,22 @@ final class DerivedState implements Encodable {
       }
     }
     return new RecoveredState(
-        uncommitted.getMarker(), uncommitted.getCurrentEngineStates(), batches, blocks, tip);
+        safety.marker(),
+        safety.getEngineStates(index.getBoundaries().size()),
+        batches,
+        blocks,
+        tip);
+  }
+
+  /** After a repair the log has two records for some heights. The first that fits a span counts. */
+  private void applyCommit(long position, CommittedBlock block) {
+    long nextHeight = index.getSpanAt(block.getHeight()).getEndHeight() + 1;
+    if (block.getHeight() == nextHeight && damage.hasAllBatches(block)) {
+      index.addBlock(position, block);
+      damage.onBlockAttached(nextHeight, index);
+    } else if (block.getHeight() >= nextHeight) {
+      damage.addDetachedBlock(position, block);
+    }
+    uncommitted.removeSuperseded(block.proposal());
   }
 }

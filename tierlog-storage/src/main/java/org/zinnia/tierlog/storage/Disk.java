@@ -40,4 +40,7 @@ public interface Disk {
   void deleteFile(String name);
 
   void syncDirectory();
+
+  /** Returns the secret of a new log. No client can predict that of a real disk. */
+  long drawSecret();
 }

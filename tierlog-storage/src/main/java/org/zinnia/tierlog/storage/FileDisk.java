@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -135,6 +136,11 @@ public final class FileDisk implements Disk {
   @Override
   public void syncDirectory() {
     run("sync", directory, () -> forceDirectory(directory));
+  }
+
+  @Override
+  public long drawSecret() {
+    return new SecureRandom().nextLong();
   }
 
   @Override

@@ -37,4 +37,9 @@ public abstract class ForwardingDisk implements Disk {
   public Bytes read(String name, long offset, int length) {
     return disk.read(name, offset, length);
   }
+
+  @Override
+  public long drawSecret() {
+    return disk.drawSecret();
+  }
 }

@@ -6,29 +6,31 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
  * The header of a payload of variable length:
  *
  * <pre>
- * payload length (4) | tag (8) | payload checksum (4) | header checksum (4) | payload
+ * payload length (4) | tag | payload checksum (4) | header checksum (4) | payload
  * </pre>
  *
  * <p>The header has its own checksum, so that a reader can step over a damaged payload.
  *
  * @param address salts both checksums: a log position, or the offset in any other file
- * @param tag a number whose meaning depends on the file
+ * @param tag a value whose size and meaning depend on the file
  */
-record Frame(long address, int payloadLength, long tag, int payloadChecksum) {
-  static final int HEADER_BYTES = 20;
+record Frame(long address, int payloadLength, Bytes tag, int payloadChecksum) {
+  private static final int UNTAGGED_HEADER_BYTES = Integer.BYTES + 2 * Checksums.BYTES;
   static final int MAX_PAYLOAD_BYTES = 1 << 30;
 
   /** Returns the header, followed by {@code payload} itself. */
-  static List<Bytes> encode(long address, long tag, List<Bytes> payload) {
+  static List<Bytes> encode(long address, Encodable tag, List<Bytes> payload) {
     long length = countBytes(payload);
     Checks.checkRange("payload size in bytes", length, 0, MAX_PAYLOAD_BYTES);
-    Encoder header = new Encoder(HEADER_BYTES).writeInt((int) length).writeLong(tag);
+    Encoder header =
+        new Encoder(getHeaderBytes(RecordStamp.BYTES)).writeInt((int) length).write(tag);
     header.writeInt(Checksums.computeChecksum(address, payload));
     List<Bytes> parts = new ArrayList<>(payload);
     parts.addFirst(Checksums.appendChecksum(address, header));
@@ -36,14 +38,21 @@ record Frame(long address, int payloadLength, long tag, int payloadChecksum) {
   }
 
   /** Returns null if the header is missing or damaged. */
-  static @Nullable Frame readHeader(Disk disk, String name, long offset, long address) {
-    Bytes bytes = disk.read(name, offset, HEADER_BYTES);
-    Decoder header = Checksums.verifyChecksum(address, bytes, HEADER_BYTES - Checksums.BYTES);
+  static @Nullable Frame readHeader(
+      Disk disk, String name, long offset, long address, int tagBytes) {
+    int headerBytes = getHeaderBytes(tagBytes);
+    Bytes bytes = disk.read(name, offset, headerBytes);
+    Decoder header = Checksums.verifyChecksum(address, bytes, headerBytes - Checksums.BYTES);
     if (header == null) {
       return null;
     }
-    Frame frame = new Frame(address, header.readInt(), header.readLong(), header.readInt());
+    Frame frame =
+        new Frame(address, header.readInt(), header.readFixedBytes(tagBytes), header.readInt());
     return frame.payloadLength >= 0 && frame.payloadLength <= MAX_PAYLOAD_BYTES ? frame : null;
+  }
+
+  static int getHeaderBytes(int tagBytes) {
+    return UNTAGGED_HEADER_BYTES + tagBytes;
   }
 
   static long countBytes(List<Bytes> parts) {
@@ -52,7 +61,7 @@ record Frame(long address, int payloadLength, long tag, int payloadChecksum) {
 
   /** Reads the payload of the frame at {@code offset}. Returns null if it is short or damaged. */
   @Nullable Bytes readPayload(Disk disk, String name, long offset) {
-    Bytes payload = disk.read(name, offset + HEADER_BYTES, payloadLength);
+    Bytes payload = disk.read(name, offset + getHeaderBytes(tag.getLength()), payloadLength);
     return payload.getLength() == payloadLength
             && Checksums.computeChecksum(address, List.of(payload)) == payloadChecksum
         ? payload
@@ -60,6 +69,6 @@ record Frame(long address, int payloadLength, long tag, int payloadChecksum) {
   }
 
   long getEndAddress() {
-    return address + HEADER_BYTES + payloadLength;
+    return address + getHeaderBytes(tag.getLength()) + payloadLength;
   }
 }

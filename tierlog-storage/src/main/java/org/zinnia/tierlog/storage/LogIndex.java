@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -74,10 +75,24 @@ final class LogIndex implements Encodable {
     getSpanAt(block.getHeight()).addBlock(position, block);
   }
 
-  void addSnapshot(long position, CertifiedSnapshot snapshot) {
-    boundaries = concatenate(boundaries, snapshot.boundaries());
+  /** Returns false, and changes nothing, if damage has lost a boundary below the snapshot. */
+  boolean addSnapshot(long position, CertifiedSnapshot snapshot) {
+    Checkpoint checkpoint = snapshot.block().getBlock().checkpoint();
+    List<OrderCertificate> extended = concatenate(boundaries, snapshot.boundaries());
+    if (extended.size() != checkpoint.epoch() + (checkpoint.isBoundary() ? 1 : 0)) {
+      return false;
+    }
+    boundaries = extended;
     spans =
         concatenate(spans, List.of(new SpanIndex(reporter, SpanBase.create(position, snapshot))));
+    return true;
+  }
+
+  boolean hasGap() {
+    List<SpanIndex> current = spans;
+    return IntStream.range(1, current.size())
+        .anyMatch(
+            index -> current.get(index - 1).getEndHeight() < current.get(index).getBase().height());
   }
 
   long getHeight() {

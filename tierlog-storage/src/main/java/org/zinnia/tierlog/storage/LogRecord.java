@@ -1,10 +1,8 @@
 package org.zinnia.tierlog.storage;
 
-import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
@@ -29,7 +27,5 @@ sealed interface LogRecord {
 
   record SnapshotEntry(CertifiedSnapshot snapshot) implements LogRecord {}
 
-  record EngineStateEntry(EngineState state) implements LogRecord {}
-
-  record MarkerEntry(RecoveryMarker marker) implements LogRecord {}
+  record SafetyEntry(SafetyState state) implements LogRecord {}
 }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes the intact prefix of the log its whole, durable content. A crash at any step leaves a
- * directory from which the next opening reaches the same result.
+ * Makes the intact records of the log durable, and cuts its torn tail. It removes no synced byte. A
+ * crash at any step leaves a directory from which the next opening reaches the same result.
  */
 final class LogRepair {
   private static final int REWRITE_BYTES = 1 << 20;
@@ -20,8 +20,7 @@ final class LogRepair {
   }
 
   /**
-   * Replays and repairs the log. If synced records were lost, it leaves {@link FlagFile#MARK} set,
-   * for the caller to clear once it has synced the marker.
+   * Replays and repairs the log.
    *
    * @return a description of each fault found
    */
@@ -33,12 +32,15 @@ final class LogRepair {
     }
     LogIndex index = scan.getState().getIndex();
     index.getFiles().forEach(EntryFile::truncateFile);
-    scan.replayRecords(() -> index.writeBuffers(indexBufferBytes));
-    classifyEnd();
+    scan.replayRecords(/* isLocked= */ true, () -> index.writeBuffers(indexBufferBytes));
+    describeDamage();
     rewriteUnsyncedRecords();
     deleteLostSpans(index);
-    cutLog();
-    SyncWatermark.writePositionDurably(disk, scan.getPosition());
+    if (!scan.isEndLost()) {
+      // The torn tail may hold the only evidence that a hole was synced.
+      SyncWatermark.writeStampDurably(disk, scan.getEndStamp());
+      cutTornTail();
+    }
     return findings;
   }
 
@@ -47,33 +49,46 @@ final class LogRepair {
     if (disk.hasFile(checkpoint.name())) {
       findings.add("rebuilt the indexes from the whole log");
       // The checkpoint may be the only evidence of the synced position.
-      SyncWatermark.writePositionDurably(disk, scan.getSyncedPosition());
+      if (scan.getWatermarkPosition() < scan.getSyncedPosition()) {
+        SyncWatermark.writeStampDurably(
+            disk,
+            new RecordStamp(
+                scan.getEndStamp().secret(),
+                scan.getSyncedPosition(),
+                RecordStamp.UNKNOWN_VERSION));
+      }
       checkpoint.deleteDurably();
     }
-    if (FlagFile.VERIFY.isSet(disk)) {
+    if (VerifyFlag.isSet(disk)) {
       findings.add(
           "verified the whole log and discarded the snapshot, because a read found damage");
       SpanOutcomes.deleteSnapshots(disk);
-      FlagFile.VERIFY.clearDurably(disk);
+      VerifyFlag.clearDurably(disk);
     }
   }
 
-  private void classifyEnd() {
-    long end = scan.getPosition();
-    String fileName = Positions.getFileName(end);
-    long offset = Positions.getOffset(end);
-    if (end < scan.getSyncedPosition() || end < new SegmentReader(disk).findSyncedPosition(end)) {
+  private void describeDamage() {
+    List<Long> holeStarts = scan.getHoleStarts();
+    if (!holeStarts.isEmpty()) {
+      long start = holeStarts.getFirst();
       findings.add(
-          DamageReporter.describeDamage(fileName, offset)
-              + ": kept the log up to height "
-              + scan.getState().getIndex().getHeight());
-      FlagFile.MARK.setDurably(disk);
-    } else if (end == 0) {
+          DamageReporter.describeDamage(Positions.getFileName(start), Positions.getOffset(start))
+              + ": skipped "
+              + holeStarts.size()
+              + " damaged ranges and kept every intact record");
+    }
+    if (scan.getState().getTipLag() > 0) {
+      findings.add(
+          "the replica restores the blocks above height "
+              + scan.getState().getIndex().getHeight()
+              + " before it votes");
+    }
+    if (scan.getPosition() == 0) {
       findings.add("the directory holds no log");
-      FlagFile.MARK.setDurably(disk);
-    } else if (disk.getSize(fileName) > offset) {
+    }
+    if (scan.getPosition() == 0 || scan.isSafetyLost()) {
       findings.add(
-          "cut a torn tail of " + (disk.getSize(fileName) - offset) + " bytes from " + fileName);
+          "set the recovery marker: the replica catches up from its peers before it votes");
     }
   }
 
@@ -107,15 +122,17 @@ final class LogRepair {
         .forEach(disk::deleteFile);
   }
 
-  /** Durably removes all bytes after the prefix, so that no later append can make them valid. */
-  private void cutLog() {
+  /**
+   * Durably removes all bytes after the last record, so that no later append can make them valid.
+   */
+  private void cutTornTail() {
     long end = scan.getPosition();
-    for (long start : scan.getSegmentStarts()) {
-      if (start > end) {
-        disk.deleteFile(Positions.getFileName(start));
-      }
+    String fileName = Positions.getFileName(end);
+    long tornBytes = disk.getSize(fileName) - Positions.getOffset(end);
+    if (tornBytes > 0) {
+      findings.add("cut a torn tail of " + tornBytes + " bytes from " + fileName);
     }
-    try (DiskFile file = disk.openFile(Positions.getFileName(end))) {
+    try (DiskFile file = disk.openFile(fileName)) {
       file.truncate(Positions.getOffset(end));
       file.sync();
     }

@@ -126,6 +126,12 @@ public final class MemoryDisk implements Disk {
     runOperation(generation, this::commitNameChanges);
   }
 
+  /** Returns a constant, so that a simulation replays from its seed. */
+  @Override
+  public long drawSecret() {
+    return 0x9e37_79b9_7f4a_7c15L;
+  }
+
   @Override
   public String toString() {
     return "memory disk";

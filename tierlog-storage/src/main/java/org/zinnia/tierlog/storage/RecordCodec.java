@@ -4,11 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Limits;
@@ -27,8 +25,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
-import org.zinnia.tierlog.storage.LogRecord.EngineStateEntry;
-import org.zinnia.tierlog.storage.LogRecord.MarkerEntry;
+import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
@@ -43,9 +40,8 @@ final class RecordCodec {
   private static final int BATCH = 3;
   private static final int BLOCK = 4;
   private static final int COMMIT = 5;
-  private static final int ENGINE_STATE = 6;
-  private static final int MARKER = 7;
-  private static final int SNAPSHOT = 8;
+  private static final int SAFETY_STATE = 6;
+  private static final int SNAPSHOT = 7;
 
   private RecordCodec() {}
 
@@ -65,8 +61,7 @@ final class RecordCodec {
       }
       case BlockEntry(Proposal proposal) -> out.writeByte(BLOCK).write(proposal);
       case CommitEntry(CommittedBlock block) -> encodeCommit(out.writeByte(COMMIT), block);
-      case EngineStateEntry(EngineState state) -> out.writeByte(ENGINE_STATE).write(state);
-      case MarkerEntry(RecoveryMarker marker) -> encodeMarker(out.writeByte(MARKER), marker);
+      case SafetyEntry(SafetyState state) -> out.writeByte(SAFETY_STATE).write(state);
     }
     return List.of(out.toBytes());
   }
@@ -81,20 +76,11 @@ final class RecordCodec {
               new BatchRecord(Proposal.decode(in), in.readBytes(Limits.MAX_BATCH_BYTES)));
       case BLOCK -> new BlockEntry(Proposal.decode(in));
       case COMMIT -> new CommitEntry(decodeCommit(in));
-      case ENGINE_STATE -> new EngineStateEntry(EngineState.decode(in));
-      case MARKER -> new MarkerEntry(decodeMarker(in));
+      case SAFETY_STATE -> new SafetyEntry(SafetyState.decode(in));
       case SNAPSHOT -> new SnapshotEntry(decodeSnapshot(in));
       default ->
           throw new DecodeException("record kind is " + kind + ", expected 1 to " + SNAPSHOT);
     };
-  }
-
-  static void encodeMarker(Encoder out, RecoveryMarker marker) {
-    out.writeBoolean(marker.topLayer()).writeBoolean(marker.lane());
-  }
-
-  static RecoveryMarker decodeMarker(Decoder in) {
-    return new RecoveryMarker(in.readBoolean(), in.readBoolean());
   }
 
   static void encodeSequences(Encoder out, Map<StreamId, Long> nextSequences) {

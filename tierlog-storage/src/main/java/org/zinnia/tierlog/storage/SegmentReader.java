@@ -1,16 +1,18 @@
 package org.zinnia.tierlog.storage;
 
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 
-/**
- * Reads records from segment files. A record's frame is tagged with the position that had been
- * synced when it was written.
- */
+/** Reads records from segment files. */
 record SegmentReader(Disk disk) {
-  record Result(LogRecord record, long nextPosition) {}
+  private static final int SEARCH_BYTES = 1 << 20;
+
+  record Result(LogRecord record, RecordStamp stamp, long nextPosition) {}
 
   /** Returns null if the record is missing or damaged. */
   @Nullable Result readRecord(long position) {
@@ -26,27 +28,58 @@ record SegmentReader(Disk disk) {
     LogRecord record = Decoder.decodeAll(payload, RecordCodec::decodeRecord);
     return new Result(
         record,
+        decodeStamp(frame),
         record instanceof SegmentEnd
             ? Positions.getNextSegmentStart(position)
             : frame.getEndAddress());
   }
 
-  /**
-   * Returns the highest synced position that the frames from {@code position} on report. It follows
-   * intact headers and never searches, since a client could put a forged header in an instruction.
-   */
-  long findSyncedPosition(long position) {
-    long syncedPosition = 0;
-    for (Frame frame = readFrame(position);
-        frame != null;
-        frame = readFrame(frame.getEndAddress())) {
-      syncedPosition = Math.max(syncedPosition, frame.tag());
+  /** Returns null if the frame's header is missing or damaged. */
+  @Nullable RecordStamp readStamp(long position) {
+    Frame frame = readFrame(position);
+    return frame == null ? null : decodeStamp(frame);
+  }
+
+  /** Returns the positions of a segment's intact frame headers, from {@code position} on. Lazy. */
+  Stream<Long> findFrames(long position, long secret) {
+    return Stream.iterate(
+            findFrame(position, secret),
+            Objects::nonNull,
+            frame -> findFrame(frame.getEndAddress(), secret))
+        .map(Frame::address);
+  }
+
+  private @Nullable Frame findFrame(long position, long secret) {
+    Frame frame = readFrame(position);
+    for (long start = position; frame == null; start += SEARCH_BYTES) {
+      ByteBuffer window =
+          disk.read(
+                  Positions.getFileName(position),
+                  Positions.getOffset(start) + RecordStamp.SECRET_OFFSET,
+                  SEARCH_BYTES + Long.BYTES - 1)
+              .asByteBuffer();
+      if (window.remaining() < Long.BYTES) {
+        return null;
+      }
+      for (int offset = 0; frame == null && offset <= window.remaining() - Long.BYTES; offset++) {
+        if (window.getLong(offset) == secret) {
+          frame = readFrame(start + offset);
+        }
+      }
     }
-    return syncedPosition;
+    return frame;
   }
 
   private @Nullable Frame readFrame(long position) {
     return Frame.readHeader(
-        disk, Positions.getFileName(position), Positions.getOffset(position), position);
+        disk,
+        Positions.getFileName(position),
+        Positions.getOffset(position),
+        position,
+        RecordStamp.BYTES);
+  }
+
+  private static RecordStamp decodeStamp(Frame frame) {
+    return Decoder.decodeAll(frame.tag(), RecordStamp::decode);
   }
 }

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -30,8 +31,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
-import org.zinnia.tierlog.storage.LogRecord.EngineStateEntry;
-import org.zinnia.tierlog.storage.LogRecord.MarkerEntry;
+import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
 
@@ -50,12 +50,10 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final OutcomeStore outcomes;
   private final CommittedLog log;
   private final BatchRepair batchRepair;
+  private final Salvage salvage;
   private volatile RecoveredState recoveredState;
 
-  /**
-   * Guards {@link #state}, {@link #tailSize} and the order of appends. Only {@link #appendSnapshot}
-   * does I/O under it.
-   */
+  /** Guards {@link #tailSize} and the order of appends. No I/O is done under it. */
   private final Object appendLock = new Object();
 
   private final DerivedState state;
@@ -78,14 +76,17 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     state = scan.getState();
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex());
-    writer = new SegmentWriter(disk, owner, options, scan.getPosition());
+    writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
     log = new CommittedLog(reporter, state.getIndex(), writer, options.cachedBlockCount());
     try {
       outcomes =
           new OutcomeStore(
               reporter, state.getIndex(), log, options.indexBufferBytes(), findings::add);
-      batchRepair = new BatchRepair(disk, state.getIndex(), log, outcomes);
-      finishRepair();
+      batchRepair = new BatchRepair(disk, scan.getEndStamp().secret(), state, log, outcomes);
+      salvage = new LogSalvage(state, log);
+      if (tailSize.isCheckpointDue(options)) {
+        writeCheckpoint();
+      }
       recoveredState = state.readRecoveredState(log);
     } catch (RuntimeException e) {
       writer.close();
@@ -107,8 +108,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
             "cannot format " + disk + ": it contains " + names.getFirst());
       }
       try (SegmentWriter writer =
-          new SegmentWriter(disk, new SegmentHeader(clusterId, member), StoreOptions.DEFAULT, 0)) {
-        writer.enqueueRecord(new MarkerEntry(RecoveryMarker.NONE));
+          new SegmentWriter(
+              disk,
+              new SegmentHeader(clusterId, member),
+              StoreOptions.DEFAULT,
+              new RecordStamp(disk.drawSecret(), 0, SafetyState.INITIAL.version()))) {
+        writer.enqueueRecord(new SafetyEntry(SafetyState.INITIAL.withMarker(RecoveryMarker.NONE)));
         writer.sync();
       }
     }
@@ -116,7 +121,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   /**
    * Locks, repairs and opens a store. All that it then holds is durable. If the directory is empty,
-   * or synced records are lost, it has {@link RecoveryMarker#BOTH}.
+   * or the latest safety state is lost, it has {@link RecoveryMarker#BOTH}.
    *
    * @throws IllegalArgumentException if the store belongs to another cluster or member
    */
@@ -136,17 +141,17 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * nothing on the disk and holds nothing that needs closing.
    *
    * @throws IllegalArgumentException if the directory has no log, or that of another replica
-   * @throws DamagedStoreException if the log ends below its synced position
+   * @throws DamagedStoreException if the end of the log is damaged, or has yet to be restored
    */
   public static LogStore openReadOnly(Disk disk, Hash clusterId, int member) {
     DamageReporter reporter = new DamageReporter(disk, /* isReadOnly= */ true);
     LogScan scan = new LogScan(reporter, new SegmentHeader(clusterId, member));
-    scan.replayRecords(() -> {});
-    long end = scan.getPosition();
-    if (end < scan.getSyncedPosition()) {
-      throw reporter.reportDamage(Positions.getFileName(end), Positions.getOffset(end));
+    scan.replayRecords(/* isLocked= */ false, () -> {});
+    if (scan.isEndLost() || scan.getState().getTipLag() > 0) {
+      long start = scan.getState().queryDamage(DamageMap::getFirstHoleStart);
+      throw reporter.reportDamage(Positions.getFileName(start), Positions.getOffset(start));
     }
-    Checks.checkArgument(end > 0, "%s holds no log", disk);
+    Checks.checkArgument(scan.getPosition() > 0, "%s holds no log", disk);
     return new CommittedLog(reporter, scan.getState().getIndex(), null, 1);
   }
 
@@ -170,6 +175,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public Salvage getSalvage() {
+    return salvage;
+  }
+
+  @Override
   public long appendBatch(Proposal proposal, Bytes body) {
     Checks.checkRange("batch size in bytes", body.getLength(), 0, Limits.MAX_BATCH_BYTES);
     return appendRecord(new BatchEntry(new BatchRecord(proposal, body)));
@@ -189,7 +199,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         block.getHeight(),
         nextHeight);
     log.cacheBlock(block);
+    boolean hadTipLag = state.getTipLag() > 0;
     appendRecord(new CommitEntry(block));
+    if (hadTipLag && state.getTipLag() == 0) {
+      recoveredState = state.readRecoveredState(log);
+    }
   }
 
   @Override
@@ -200,9 +214,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         getCommittedHeight() + 1,
         Limits.MAX_COUNTER);
     appendRecord(new SnapshotEntry(snapshot));
-    synchronized (appendLock) {
-      recoveredState = state.readRecoveredState(log);
-    }
+    recoveredState = state.readRecoveredState(log);
   }
 
   @Override
@@ -222,12 +234,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public void appendEngineState(EngineState engineState) {
-    appendRecord(new EngineStateEntry(engineState));
+    appendRecord(new SafetyEntry(state.getSafetyState().withEngineState(engineState)));
   }
 
   @Override
   public void appendRecoveryMarker(RecoveryMarker marker) {
-    appendRecord(new MarkerEntry(marker));
+    appendRecord(new SafetyEntry(state.getSafetyState().withMarker(marker)));
   }
 
   @Override
@@ -345,6 +357,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       try (directoryLock;
           writer) {
         if (!disk.isStopped()) {
+          // With a second copy, no single damaged record sets the marker of a stopped replica.
+          appendRecord(new SafetyEntry(state.getSafetyState()));
           writeCheckpoint();
         }
       } finally {
@@ -368,19 +382,6 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       }
     }
     return position;
-  }
-
-  private void finishRepair() {
-    if (FlagFile.MARK.isSet(disk)) {
-      findings.add(
-          "set the recovery marker: the replica catches up from its peers before it votes");
-      appendRecoveryMarker(RecoveryMarker.BOTH);
-      writer.sync();
-      FlagFile.MARK.clearDurably(disk);
-    }
-    if (tailSize.isCheckpointDue(options)) {
-      writeCheckpoint();
-    }
   }
 
   private void writeCheckpoint() {

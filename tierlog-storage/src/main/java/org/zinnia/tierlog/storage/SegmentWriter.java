@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 
@@ -19,31 +20,37 @@ import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
  * the next one is created, so only the newest can have a torn tail.
  */
 final class SegmentWriter implements AutoCloseable {
-  private record QueuedRecord(LogRecord record, List<Bytes> payload) {}
+  private record QueuedRecord(LogRecord record, List<Bytes> payload, long safetyVersion) {}
 
   private final Disk disk;
   private final SegmentHeader header;
   private final StoreOptions options;
   private final DiskFile watermarkFile;
+  private final long secret;
 
   /** A record leaves the queue only after it can be read from its file. */
   private final ConcurrentNavigableMap<Long, QueuedRecord> queue = new ConcurrentSkipListMap<>();
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile long appendedPosition;
+  private long appendedVersion;
+  private long writtenVersion;
   private long writtenPosition;
   private long syncedPosition;
   private @Nullable DiskFile segment;
 
-  /** Continues a log that ends at {@code position} and is durable up to there. */
-  SegmentWriter(Disk disk, SegmentHeader header, StoreOptions options, long position) {
+  /** Continues a log that ends at the synced position of {@code end}. */
+  SegmentWriter(Disk disk, SegmentHeader header, StoreOptions options, RecordStamp end) {
     this.disk = disk;
     this.header = header;
     this.options = options;
     this.watermarkFile = disk.openFile(SyncWatermark.FILE_NAME);
-    this.appendedPosition = position;
-    this.writtenPosition = position;
-    this.syncedPosition = position;
+    this.secret = end.secret();
+    this.appendedPosition = end.syncedPosition();
+    this.writtenPosition = end.syncedPosition();
+    this.syncedPosition = end.syncedPosition();
+    this.appendedVersion = end.safetyVersion();
+    this.writtenVersion = end.safetyVersion();
   }
 
   /** Queues a record, in a new segment if the current one is full, and returns its position. */
@@ -82,8 +89,10 @@ final class SegmentWriter implements AutoCloseable {
       DiskFile file = openSegment(start);
       List<Bytes> parts = new ArrayList<>();
       group.forEach(
-          (position, queued) ->
-              parts.addAll(Frame.encode(position, syncedPosition, queued.payload())));
+          (position, queued) -> {
+            writtenVersion = queued.safetyVersion();
+            parts.addAll(Frame.encode(position, createStamp(), queued.payload()));
+          });
       file.write(Positions.getOffset(start), parts);
       long byteCount = Frame.countBytes(parts);
       writtenPosition = start + byteCount;
@@ -98,7 +107,7 @@ final class SegmentWriter implements AutoCloseable {
     if (segment != null && syncedPosition < writtenPosition) {
       segment.sync();
       syncedPosition = writtenPosition;
-      SyncWatermark.writePosition(watermarkFile, syncedPosition);
+      SyncWatermark.writeStamp(watermarkFile, createStamp());
     }
     return syncedPosition;
   }
@@ -112,11 +121,18 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
+  private RecordStamp createStamp() {
+    return new RecordStamp(secret, syncedPosition, writtenVersion);
+  }
+
   /** Returns the position that follows the record. */
   private long enqueueAt(long position, LogRecord record) {
     List<Bytes> payload = RecordCodec.encodeRecord(record);
-    long byteCount = Frame.HEADER_BYTES + Frame.countBytes(payload);
-    queue.put(position, new QueuedRecord(record, payload));
+    long byteCount = Frame.getHeaderBytes(RecordStamp.BYTES) + Frame.countBytes(payload);
+    if (record instanceof SafetyEntry(SafetyState state)) {
+      appendedVersion = state.version();
+    }
+    queue.put(position, new QueuedRecord(record, payload, appendedVersion));
     queuedBytes.addAndGet(byteCount);
     return position + byteCount;
   }

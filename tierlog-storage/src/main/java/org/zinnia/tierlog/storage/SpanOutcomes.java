@@ -129,7 +129,7 @@ final class SpanOutcomes {
     }
     checkRecorded(height, leafIndex);
     long offset = dataBytes;
-    List<Bytes> parts = Frame.encode(offset, height, List.of(outcomes));
+    List<Bytes> parts = Frame.encode(offset, _ -> {}, List.of(outcomes));
     try (DiskFile file = disk.openFile(dataFileName)) {
       file.write(offset, parts);
     }
@@ -155,11 +155,11 @@ final class SpanOutcomes {
         offsets.createScrubPart(),
         nodes.getFile().createScrubPart(),
         new Scrub.Part(
-            dataBytes, offset -> offset + Frame.HEADER_BYTES + readFrame(offset).getLength()));
+            dataBytes, offset -> offset + Frame.getHeaderBytes(0) + readFrame(offset).getLength()));
   }
 
   private Bytes readFrame(long offset) {
-    Frame frame = Frame.readHeader(disk, dataFileName, offset, offset);
+    Frame frame = Frame.readHeader(disk, dataFileName, offset, offset, 0);
     Bytes outcomes = frame == null ? null : frame.readPayload(disk, dataFileName, offset);
     if (outcomes == null) {
       throw reporter.reportDamage(dataFileName, offset);

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 
 /**
  * A lower bound on the synced position, overwritten in place after each sync of the log. It is not
@@ -12,19 +14,19 @@ final class SyncWatermark {
 
   private SyncWatermark() {}
 
-  /** Returns 0 if the file is missing or damaged. */
-  static long readPosition(Disk disk) {
-    Frame frame = Frame.readHeader(disk, FILE_NAME, 0, 0);
-    return frame == null ? 0 : frame.tag();
+  /** Returns null if the file is missing or damaged. */
+  static @Nullable RecordStamp readStamp(Disk disk) {
+    Frame frame = Frame.readHeader(disk, FILE_NAME, 0, 0, RecordStamp.BYTES);
+    return frame == null ? null : Decoder.decodeAll(frame.tag(), RecordStamp::decode);
   }
 
-  static void writePosition(DiskFile file, long position) {
-    file.write(0, Frame.encode(0, position, List.of()));
+  static void writeStamp(DiskFile file, RecordStamp stamp) {
+    file.write(0, Frame.encode(0, stamp, List.of()));
   }
 
-  static void writePositionDurably(Disk disk, long position) {
+  static void writeStampDurably(Disk disk, RecordStamp stamp) {
     try (DiskFile file = disk.openFile(FILE_NAME)) {
-      writePosition(file, position);
+      writeStamp(file, stamp);
       file.sync();
     }
     disk.syncDirectory();

@@ -12,44 +12,58 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Batch;
+import org.zinnia.tierlog.storage.ModelReplica.AppendedBatch;
 
 class DamageTest {
   private final RandomGenerator random = new SplittableRandom(7);
   private final ModelReplica model = new ModelReplica(random);
 
   @Test
-  void marksTheStoreWhenAnyByteOfTheSyncedTailIsDamaged() {
+  void losesOnlyTheDamagedRecordWhicheverByteIsFlipped() {
     MemoryDisk disk = createFormattedDisk();
     SegmentStore store = openStore(disk, new StoreOptions(1 << 10, 1 << 20, 64, 1 << 20, 1000, 2));
-    model.appendSyncedRecords(store, 3);
+    model.appendEngineState(store);
+    model.appendSyncedRecords(store, 4);
     assertThat(Positions.listSegmentStarts(disk)).hasSizeGreaterThan(1);
 
     for (long start : Positions.listSegmentStarts(disk)) {
       for (long offset = 0; offset < disk.getSize(Positions.getFileName(start)); offset++) {
         MemoryDisk damaged = disk.copy();
         damaged.flipByte(Positions.getFileName(start), offset);
-        checkRepaired(openStore(damaged), start + offset);
+        checkSalvage(damaged, start + offset, start + offset + 1);
       }
     }
   }
 
   @Test
-  void remembersDamageWhoseOnlyEvidenceTheRepairDrops() {
+  void remembersDamageWhoseOnlyEvidenceIsInTheTornTail() {
     MemoryDisk disk = createFormattedDisk();
     SegmentStore store = openStore(disk);
     model.appendEngineState(store);
     long damagedPosition = store.sync() - 1;
     model.appendEngineState(store);
-    store.sync();
+    long endPosition = store.sync();
     disk.deleteFile(SyncWatermark.FILE_NAME);
     disk.flipByte(Positions.getFileName(0), damagedPosition);
+    disk.flipByte(Positions.getFileName(0), endPosition - 1);
 
-    checkInterruptedRepairs(disk, damagedPosition);
+    checkInterruptedRepairs(disk, damagedPosition, endPosition);
   }
 
   @Test
@@ -62,35 +76,107 @@ class DamageTest {
           .filter(start -> start > position)
           .forEach(start -> damaged.deleteFile(Positions.getFileName(start)));
 
-      checkRepaired(openStore(damaged), position);
+      SegmentStore store = openStore(damaged);
+      assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
+      assertThat(store.getRepairReport().orElseThrow()).contains("synced data is damaged");
+      createChecker(position).checkOpenedStore(store);
     }
   }
 
   @Test
-  void setsTheMarkerWhicheverStepOfTheRepairCrashes() {
-    MemoryDisk original = createClosedStore();
-    long damagedPosition = model.getEndPositions().get(20) - 1;
-    original.flipByte(Positions.getFileName(damagedPosition), Positions.getOffset(damagedPosition));
-    FlagFile.VERIFY.setDurably(original);
+  void keepsEveryOtherSegmentWhenOneIsMissingOrZeroed() {
+    MemoryDisk disk = createClosedStore();
+    for (long start : Positions.listSegmentStarts(disk).reversed().stream().skip(1).toList()) {
+      String name = Positions.getFileName(start);
+      MemoryDisk missing = disk.copy();
+      missing.deleteFile(name);
+      MemoryDisk zeroed = disk.copy();
+      zeroed.openFile(name).write(0, List.of(Bytes.wrap(new byte[4096])));
 
-    checkInterruptedRepairs(original, damagedPosition);
+      for (MemoryDisk damaged : List.of(missing, zeroed)) {
+        VerifyFlag.setDurably(damaged);
+        checkSalvage(
+            damaged,
+            start,
+            damaged.hasFile(name) ? start + 4096 : Positions.getNextSegmentStart(start));
+      }
+    }
   }
 
   @Test
-  void continuesNormallyAfterARepair() {
-    MemoryDisk disk = createClosedStore();
+  void reachesTheSameResultWhicheverStepOfTheRepairCrashes() {
+    MemoryDisk original = createClosedStore();
     long damagedPosition = model.getEndPositions().get(20) - 1;
-    disk.flipByte(Positions.getFileName(damagedPosition), Positions.getOffset(damagedPosition));
-    FlagFile.VERIFY.setDurably(disk);
-    model.truncateHistory(damagedPosition);
-    SegmentStore repaired = openStore(disk);
-    repaired.appendRecoveryMarker(RecoveryMarker.NONE);
-    model.appendSyncedRecords(repaired, 5);
-    disk.cutPower(random);
+    original.flipByte(Positions.getFileName(damagedPosition), Positions.getOffset(damagedPosition));
+    VerifyFlag.setDurably(original);
 
+    checkInterruptedRepairs(original, damagedPosition, damagedPosition + 1);
+  }
+
+  @Test
+  void keepsTheSafetyStateOfAClosedStoreWhicheverRecordIsDamaged() {
+    MemoryDisk disk = createFormattedDisk();
+    try (SegmentStore store = openStore(disk)) {
+      model.appendEngineState(store);
+    }
+    for (long offset = 0; offset < disk.getSize(Positions.getFileName(0)); offset++) {
+      MemoryDisk damaged = disk.copy();
+      damaged.flipByte(Positions.getFileName(0), offset);
+      VerifyFlag.setDurably(damaged);
+
+      RecoveredState state = openStore(damaged).getRecoveredState();
+
+      assertThat(state.marker()).isEqualTo(RecoveryMarker.NONE);
+      assertThat(state.engineStates()).isEqualTo(model.getAppended(EngineState.class));
+    }
+  }
+
+  @Test
+  void ignoresARecordThatAClientPlantedInABatch() {
+    MemoryDisk disk = createFormattedDisk();
     SegmentStore store = openStore(disk);
+    Proposal proposal = ModelReplica.createProposal(new EngineId(0, 0), 1, new Batch(Hash.ZERO, 0));
+    long position = store.getAppendedPosition();
+    long bodyPosition =
+        position
+            + Frame.getHeaderBytes(RecordStamp.BYTES)
+            + Frame.countBytes(
+                RecordCodec.encodeRecord(
+                    new LogRecord.BatchEntry(new BatchRecord(proposal, Bytes.EMPTY))));
+    Encoder body = new Encoder();
+    Frame.encode(
+            bodyPosition,
+            new RecordStamp(disk.drawSecret() + 1, 0, 0),
+            RecordCodec.encodeRecord(new LogRecord.SafetyEntry(SafetyState.INITIAL)))
+        .forEach(body::writeFixedBytes);
+    store.appendBatch(proposal, body.toBytes());
+    store.sync();
+    disk.killProcess();
+    assertThat(new SegmentReader(disk).readRecord(bodyPosition)).isNotNull();
 
-    assertThat(store.getRepairReport()).isEmpty();
+    disk.flipByte(Positions.getFileName(0), position);
+
+    assertThat(openStore(disk).getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
+  }
+
+  @Test
+  void continuesNormallyAfterALostCommitHasBeenAppendedAgain() {
+    MemoryDisk disk = createClosedStore();
+    List<CommittedBlock> blocks = model.getBlocks();
+    long damagedPosition = model.getEndPosition(blocks.get(4)) - 1;
+    disk.flipByte(Positions.getFileName(damagedPosition), Positions.getOffset(damagedPosition));
+    VerifyFlag.setDurably(disk);
+    SegmentStore repaired = openStore(disk);
+    assertThat(repaired.getSalvage().getTipLag()).isEqualTo(blocks.size() - 4);
+
+    blocks.subList(4, blocks.size()).forEach(repaired::appendCommit);
+
+    new StoreChecker(model).checkOpenedStore(repaired);
+    model.appendSyncedRecords(repaired, 5);
+    assertThat(repaired.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+    disk.cutPower(random);
+    VerifyFlag.setDurably(disk);
+    SegmentStore store = openStore(disk);
     assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
     new StoreChecker(model).checkOpenedStore(store);
   }
@@ -104,20 +190,23 @@ class DamageTest {
         long offset = random.nextLong(disk.getSize(name));
         MemoryDisk damaged = disk.copy();
         damaged.flipByte(name, offset);
-        long intactEnd =
-            name.endsWith(".log")
-                ? (Long.parseLong(name, 0, 8, 16) << 32) + offset
-                : Long.MAX_VALUE;
-        try (SegmentStore store = openStore(damaged)) {
-          boolean isMarked = store.getRecoveredState().marker().equals(RecoveryMarker.BOTH);
-          checkWithBatchRepair(createChecker(isMarked ? intactEnd : Long.MAX_VALUE), store, disk);
+        long position =
+            name.endsWith(".log") ? (Long.parseLong(name, 0, 8, 16) << 32) + offset : -1;
+        SegmentStore store = openStore(damaged);
+        try {
+          if (!store.getRepairReport().orElse("").contains("synced data is damaged")) {
+            checkWithBatchRepair(new StoreChecker(model), store, disk);
+            continue;
+          }
         } catch (DamagedStoreException e) {
           assertThat(e).hasMessageContaining(name);
           filesFoundByReads.add(name);
-          SegmentStore store = openStore(damaged);
-          assertThat(store.getRecoveredState().marker())
-              .isEqualTo(name.endsWith(".log") ? RecoveryMarker.BOTH : RecoveryMarker.NONE);
-          createChecker(intactEnd).checkOpenedStore(store);
+        }
+        store.close();
+        if (position < 0) {
+          new StoreChecker(model).checkOpenedStore(openStore(damaged));
+        } else {
+          checkSalvage(damaged, position, position + 1);
         }
       }
     }
@@ -193,8 +282,11 @@ class DamageTest {
   @Test
   void readOnlyViewReportsDamageAndLeavesItAlone() {
     MemoryDisk disk = createFormattedDisk();
-    model.appendSyncedRecords(openStore(disk), 2);
-    disk.flipByte(Positions.getFileName(0), model.getEndPositions().getFirst());
+    SegmentStore store = openStore(disk);
+    model.appendCommit(store);
+    model.appendCommit(store);
+    store.sync();
+    disk.flipByte(Positions.getFileName(0), model.getEndPositions().getFirst() - 1);
     disk.scheduleFailure(0);
 
     assertThatThrownBy(() -> SegmentStore.openReadOnly(disk, CLUSTER_ID, MEMBER))
@@ -225,7 +317,7 @@ class DamageTest {
   }
 
   /** Stops the repair at each of its steps, and half the time also a second attempt. */
-  private void checkInterruptedRepairs(MemoryDisk original, long damagedPosition) {
+  private void checkInterruptedRepairs(MemoryDisk original, long start, long end) {
     int stepCount = 0;
     while (!tryRepair(original.copy(), stepCount)) {
       stepCount++;
@@ -239,10 +331,7 @@ class DamageTest {
       }
       disk.cutPower(random);
 
-      SegmentStore store = openStore(disk);
-
-      assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
-      createChecker(damagedPosition).checkOpenedStore(store);
+      checkSalvage(disk, start, end);
     }
   }
 
@@ -257,10 +346,42 @@ class DamageTest {
     }
   }
 
-  private void checkRepaired(SegmentStore store, long damagedPosition) {
-    assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
-    assertThat(store.getRepairReport().orElseThrow()).contains("synced data is damaged");
-    createChecker(damagedPosition).checkOpenedStore(store);
+  /** Opens a disk whose log is damaged from {@code start} up to {@code end}, and nowhere else. */
+  private void checkSalvage(MemoryDisk disk, long start, long end) {
+    MemoryDisk before = disk.copy();
+    SegmentStore store = openStore(disk);
+    Predicate<Object> isLost = value -> model.overlaps(value, start, end);
+
+    for (long segment : Positions.listSegmentStarts(before)) {
+      String name = Positions.getFileName(segment);
+      int size = (int) before.getSize(name);
+      assertThat(disk.read(name, 0, size)).as(name).isEqualTo(before.read(name, 0, size));
+    }
+    for (CommittedBlock block : model.getBlocks()) {
+      long height = block.getHeight();
+      assertThat(
+              height <= store.getCommittedHeight()
+                  ? store.readBlock(height)
+                  : store.getSalvage().findBlock(height))
+          .isEqualTo(isLost.test(block) ? null : block);
+    }
+    for (AppendedBatch batch : model.getAppended(AppendedBatch.class)) {
+      for (CommittedBlock block : model.getBlocks()) {
+        if (block.getHeight() > store.getCommittedHeight()
+            && block.batches().contains(batch.stored())) {
+          assertThat(store.getSalvage().findBatch(block.getHeight(), batch.stored().ref()))
+              .isEqualTo(isLost.test(batch) ? null : batch.stored());
+        }
+      }
+    }
+    EngineState latest = model.getAppended(EngineState.class).getLast();
+    RecoveredState state = store.getRecoveredState();
+    assertThat(state.marker())
+        .isEqualTo(isLost.test(latest) ? RecoveryMarker.BOTH : RecoveryMarker.NONE);
+    if (!isLost.test(latest) && latest.getEngine().epoch() >= store.getBoundaries().size()) {
+      assertThat(state.engineStates().contains(latest) || store.getSalvage().getTipLag() > 0)
+          .isTrue();
+    }
   }
 
   private StoreChecker createChecker(long intactEnd) {

@@ -48,10 +48,15 @@ final class ModelReplica {
   static final List<StreamId> STREAMS =
       List.of(new StreamId(0, 0), new StreamId(0, 1), new StreamId(3, 7));
 
+  private static final long SEGMENT_HEADER_BYTES =
+      Frame.getHeaderBytes(RecordStamp.BYTES)
+          + Frame.countBytes(
+              RecordCodec.encodeRecord(new LogRecord.SegmentHeader(CLUSTER_ID, MEMBER)));
+
   /** A batch of the history. The other appended values stand for themselves. */
   record AppendedBatch(BatchRecord record, StoredBatch stored, Bundle bundle) {}
 
-  record Append(Object value, long endPosition) {}
+  record Append(Object value, long startPosition, long endPosition) {}
 
   private final RandomGenerator random;
   private final List<Append> history = new ArrayList<>();
@@ -101,6 +106,18 @@ final class ModelReplica {
 
   List<Long> getEndPositions() {
     return history.stream().map(Append::endPosition).toList();
+  }
+
+  long getEndPosition(Object value) {
+    return findAppend(value).endPosition();
+  }
+
+  /**
+   * Returns whether the record of {@code value} has a byte from {@code start} up to {@code end}.
+   */
+  boolean overlaps(Object value, long start, long end) {
+    Append append = findAppend(value);
+    return append.startPosition() < end && start < append.endPosition();
   }
 
   <T> List<T> getAppended(Class<T> type) {
@@ -200,6 +217,7 @@ final class ModelReplica {
     history.add(
         new Append(
             new AppendedBatch(new BatchRecord(proposal, body), stored, bundle),
+            position,
             store.getAppendedPosition()));
   }
 
@@ -257,8 +275,17 @@ final class ModelReplica {
   }
 
   private void recordAppend(SegmentStore store, Object value, Runnable append) {
+    long start = store.getAppendedPosition();
     append.run();
-    history.add(new Append(value, store.getAppendedPosition()));
+    long end = store.getAppendedPosition();
+    if (Positions.getSegmentStart(end) > start || start == 0) {
+      start = Positions.getSegmentStart(end) + SEGMENT_HEADER_BYTES;
+    }
+    history.add(new Append(value, start, end));
+  }
+
+  private Append findAppend(Object value) {
+    return history.stream().filter(append -> append.value().equals(value)).findAny().orElseThrow();
   }
 
   private List<LaneTip> computeCut(List<AppendedBatch> excluded) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -62,8 +61,8 @@ class RecordCodecTest {
                 new LogRecord.BatchEntry(new BatchRecord(batch, body.getEncoding())),
                 new LogRecord.BlockEntry(block),
                 new LogRecord.CommitEntry(commit),
-                new LogRecord.EngineStateEntry(EngineState.createInitial(validators)),
-                new LogRecord.MarkerEntry(RecoveryMarker.BOTH))
+                new LogRecord.SafetyEntry(
+                    SafetyState.INITIAL.withEngineState(EngineState.createInitial(validators))))
             .map(RecordCodecTest::encode)
             .toList(),
         input ->

@@ -108,7 +108,8 @@ class SegmentStoreTest {
   @Test
   void refusesAnotherFormatVersion() {
     Bytes header = new Encoder().writeByte(1).writeInt(2).toBytes();
-    disk.openFile(Positions.getFileName(0)).write(0, Frame.encode(0, 0, List.of(header)));
+    disk.openFile(Positions.getFileName(0))
+        .write(0, Frame.encode(0, new RecordStamp(0, 0, 0), List.of(header)));
     disk.scheduleFailure(0);
 
     assertThatThrownBy(() -> openStore(disk)).hasMessage("store format version is 2, expected 1");

@@ -58,7 +58,12 @@ public final class MessageReader {
         delivery.proposal(), summarizeBody(delivery.proposal(), delivery.body(), bundles));
   }
 
-  private static SyncMessage hashBatch(SyncMessage.OrderedBatch batch) {
+  /**
+   * Hashes the bundles of a batch that a quorum has ordered.
+   *
+   * @throws DecodeException if its body is not the one that its proposal names
+   */
+  public static SyncMessage.HashedBatch hashBatch(SyncMessage.OrderedBatch batch) {
     List<Bundle> bundles = BatchBody.parseBundles(batch.body());
     List<BundleSummary> summaries = summarizeBody(batch.proposal(), batch.body(), bundles);
     return new SyncMessage.HashedBatch(

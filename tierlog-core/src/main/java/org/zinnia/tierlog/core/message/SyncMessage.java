@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -81,8 +82,11 @@ public sealed interface SyncMessage extends Encodable {
    * block's batches come in reverse order, so that a trusted hash names each one when it arrives.
    *
    * @param skippedCount how many batches of the first block the requester has
+   * @param firstBatch the batch that follows those. A source that has lost the block sends it
+   *     alone.
    */
-  record BatchesRequest(long firstHeight, int skippedCount, long lastHeight) implements Request {
+  record BatchesRequest(long firstHeight, int skippedCount, ProposalRef firstBatch, long lastHeight)
+      implements Request {
     public static final int MAX_BLOCKS = 256;
 
     public BatchesRequest {

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -90,10 +91,11 @@ final class SyncMessageCodec {
   private static void writeFields(Encoder out, BatchesRequest request) {
     out.writeLong(request.firstHeight())
         .writeInt(request.skippedCount())
+        .write(request.firstBatch())
         .writeLong(request.lastHeight());
   }
 
   private static BatchesRequest readBatchesRequest(Decoder in) {
-    return new BatchesRequest(in.readLong(), in.readInt(), in.readLong());
+    return new BatchesRequest(in.readLong(), in.readInt(), ProposalRef.decode(in), in.readLong());
   }
 }

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.List;
+import java.util.Map;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * What the store held when it was opened, besides committed blocks. The <em>current epoch</em> is
@@ -18,4 +20,13 @@ public record RecoveredState(
     List<EngineState> engineStates,
     List<StoredBatch> batches,
     List<Proposal> blocks,
-    LogTip tip) {}
+    LogTip tip) {
+  /** The state of an empty disk. */
+  public static final RecoveredState EMPTY =
+      new RecoveredState(
+          RecoveryMarker.BOTH,
+          List.of(),
+          List.of(),
+          List.of(),
+          new LogTip(null, Map.of(), MerkleAccumulator.EMPTY));
+}

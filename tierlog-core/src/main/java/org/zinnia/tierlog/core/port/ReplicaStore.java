@@ -11,8 +11,13 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * synced ones.
  */
 public interface ReplicaStore extends LogStore {
-  /** Returns the state at the opening, or after the last {@link #appendSnapshot}. */
+  /**
+   * Returns the state at the opening, after the last {@link #appendSnapshot}, or after the commit
+   * that ended the {@link Salvage#getTipLag tip lag}.
+   */
   RecoveredState getRecoveredState();
+
+  Salvage getSalvage();
 
   /** Returns the end of the span that starts at {@code baseHeight}. */
   LogTip readTip(long baseHeight);

@@ -11,7 +11,8 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /**
- * Downloads the blocks in the store's gaps, lowest first, from one peer at a time and at a limited
+ * Restores the blocks that damage has cut off the end of the log, and then those in the store's
+ * gaps, lowest first. It downloads what the store lacks from one peer at a time and at a limited
  * rate. A source keeps its turn for a limited time, so one that trickles wastes only its share. It
  * also replaces damaged batches.
  */
@@ -37,7 +38,9 @@ public final class Backfill {
     this.budget = new ByteBudget(options.backfillBytesPerSecond());
   }
 
+  /** The snapshot may end the last span below the height that it was being extended to. */
   public void onSnapshotInstalled() {
+    extender = null;
     mayHaveGap = true;
   }
 
@@ -53,8 +56,13 @@ public final class Backfill {
     if (extender == null) {
       return;
     }
+    while (extender.isSalvageDue() && context.clock().isDue(budget.getAvailableAtMs())) {
+      budget.chargeBytes(extender.salvageNextBlock(), context.getNowMs());
+    }
     sources.replaceIfOverdue();
-    if (sources.isReady() && context.clock().isDue(budget.getAvailableAtMs())) {
+    if (extender.isComplete()) {
+      context.clock().requestPoll();
+    } else if (sources.isReady() && context.clock().isDue(budget.getAvailableAtMs())) {
       sources.limitTurn((long) TIMEOUTS_PER_TURN * firstEpoch.getParameters().blockTimeoutMs());
       sources.sendRequest(extender.createRequest());
       hasProgressed = false;
@@ -66,7 +74,10 @@ public final class Backfill {
         || !new BlocksRequest(answer.height()).equals(sources.getRequestTo(sender))) {
       return;
     }
-    if (answer.certificate() == null) {
+    if (!extender.createRequest().equals(sources.getRequestTo(sender))) {
+      // The request was that of an earlier extender.
+      sources.acceptAnswer();
+    } else if (answer.certificate() == null) {
       sources.skipSource();
     } else if (extender.addBlocks(answer.blocks(), answer.certificate())) {
       budget.chargeBytes(
@@ -101,6 +112,11 @@ public final class Backfill {
 
   private @Nullable SpanExtender createExtender() {
     List<Span> spans = context.store().getSpans();
+    long tipLag = context.store().getSalvage().getTipLag();
+    if (tipLag > 0) {
+      return new SpanExtender(
+          context, firstEpoch, spans.getLast(), spans.getLast().endHeight() + tipLag);
+    }
     for (int index = 0; index + 1 < spans.size(); index++) {
       long targetHeight = spans.get(index + 1).baseHeight();
       if (spans.get(index).endHeight() < targetHeight) {

@@ -24,7 +24,11 @@ final class DamageRefetch {
       sources.replaceIfOverdue();
       if (sources.isReady()) {
         sources.sendRequest(
-            new BatchesRequest(damaged.height(), damaged.batchesAfterCount(), damaged.height()));
+            new BatchesRequest(
+                damaged.height(),
+                damaged.batchesAfterCount(),
+                damaged.batch().ref(),
+                damaged.height()));
       }
     }
   }

@@ -12,8 +12,8 @@ import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -21,9 +21,10 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 
 /**
  * Reads answers from the store and sends them, on a read thread. Each method returns roughly how
- * many bytes it read. An answer ends where the store has a gap.
+ * many bytes it read. An answer ends where the store has a gap, unless its {@link Salvage} has the
+ * data.
  */
-record HistoryReader(LogStore store, Network network) {
+record HistoryReader(ReplicaStore store, Network network) {
   private static final int PREFERRED_BLOCK_COUNT = 64;
   private static final int MAX_SCANNED_BLOCKS = 512;
   private static final int MAX_ANSWER_BATCHES = 256;
@@ -77,6 +78,14 @@ record HistoryReader(LogStore store, Network network) {
         Math.min(request.lastHeight(), store.getContiguousHeight(request.firstHeight() - 1));
     long byteCount = 0;
     int batchCount = 0;
+    StoredBatch salvaged =
+        lastHeight < request.firstHeight()
+            ? store.getSalvage().findBatch(request.firstHeight(), request.firstBatch())
+            : null;
+    if (salvaged != null) {
+      byteCount += sendOrderedBatch(peer, salvaged);
+      batchCount++;
+    }
     for (long height = request.firstHeight();
         height <= lastHeight && hasRoom(byteCount, batchCount);
         height++) {
@@ -84,9 +93,7 @@ record HistoryReader(LogStore store, Network network) {
       for (int index = height == request.firstHeight() ? request.skippedCount() : 0;
           index < batches.size() && hasRoom(byteCount, batchCount);
           index++) {
-        BatchRecord batch = store.readBatch(batches.get(index).position());
-        network.send(peer, new PeerMessage.Sync(new OrderedBatch(batch.proposal(), batch.body())));
-        byteCount += batch.body().getLength();
+        byteCount += sendOrderedBatch(peer, batches.get(index));
         batchCount++;
       }
       byteCount += RECORD_COST_BYTES;
@@ -99,6 +106,12 @@ record HistoryReader(LogStore store, Network network) {
     return blocks.stream()
         .mapToLong(block -> RECORD_COST_BYTES + block.toBytes().getLength())
         .sum();
+  }
+
+  private long sendOrderedBatch(int peer, StoredBatch stored) {
+    BatchRecord batch = store.readBatch(stored.position());
+    network.send(peer, new PeerMessage.Sync(new OrderedBatch(batch.proposal(), batch.body())));
+    return batch.body().getLength();
   }
 
   private static boolean hasRoom(long byteCount, int batchCount) {
@@ -141,8 +154,12 @@ record HistoryReader(LogStore store, Network network) {
     long byteCount = 0;
     QuorumCertificate certificate = null;
     long lastHeight = store.getContiguousHeight(baseHeight);
-    for (long height = baseHeight + 1; height <= lastHeight; height++) {
-      CommittedBlock block = store.readBlock(height);
+    for (long height = baseHeight + 1; ; height++) {
+      CommittedBlock block =
+          height <= lastHeight ? store.readBlock(height) : store.getSalvage().findBlock(height);
+      if (block == null) {
+        break;
+      }
       blocks.add(block.proposal());
       blocks.addAll(block.descendants());
       byteCount += block.proposal().toBytes().getLength();

@@ -44,7 +44,7 @@ public final class HistoryServer {
       SyncOptions options) {
     this.store = context.store();
     this.network = network;
-    this.reader = new HistoryReader(store, network);
+    this.reader = new HistoryReader(context.store(), network);
     this.snapshots = new SnapshotSource(context, network, states, options);
     Predicate<Runnable> readThreads = context.listener()::submitRead;
     int timeoutMs = 2 * parameters.blockTimeoutMs();

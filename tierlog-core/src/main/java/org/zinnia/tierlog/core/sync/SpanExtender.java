@@ -12,32 +12,43 @@ import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.lane.HeldBatch;
+import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBundle;
+import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
 import org.zinnia.tierlog.core.ordering.LogState;
 import org.zinnia.tierlog.core.ordering.Sequencer;
+import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
- * Appends blocks to the span below a gap, from answers that it verifies. A block is trusted through
- * a commit certificate of its epoch and its hash chain down to the span's end, and a batch through
- * its hash chain from the block's cut. Runs are recomputed, and must give the block's log root.
+ * Appends blocks to the span below a gap or below damage, from the store's {@link Salvage} and from
+ * answers that it verifies. A block is trusted through a commit certificate of its epoch and its
+ * hash chain down to the span's end, and a batch through its hash chain from the block's cut. Runs
+ * are recomputed, and must give the block's log root.
  *
  * <p>It keeps nothing that a restart needs: the span's end in the store is the whole progress.
  */
 final class SpanExtender {
+  /** The approximate size of a run in a commit record. */
+  private static final int RUN_BYTES = 96;
+
   private final ReplicaContext context;
   private final ReplicaStore store;
   private final long targetHeight;
@@ -51,6 +62,9 @@ final class SpanExtender {
 
   /** By lane: the stored batches of the first pending block, from the lowest so far to the tip. */
   private final Map<Integer, Deque<HeldBatch>> batchesByLane = new HashMap<>();
+
+  /** Whether the next missing record has changed since the salvage was last searched for it. */
+  private boolean isSalvageDue = true;
 
   /** Resumes {@code span}, which must reach {@code targetHeight}. */
   SpanExtender(ReplicaContext context, Epoch firstEpoch, Span span, long targetHeight) {
@@ -73,10 +87,52 @@ final class SpanExtender {
       return new SyncMessage.BlocksRequest(getHeight());
     }
 
-    return new BatchesRequest(
-        getHeight() + 1,
-        countLeadingBatches(),
-        getHeight() + Math.min(pendingBlocks.size(), BatchesRequest.MAX_BLOCKS));
+    int laneCount = end.epoch().getLaneCount();
+    int leadingCount = 0;
+    // A source sends a block's batches in the reverse of the order that they are sequenced in.
+    for (int step = laneCount - 1; ; step--) {
+      int lane = Math.floorMod(getHeight() + 1 + step, laneCount);
+      leadingCount += getBatches(lane).size();
+      ProposalRef missing = findMissingBatch(lane);
+      if (missing != null) {
+        return new BatchesRequest(
+            getHeight() + 1,
+            leadingCount,
+            missing,
+            getHeight() + Math.min(pendingBlocks.size(), BatchesRequest.MAX_BLOCKS));
+      }
+    }
+  }
+
+  boolean isSalvageDue() {
+    return isSalvageDue && !isComplete();
+  }
+
+  /** Takes what the store still has of the next block, and returns roughly the bytes read. */
+  long salvageNextBlock() {
+    isSalvageDue = false;
+    Salvage salvage = store.getSalvage();
+    CommittedBlock detached = salvage.findBlock(getHeight() + 1);
+    if (detached != null && salvage.hasAllBatches(detached)) {
+      pendingBlocks.pollFirst();
+      appendBlock(detached);
+      commitCompleteBlocks();
+      return HistoryReader.RECORD_COST_BYTES + (long) RUN_BYTES * detached.runs().size();
+    }
+    if (pendingBlocks.isEmpty() && detached != null) {
+      pendingBlocks.add(detached);
+    } else if (pendingBlocks.isEmpty()) {
+      salvage.findAncestors(getHeight() + 1).stream()
+          .filter(block -> block.getHeight() <= targetHeight)
+          .map(block -> new CommittedBlock(block, null, List.of(), List.of(), List.of()))
+          .forEach(pendingBlocks::add);
+    }
+    long byteCount = 0;
+    for (int lane = 0; !pendingBlocks.isEmpty() && lane < end.epoch().getLaneCount(); lane++) {
+      byteCount += salvageBatches(lane);
+    }
+    commitCompleteBlocks();
+    return byteCount;
   }
 
   /**
@@ -113,6 +169,7 @@ final class SpanExtender {
         break;
       }
     }
+    isSalvageDue = true;
     commitCompleteBlocks();
     return true;
   }
@@ -127,35 +184,38 @@ final class SpanExtender {
       return false;
     }
     long position = store.appendBatch(proposal, hashed.batch().body());
+    holdBatch(sender, hashed, new StoredBatch(lane, proposal.getRef(), position));
+    isSalvageDue = true;
+    commitCompleteBlocks();
+    return true;
+  }
+
+  private long salvageBatches(int lane) {
+    long byteCount = 0;
+    for (ProposalRef ref = findMissingBatch(lane); ref != null; ref = findMissingBatch(lane)) {
+      StoredBatch stored = store.getSalvage().findBatch(getHeight() + 1, ref);
+      if (stored == null) {
+        break;
+      }
+      BatchRecord batch = store.readBatch(stored.position());
+      holdBatch(
+          context.getSelf(),
+          MessageReader.hashBatch(new OrderedBatch(batch.proposal(), batch.body())),
+          stored);
+      byteCount += batch.body().getLength();
+    }
+    return byteCount;
+  }
+
+  private void holdBatch(int source, HashedBatch hashed, StoredBatch stored) {
     List<HeldBatch.Slot> slots = new ArrayList<>();
     int offset = 0;
     for (HashedBundle bundle : hashed.bundles()) {
       slots.add(new HeldBatch.Slot(bundle.header(), offset, bundle.byteCount()));
       offset += bundle.byteCount();
     }
-    getBatches(lane)
-        .addFirst(
-            new HeldBatch(
-                proposal, new StoredBatch(lane, proposal.getRef(), position), slots, sender, 0));
-    commitCompleteBlocks();
-    return true;
-  }
-
-  /**
-   * Counts the stored batches that precede the first missing one, in the order in which a source
-   * sends them.
-   */
-  private int countLeadingBatches() {
-    int laneCount = end.epoch().getLaneCount();
-    int count = 0;
-    for (int step = laneCount - 1; step >= 0; step--) {
-      int lane = Math.floorMod(getHeight() + 1 + step, laneCount);
-      count += getBatches(lane).size();
-      if (findMissingBatch(lane) != null) {
-        break;
-      }
-    }
-    return count;
+    getBatches(stored.lane())
+        .addFirst(new HeldBatch(hashed.batch().proposal(), stored, slots, source, 0));
   }
 
   private long getHeight() {
@@ -181,8 +241,6 @@ final class SpanExtender {
         && IntStream.range(0, end.epoch().getLaneCount())
             .allMatch(lane -> findMissingBatch(lane) == null)) {
       commitBlock(pendingBlocks.removeFirst());
-      batchesByLane.clear();
-      context.listener().requestExecution();
     }
   }
 
@@ -208,16 +266,29 @@ final class SpanExtender {
             && log.accumulator().computeRoot().equals(checkpoint.logRoot()),
         "backfill computes another log than committed %s",
         pending.proposal());
-    CommittedBlock block =
+    appendBlock(
         new CommittedBlock(
             pending.proposal(),
             pending.certificate(),
             pending.descendants(),
             log.batches(),
-            log.runs());
+            log.runs()));
+  }
+
+  private void appendBlock(CommittedBlock block) {
     store.appendCommit(block);
-    counters.advance(log.nextSequences());
+    List<Run> runs = block.runs().stream().map(StoredRun::run).toList();
+    runs.forEach(
+        run -> counters.advance(Map.of(run.bundle().stream(), run.bundle().getEndSequence())));
+    MerkleAccumulator accumulator =
+        runs.isEmpty()
+            ? end.logAccumulator()
+            : end.logAccumulator().appendLeaf(Run.computeBlockRoot(runs));
+    Checkpoint checkpoint = block.getCheckpoint();
     Epoch epoch = checkpoint.isBoundary() ? end.epoch().createNext(checkpoint) : end.epoch();
-    end = EpochStart.createAtTip(epoch, new LogTip(block, Map.of(), log.accumulator()), List.of());
+    end = EpochStart.createAtTip(epoch, new LogTip(block, Map.of(), accumulator), List.of());
+    batchesByLane.clear();
+    isSalvageDue = true;
+    context.listener().requestExecution();
   }
 }

@@ -106,9 +106,12 @@ class MessageReaderTest {
                   new SyncMessage.StateRequest(4, 0, 7), body.getEncoding())),
           new PeerMessage.Sync(new SyncMessage.BlocksRequest(4)),
           new PeerMessage.Sync(new SyncMessage.Blocks(4, List.of(block), commit)),
-          new PeerMessage.Sync(new SyncMessage.BatchesRequest(4, 1, 6)),
+          new PeerMessage.Sync(
+              new SyncMessage.BatchesRequest(4, 1, new ProposalRef(2, Hash.ZERO), 6)),
           new PeerMessage.Sync(new SyncMessage.OrderedBatch(batch, body.getEncoding())),
-          new PeerMessage.Sync(new SyncMessage.BatchesEnd(new SyncMessage.BatchesRequest(4, 1, 6))),
+          new PeerMessage.Sync(
+              new SyncMessage.BatchesEnd(
+                  new SyncMessage.BatchesRequest(4, 1, new ProposalRef(2, Hash.ZERO), 6))),
           new ReplyRequest(4),
           new ReplyDelivery(4, bundle.getBundle().getSignature()));
 

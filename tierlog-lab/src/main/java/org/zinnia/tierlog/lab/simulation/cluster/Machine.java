@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
@@ -100,6 +101,13 @@ public final class Machine {
 
   public void wipeDisk() {
     replaceDisk(new MemoryDisk(), false);
+  }
+
+  /** Ends the process, and lets {@code damage} change its disk. */
+  public void damageDisk(Consumer<MemoryDisk> damage) {
+    killProcess();
+    damage.accept(disk);
+    observer.onDiskDamaged(this);
   }
 
   public void backUpDisk() {

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -31,6 +32,11 @@ record ObservedStore(ReplicaStore store, Machine machine) implements ReplicaStor
   @Override
   public RecoveredState getRecoveredState() {
     return store.getRecoveredState();
+  }
+
+  @Override
+  public Salvage getSalvage() {
+    return store.getSalvage();
   }
 
   @Override

@@ -22,6 +22,9 @@ public interface Observer {
    */
   default void onDiskLost(Machine machine, boolean isRollback) {}
 
+  /** Stored bytes of a stopped machine have been changed. */
+  default void onDiskDamaged(Machine machine) {}
+
   default void onEngineStateAppended(Machine machine, EngineState state) {}
 
   /** The machine has appended a batch with its data, or a block that is not committed yet. */

@@ -32,6 +32,11 @@ final class ObserverList implements Observer {
   }
 
   @Override
+  public void onDiskDamaged(Machine machine) {
+    observers.forEach(observer -> observer.onDiskDamaged(machine));
+  }
+
+  @Override
   public void onEngineStateAppended(Machine machine, EngineState state) {
     observers.forEach(observer -> observer.onEngineStateAppended(machine, state));
   }

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.ledger.SettlementLedger;
@@ -253,6 +254,9 @@ final class ReplicaProcess implements ReplicaListener {
     } else if (!isStopped) {
       try {
         event.run();
+      } catch (DamagedStoreException _) {
+        machine.killProcess();
+        machine.startProcess();
       } catch (UncheckedIOException e) {
         if (!isDiskFailureExpected) {
           throw e;

@@ -3,13 +3,16 @@ package org.zinnia.tierlog.lab.simulation.invariant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -20,10 +23,12 @@ import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 
 /**
  * No vote, view answer or reply leaves a replica before the state that it promises is synced, and a
- * restart finds all state that was synced.
+ * restart finds all state that was synced. A damaged disk may lose blocks, and engine states only
+ * if it sets the recovery marker.
  */
 public final class SyncedBeforeSent implements Invariant {
   private final Map<Machine, DiskState> disks = new HashMap<>();
+  private final Set<Machine> damagedMachines = new HashSet<>();
 
   private static final class DiskState {
     final Map<EngineId, EngineState> syncedStates = new HashMap<>();
@@ -50,10 +55,18 @@ public final class SyncedBeforeSent implements Invariant {
     DiskState previous = getDisk(machine);
     DiskState disk = new DiskState();
     disk.unsyncedStates.addAll(store.getRecoveredState().engineStates());
-    disk.appendedHeight = store.getCommittedHeight();
+    if (store.getSalvage().getTipLag() > 0) {
+      // The store reports its engine states only once the log has reached their epoch.
+      disk.syncedStates.putAll(previous.syncedStates);
+    }
+    disk.appendedHeight = store.getCommittedHeight() + store.getSalvage().getTipLag();
     disk.markSynced();
     disks.put(machine, disk);
-    if (disk.syncedHeight < previous.syncedHeight) {
+    boolean isDamaged = damagedMachines.contains(machine);
+    if (isDamaged && store.getRecoveredState().marker().equals(RecoveryMarker.BOTH)) {
+      return;
+    }
+    if (!isDamaged && disk.syncedHeight < previous.syncedHeight) {
       throw createViolation(
           "%s restarts at height %d, but had synced %d",
           machine, disk.syncedHeight, previous.syncedHeight);
@@ -69,6 +82,11 @@ public final class SyncedBeforeSent implements Invariant {
   @Override
   public void onDiskLost(Machine machine, boolean isRollback) {
     disks.remove(machine);
+  }
+
+  @Override
+  public void onDiskDamaged(Machine machine) {
+    damagedMachines.add(machine);
   }
 
   @Override

@@ -1,0 +1,215 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.storage.MemoryDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
+
+/** Damages the disks of all replicas at once, under load and across epochs. */
+class DamagedDisksTest {
+  private static final int FRAME_HEADER_BYTES = 36;
+  private static final int BATCH_KIND = 3;
+  private static final int COMMIT_KIND = 5;
+  private static final int SAFETY_KIND = 6;
+
+  private record StoredRecord(long position, int byteCount, int kind) {}
+
+  /** The commit records and batches that one replica keeps. */
+  private record Share(Set<Long> heights, Set<Long> lostBatchPositions) {}
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("seedCount", 3));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void recoversWhenEachBlockAndBatchSurvivesOnOneReplicaOnly(int seed) {
+    SnapshotCluster run = createCluster(seed);
+    RandomGenerator random = new SplittableRandom(seed);
+    List<Share> shares = drawShares(run.cluster.getMachines(), random);
+
+    for (int index = 0; index < shares.size(); index++) {
+      Share share = shares.get(index);
+      run.getMachine(index).damageDisk(disk -> damageAllBut(share, disk, random));
+    }
+
+    checkRecovery(run);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void recoversFromRepeatedRandomDamageOnAllReplicas(int seed) {
+    SnapshotCluster run = createCluster(seed);
+    RandomGenerator random = new SplittableRandom(seed);
+    run.getMachine(3).wipeDisk();
+    run.getMachine(3).startProcess();
+    run.waitUntilActive(run.getMachine(3));
+    run.commitBlocks(8);
+
+    for (int round = 0; round < 3; round++) {
+      for (Machine machine : run.cluster.getMachines()) {
+        machine.damageDisk(disk -> flipRandomBytes(disk, random));
+      }
+      checkRecovery(run);
+    }
+  }
+
+  @Test
+  void restoresACommitRecordThatEveryReplicaHasLostFromItsOwnProposal() {
+    SnapshotCluster run = createCluster(1);
+    RandomGenerator random = new SplittableRandom(1);
+
+    for (Machine machine : run.cluster.getMachines()) {
+      machine.damageDisk(
+          disk -> flipByte(disk, filterKind(listRecords(disk), COMMIT_KIND).get(9), random));
+    }
+
+    checkRecovery(run);
+  }
+
+  private static SnapshotCluster createCluster(int seed) {
+    ClusterSpec spec = SnapshotCluster.createSpec(seed % 2 == 0 ? 4 : 8, 1 + seed % 2, 1 << 20);
+    for (int member = 0; member < spec.memberCount(); member++) {
+      // Hooks of their own exempt the replicas from the cluster's filter of replay.
+      spec =
+          spec.withMachine(member, new ClusterSpec.MachineSpec(member, new ServerHooks() {}, true));
+    }
+    SnapshotCluster run = new SnapshotCluster(spec.withEpochDurationMs(3000), seed);
+    run.commitBlocks(70 + seed % 30);
+    return run;
+  }
+
+  /** Restarts all replicas, scrubs as the server does, and compares every read across replicas. */
+  private static void checkRecovery(SnapshotCluster run) {
+    List<Machine> machines = run.cluster.getMachines();
+    machines.forEach(Machine::startProcess);
+    for (Machine machine : machines) {
+      run.waitUntil(() -> scrubStore(machine), machine + " has no unknown damage");
+    }
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    run.waitUntil(
+        () -> machines.stream().allMatch(machine -> machine.getLog().getMissingBlockCount() == 0),
+        "all replicas have backfilled");
+    machines.forEach(run::waitUntilActive);
+    machines.forEach(machine -> run.checkEquivalence(machine, machines.getFirst()));
+  }
+
+  private static boolean scrubStore(Machine machine) {
+    try {
+      return !((SegmentStore) machine.getLog()).startScrub().checkNextBytes(Long.MAX_VALUE);
+    } catch (DamagedStoreException _) {
+      machine.killProcess();
+      machine.startProcess();
+      return false;
+    }
+  }
+
+  /** A block without a certificate of its own stays with the block that has it. */
+  private static List<Share> drawShares(List<Machine> machines, RandomGenerator random) {
+    List<Share> shares =
+        machines.stream().map(_ -> new Share(new HashSet<>(), new HashSet<>())).toList();
+    long lastHeight =
+        machines.stream()
+            .mapToLong(machine -> machine.getLog().getCommittedHeight())
+            .min()
+            .orElseThrow();
+    int blockOwner = 0;
+    for (long height = 1; height <= lastHeight; height++) {
+      shares.get(blockOwner).heights().add(height);
+      CommittedBlock block = machines.get(blockOwner).getLog().readBlock(height);
+      for (int batch = 0; batch < block.batches().size(); batch++) {
+        int batchOwner = random.nextInt(machines.size());
+        for (int index = 0; index < machines.size(); index++) {
+          if (index != batchOwner) {
+            shares
+                .get(index)
+                .lostBatchPositions()
+                .add(
+                    machines.get(index).getLog().readBlock(height).batches().get(batch).position());
+          }
+        }
+      }
+      blockOwner = block.certificate() == null ? blockOwner : random.nextInt(machines.size());
+    }
+    shares.forEach(share -> share.heights().addAll(List.of(lastHeight + 1, lastHeight + 2)));
+    return shares;
+  }
+
+  /** Of the other kinds of record, it keeps half, and the latest safety state. */
+  private static void damageAllBut(Share share, MemoryDisk disk, RandomGenerator random) {
+    List<StoredRecord> records = listRecords(disk);
+    long lastCommit = filterKind(records, COMMIT_KIND).getLast().position();
+    long lastSafety = filterKind(records, SAFETY_KIND).getLast().position();
+    long oldEnd =
+        Math.min(lastSafety, filterKind(records, COMMIT_KIND).reversed().get(8).position());
+    long height = 0;
+    for (StoredRecord record : records) {
+      boolean isLost =
+          switch (record.kind()) {
+            case COMMIT_KIND ->
+                !share.heights().contains(++height) && record.position() < lastCommit;
+            case BATCH_KIND -> share.lostBatchPositions().contains(record.position());
+            default -> record.position() < oldEnd && random.nextBoolean();
+          };
+      if (isLost) {
+        flipByte(disk, record, random);
+      }
+    }
+  }
+
+  /** Spares the two newest segments, so that a quorum keeps its latest safety state. */
+  private static void flipRandomBytes(MemoryDisk disk, RandomGenerator random) {
+    List<String> names = new ArrayList<>(disk.listFiles());
+    List<String> segments = names.stream().filter(name -> name.endsWith(".log")).toList();
+    names.removeAll(segments.subList(Math.max(0, segments.size() - 2), segments.size()));
+    names.removeIf(name -> disk.getSize(name) == 0);
+    for (int count = 0; count < 16; count++) {
+      String name = names.get(random.nextInt(names.size()));
+      disk.flipByte(name, random.nextLong(disk.getSize(name)));
+    }
+  }
+
+  /** Hits the frame's header half of the time. */
+  private static void flipByte(MemoryDisk disk, StoredRecord record, RandomGenerator random) {
+    disk.flipByte(
+        "%08x.log".formatted(record.position() >>> 32),
+        (int) record.position()
+            + random.nextInt(random.nextBoolean() ? FRAME_HEADER_BYTES : record.byteCount()));
+  }
+
+  private static List<StoredRecord> filterKind(List<StoredRecord> records, int kind) {
+    return records.stream().filter(record -> record.kind() == kind).toList();
+  }
+
+  /** Parses undamaged segments by the format in docs/storage.md. */
+  private static List<StoredRecord> listRecords(MemoryDisk disk) {
+    List<StoredRecord> records = new ArrayList<>();
+    for (String name : disk.listFiles()) {
+      for (long offset = 0; name.endsWith(".log") && offset < disk.getSize(name); ) {
+        ByteBuffer start = disk.read(name, offset, FRAME_HEADER_BYTES + 1).asByteBuffer();
+        int byteCount = FRAME_HEADER_BYTES + start.getInt(0);
+        records.add(
+            new StoredRecord(
+                (Long.parseLong(name, 0, 8, 16) << 32) + offset,
+                byteCount,
+                start.get(FRAME_HEADER_BYTES)));
+        offset += byteCount;
+      }
+    }
+    return records;
+  }
+}

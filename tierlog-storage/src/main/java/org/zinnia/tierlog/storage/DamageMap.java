@@ -1,0 +1,113 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
+
+/**
+ * Where the log is unreadable, and where the intact records are that the damage has cut off from
+ * the spans. All of it is empty in a store that has never been damaged.
+ */
+final class DamageMap implements Encodable {
+  /** The end of each hole by its start. A hole is never overwritten or cut. */
+  private final NavigableMap<Long, Long> holes = new TreeMap<>();
+
+  /** The position of each detached block's commit record, by height. */
+  private final NavigableMap<Long, Long> detachedBlocks = new TreeMap<>();
+
+  /** The proposals that were uncommitted at a hole, which may have held their commit. */
+  private final Map<ProposalRef, StoredProposal> orphans = new LinkedHashMap<>();
+
+  static DamageMap decode(Decoder in) {
+    DamageMap map = new DamageMap();
+    decodePairs(in, map.holes);
+    decodePairs(in, map.detachedBlocks);
+    map.addOrphans(in.readList(Integer.MAX_VALUE, StoredProposal::decode));
+    return map;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    encodePairs(out, holes);
+    encodePairs(out, detachedBlocks);
+    out.writeList(orphans.values());
+  }
+
+  void addHole(long start, long end, List<StoredProposal> uncommitted) {
+    holes.put(start, end);
+    addOrphans(uncommitted);
+  }
+
+  long getFirstHoleStart() {
+    return holes.firstKey();
+  }
+
+  /** Returns the end of the hole that {@code position} is in, or {@code position} itself. */
+  long skipHole(long position) {
+    Map.Entry<Long, Long> hole = holes.floorEntry(position);
+    return hole == null ? position : Math.max(position, hole.getValue());
+  }
+
+  boolean isIntact(StoredBatch batch) {
+    return skipHole(batch.position()) == batch.position();
+  }
+
+  boolean hasAllBatches(CommittedBlock block) {
+    return holes.isEmpty() || block.batches().stream().allMatch(this::isIntact);
+  }
+
+  void addDetachedBlock(long position, CommittedBlock block) {
+    if (hasAllBatches(block) || !detachedBlocks.containsKey(block.getHeight())) {
+      detachedBlocks.put(block.getHeight(), position);
+    }
+  }
+
+  /** Forgets what a block that is now in a span has made unnecessary. */
+  void onBlockAttached(long height, LogIndex index) {
+    detachedBlocks.remove(height);
+    if (!orphans.isEmpty() && detachedBlocks.isEmpty() && !index.hasGap()) {
+      orphans.clear();
+    }
+  }
+
+  /**
+   * Returns the height and position of the first detached block from {@code height} on, or null.
+   */
+  Map.@Nullable Entry<Long, Long> findDetachedBlock(long height) {
+    return detachedBlocks.ceilingEntry(height);
+  }
+
+  long getLastDetachedHeight() {
+    return detachedBlocks.isEmpty() ? 0 : detachedBlocks.lastKey();
+  }
+
+  @Nullable StoredProposal findOrphan(ProposalRef ref) {
+    return orphans.get(ref);
+  }
+
+  private void addOrphans(List<StoredProposal> proposals) {
+    proposals.forEach(proposal -> orphans.put(proposal.ref(), proposal));
+  }
+
+  private static void encodePairs(Encoder out, Map<Long, Long> pairs) {
+    out.writeList(
+        pairs.entrySet(),
+        (encoder, pair) -> encoder.writeLong(pair.getKey()).writeLong(pair.getValue()));
+  }
+
+  private static void decodePairs(Decoder in, Map<Long, Long> pairs) {
+    for (int remaining = in.readInt(); remaining > 0; remaining--) {
+      pairs.put(in.readLong(), in.readLong());
+    }
+  }
+}
