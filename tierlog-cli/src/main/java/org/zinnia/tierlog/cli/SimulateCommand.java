@@ -54,7 +54,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--network",
       paramLabel = "FILE",
-      description = "Network file, for its delays and jitter. Default: drawn.")
+      description = "Network file, without its loss. Default: drawn.")
   @Nullable Path networkFile;
 
   @Option(

@@ -28,6 +28,11 @@ final class BandwidthLimiter {
     this.newerSample = olderSample;
   }
 
+  /** Returns how much one connection sends in its turn: a millisecond's worth, or one packet. */
+  synchronized int getSliceBytes() {
+    return (int) Math.max(PathModel.PACKET_BYTES, bytesPerS / 1000);
+  }
+
   /** Queues {@code byteCount} bytes behind all earlier ones, and returns when they may pass. */
   synchronized long reserveBytes(int byteCount, long nowNs) {
     if (nowNs - newerSample.timeNs() > SAMPLE_INTERVAL_NS) {

@@ -8,9 +8,10 @@ import java.util.random.RandomGenerator;
  * One direction of one connection: a FIFO queue whose items first wait for bandwidth, then travel.
  * It has no clock or thread; its owner calls it from one event loop and bounds what it adds.
  *
- * <p>Only the first waiting item holds a reservation, so connections share a saturated limiter in
- * turn, and a backlog of bulk data does not delay another connection by its whole length. A blocked
- * path keeps its items, as TCP keeps unacknowledged bytes, so the stream is intact after healing.
+ * <p>A line reserves one slice of bandwidth at a time, so connections share a saturated limiter in
+ * turn, as packets do, and a large write does not delay another connection by its whole length. A
+ * blocked path keeps its items, as TCP keeps unacknowledged bytes, so the stream is intact after
+ * healing.
  */
 final class DelayLine<T> {
   static final long NEVER = Long.MAX_VALUE;
@@ -19,7 +20,7 @@ final class DelayLine<T> {
     final T item;
     final int byteCount;
 
-    /** When the entry leaves its present queue. */
+    /** When the entry arrives, once it is in flight. */
     long dueNs = NEVER;
 
     Entry(T item, int byteCount) {
@@ -35,6 +36,16 @@ final class DelayLine<T> {
   private PathModel path = PathModel.DIRECT;
   private long byteCount;
 
+  /** The waiting bytes that have no reservation, and those whose reservation has passed. */
+  private long unreservedBytes;
+
+  private long transmittedBytes;
+
+  /** The current reservation, and when it passes. */
+  private int sliceBytes;
+
+  private long sliceDueNs = NEVER;
+
   DelayLine(BandwidthLimiter limiter, RandomGenerator random) {
     this.limiter = limiter;
     this.random = random;
@@ -47,9 +58,9 @@ final class DelayLine<T> {
   /** Also drops the line's reservation, since the limiter's rate may have changed with the path. */
   void setPath(PathModel path) {
     this.path = path;
-    if (!waiting.isEmpty()) {
-      waiting.getFirst().dueNs = NEVER;
-    }
+    unreservedBytes += sliceBytes;
+    sliceBytes = 0;
+    sliceDueNs = NEVER;
   }
 
   long getByteCount() {
@@ -67,6 +78,7 @@ final class DelayLine<T> {
   void addItem(T item, int itemBytes) {
     waiting.add(new Entry<>(item, itemBytes));
     byteCount += itemBytes;
+    unreservedBytes += itemBytes;
   }
 
   /** Passes on the items that have arrived, and returns whether there were any. Reentrant. */
@@ -85,13 +97,13 @@ final class DelayLine<T> {
     while (!isEmpty()) {
       deliverFirstItem(inFlight.isEmpty() ? waiting : inFlight, receiver);
     }
+    unreservedBytes = transmittedBytes = sliceBytes = 0;
+    sliceDueNs = NEVER;
   }
 
   /** Returns when {@link #deliverArrivedItems} next has work, or {@link #NEVER}. */
   long getNextEventNs() {
-    return Math.min(
-        waiting.isEmpty() ? NEVER : waiting.getFirst().dueNs,
-        inFlight.isEmpty() ? NEVER : inFlight.getFirst().dueNs);
+    return Math.min(sliceDueNs, inFlight.isEmpty() ? NEVER : inFlight.getFirst().dueNs);
   }
 
   private void transmitItems(long nowNs) {
@@ -102,15 +114,31 @@ final class DelayLine<T> {
     long arrivalNs = nowNs + path.sampleDelayNs(random);
     while (!waiting.isEmpty()) {
       Entry<T> entry = waiting.getFirst();
-      if (entry.dueNs == NEVER) {
-        entry.dueNs = limiter.reserveBytes(entry.byteCount, nowNs);
+      while (transmittedBytes < entry.byteCount) {
+        if (!transmitSlice(nowNs)) {
+          return;
+        }
       }
-      if (entry.dueNs > nowNs) {
-        return;
-      }
+      transmittedBytes -= entry.byteCount;
       entry.dueNs = arrivalNs + path.sampleRetransmissionDelayNs(entry.byteCount, random);
       inFlight.add(waiting.remove());
     }
+  }
+
+  /** Returns false if the slice has to wait. */
+  private boolean transmitSlice(long nowNs) {
+    if (sliceBytes == 0) {
+      sliceBytes = (int) Math.min(unreservedBytes, limiter.getSliceBytes());
+      unreservedBytes -= sliceBytes;
+      sliceDueNs = limiter.reserveBytes(sliceBytes, nowNs);
+    }
+    if (sliceDueNs > nowNs) {
+      return false;
+    }
+    transmittedBytes += sliceBytes;
+    sliceBytes = 0;
+    sliceDueNs = NEVER;
+    return true;
   }
 
   private void deliverFirstItem(ArrayDeque<Entry<T>> queue, Consumer<T> receiver) {

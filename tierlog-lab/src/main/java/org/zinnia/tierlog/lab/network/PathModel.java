@@ -14,7 +14,7 @@ record PathModel(long delayNs, long jitterNs, double lossProbability, boolean is
   private static final double FAULT_LOSS_PROBABILITY = 0.03;
 
   /** The TCP payload of a packet at an MTU of 1,500 bytes. */
-  private static final int PACKET_BYTES = 1448;
+  static final int PACKET_BYTES = 1448;
 
   private static final long MIN_RETRANSMISSION_DELAY_NS = 10_000_000;
 

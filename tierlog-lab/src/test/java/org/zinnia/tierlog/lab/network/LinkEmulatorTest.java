@@ -88,6 +88,21 @@ class LinkEmulatorTest {
   }
 
   @Test
+  void aSmallWriteDoesNotWaitForAnotherConnectionsLargeOne() {
+    LinkEmulator emulator = createEmulator(0, 0, 8.0);
+    EmbeddedChannel dialled = dialReplica(emulator);
+    EmbeddedChannel accepted = createChannel();
+    emulator.attachAcceptedChannel(accepted);
+    dialled.writeOutbound(Unpooled.wrappedBuffer(new byte[1 << 20]));
+    accepted.writeOutbound(Unpooled.wrappedBuffer(new byte[100]));
+
+    advanceTime(100);
+
+    assertThat(dialled.outboundMessages()).isEmpty();
+    assertThat(accepted.outboundMessages()).hasSize(1);
+  }
+
+  @Test
   void throttlesUploadToATenthOfItsMeanUntilTheFaultEnds() {
     LinkEmulator emulator = createEmulator(0, 0, null);
     EmbeddedChannel channel = dialReplica(emulator);

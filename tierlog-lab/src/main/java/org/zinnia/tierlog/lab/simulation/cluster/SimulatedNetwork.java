@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +17,13 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 
 /**
  * One connection for each ordered pair of machines and each traffic class. A connection keeps its
- * messages in order and may lose any; different connections overtake each other.
+ * messages in order and may lose any; different connections overtake each other. If the network has
+ * a bandwidth, a machine's connections share it in each direction.
  */
 public final class SimulatedNetwork {
   private static final List<TrafficClass> CLASSES = List.of(TrafficClass.values());
 
-  /** A bulk connection transmits 1 Gbit/s. */
+  /** Without a shared bandwidth, each connection transmits 1 Gbit/s. */
   private static final int BYTES_PER_MS = 125_000;
 
   private final Cluster cluster;
@@ -38,6 +40,11 @@ public final class SimulatedNetwork {
   /** By connection: no later message arrives before this time. */
   private final long[] lastArrivalsMs;
 
+  /** By machine; empty if the network has no bandwidth. */
+  private final List<SharedLink> uplinks = new ArrayList<>();
+
+  private final List<SharedLink> downlinks = new ArrayList<>();
+
   private double lossProbability;
   private long messageCount;
 
@@ -52,7 +59,12 @@ public final class SimulatedNetwork {
     this.delaysMs = new int[machineCount * machineCount];
     this.blockCounts = new int[delaysMs.length];
     this.lastArrivalsMs = new long[delaysMs.length * CLASSES.size()];
+    Double bandwidthMbitS = cluster.getSpec().network().bandwidthMbitS();
     for (Machine from : machines) {
+      if (bandwidthMbitS != null) {
+        uplinks.add(new SharedLink(scheduler, bandwidthMbitS));
+        downlinks.add(new SharedLink(scheduler, bandwidthMbitS));
+      }
       for (Machine to : machines) {
         double roundTripMs =
             cluster.getSpec().network().getRoundTripMs(from.getMember(), to.getMember());
@@ -116,18 +128,29 @@ public final class SimulatedNetwork {
       return;
     }
     int connection = getConnection(link, message.getMessage().getTrafficClass());
-    int maxJitterMs =
-        1 + (int) (delaysMs[link] * cluster.getSpec().network().jitterPercent() / 100);
-    long arrivalMs = scheduler.getNowMs() + delaysMs[link] + random.nextInt(maxJitterMs + 1);
-    lastArrivalsMs[connection] =
-        Math.max(lastArrivalsMs[connection], arrivalMs) + byteCount / BYTES_PER_MS;
-    scheduler.scheduleAt(
-        lastArrivalsMs[connection],
+    Runnable delivery =
         () -> {
           if (blockCounts[link] == 0) {
             to.deliverMessage(from.getMember(), message);
           }
-        });
+        };
+    if (uplinks.isEmpty()) {
+      propagateMessage(link, connection, byteCount / BYTES_PER_MS, delivery);
+    } else {
+      Runnable download =
+          () -> downlinks.get(to.getIndex()).transmit(connection, byteCount, delivery);
+      uplinks
+          .get(from.getIndex())
+          .transmit(connection, byteCount, () -> propagateMessage(link, connection, 0, download));
+    }
+  }
+
+  private void propagateMessage(int link, int connection, int transmissionMs, Runnable onArrival) {
+    int maxJitterMs =
+        1 + (int) (delaysMs[link] * cluster.getSpec().network().jitterPercent() / 100);
+    long arrivalMs = scheduler.getNowMs() + delaysMs[link] + random.nextInt(maxJitterMs + 1);
+    lastArrivalsMs[connection] = Math.max(lastArrivalsMs[connection], arrivalMs) + transmissionMs;
+    scheduler.scheduleAt(lastArrivalsMs[connection], onArrival);
   }
 
   private void addBlockCounts(List<Machine> senders, List<Machine> receivers, int increment) {
