@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.history.CheckReport;
 import org.zinnia.tierlog.lab.history.HistoryChecker;
 import org.zinnia.tierlog.lab.history.LabLogs;
+import org.zinnia.tierlog.lab.history.LogSource;
 import org.zinnia.tierlog.lab.history.Promise;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -49,9 +52,38 @@ final class CheckCommand {
       Genesis genesis = lab.getGenesis();
       List<List<Integer>> committees =
           CommitteeAssignment.assignCommittees(Configuration.createFirst(genesis), genesis.seed());
-      CheckReport report = HistoryChecker.checkHistory(historyFile, committees, new LabLogs(lab));
+      CheckReport report =
+          HistoryChecker.checkHistory(
+              historyFile, committees, new ProgressLogSource(new LabLogs(lab), output));
       output.printResult(report, () -> formatReport(report));
       return report.passed() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    }
+  }
+
+  /** Reports how many entries the checker has read from all logs. */
+  private record ProgressLogSource(LogSource logs, Output output, LongAdder entryCount)
+      implements LogSource {
+    private static final int ENTRIES_PER_CHECK = 1 << 14;
+
+    ProgressLogSource(LogSource logs, Output output) {
+      this(logs, output, new LongAdder());
+    }
+
+    @Override
+    public List<Range> readLog(int member, Consumer<Entry> consumer) throws IOException {
+      return logs.readLog(member, consumer.andThen(this::countEntry));
+    }
+
+    @Override
+    public boolean isRemote(int member) {
+      return logs.isRemote(member);
+    }
+
+    private void countEntry(Entry entry) {
+      entryCount.increment();
+      if (entry.index() % ENTRIES_PER_CHECK == 0) {
+        output.printPeriodicProgress(() -> "compared %,d log entries".formatted(entryCount.sum()));
+      }
     }
   }
 

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 /** {@code tierlog format}. */
 @Command(
     name = "format",
-    description = "Create a founder's data directory, once, before the cluster's first start.")
+    description = "Create a member's data directory, once, before its first start.")
 final class FormatCommand implements Callable<Integer> {
   record Result(int member, String dataDirectory) {}
 
@@ -42,14 +42,10 @@ final class FormatCommand implements Callable<Integer> {
         config.genesisFile(),
         actualId,
         clusterId);
-    Checks.checkArgument(
-        config.member() < genesis.members().size(),
-        "member %d is not a founder; start it without formatting",
-        config.member());
     ConfigValidator.validateKeys(config, genesis);
 
-    // The marker is beside the keys, since it must outlive the data directory.
-    Path marker = config.keyDirectory().resolve("formatted-" + actualId);
+    // The marker is beside the config, since it must outlive the data directory and a key rotation.
+    Path marker = configOption.file.resolveSibling("formatted-" + config.member() + "-" + actualId);
     Checks.checkArgument(
         !Files.exists(marker),
         "%s records that this member has formatted before. After a lost disk, start the replica on an empty directory without formatting",

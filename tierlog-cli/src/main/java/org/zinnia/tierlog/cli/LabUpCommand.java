@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
 import org.zinnia.tierlog.lab.cluster.LaunchOptions;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,10 +60,20 @@ final class LabUpCommand implements Callable<Integer> {
           "First build a class cache for the JVMs (default: when starting many per core).")
   @Nullable Boolean usesAotCache;
 
+  @Option(
+      names = "--monitoring-port",
+      paramLabel = "P",
+      description =
+          "Member m serves metrics and health checks on port P+m, from its next start on.")
+  @Nullable Integer monitoringPort;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (timeoutS != null) {
       Checks.checkRange("--timeout-s", timeoutS, 1, Integer.MAX_VALUE);
+    }
+    if (monitoringPort != null) {
+      Checks.checkRange("--monitoring-port", monitoringPort, 1024, 65_536 - Limits.MAX_MEMBERS);
     }
     LabDirectory lab = openOrCreateLab(creation.createOptions(List.of()));
     new LabLauncher(lab, output::printProgress)
@@ -72,7 +83,8 @@ final class LabUpCommand implements Callable<Integer> {
                 dataRoot,
                 jvmOptions,
                 usesAotCache,
-                timeoutS == null ? null : Duration.ofSeconds(timeoutS)));
+                timeoutS == null ? null : Duration.ofSeconds(timeoutS),
+                monitoringPort));
     LabSummary summary = LabSummary.create(lab);
     output.printResult(
         summary, () -> (host == null ? "up: " : "up on " + host + ": ") + summary.formatText());

@@ -82,7 +82,13 @@ final class SimulateCommand implements Callable<Integer> {
             networkFile == null ? null : NetworkProfile.readFile(networkFile));
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null)
-            .runSeeds(firstSeed, runCount, threadCount);
+            .runSeeds(
+                firstSeed,
+                runCount,
+                threadCount,
+                count ->
+                    output.printPeriodicProgress(
+                        () -> "finished %,d of %,d runs".formatted(count, runCount)));
     output.printResult(summary, () -> formatSummary(summary));
     return summary.failures().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }

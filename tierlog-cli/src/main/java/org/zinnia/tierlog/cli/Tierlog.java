@@ -49,6 +49,7 @@ public final class Tierlog {
     root.addSubcommand(new ConfigCommand());
     root.addSubcommand(new FormatCommand());
     root.addSubcommand(new StartCommand());
+    root.addSubcommand(new StatusCommand());
     root.addSubcommand(new SubmitCommand());
     root.addSubcommand(new ReadCommand());
     root.addSubcommand(new VerifyCommand());

@@ -3,14 +3,21 @@ package org.zinnia.tierlog.server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.monitoring.MonitoringServer;
 import org.zinnia.tierlog.server.runtime.LineLogHandler;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 
-/** Runs one replica as the whole job of a JVM: its logging, its signals and its exit code. */
+/**
+ * Runs one replica as the whole job of a JVM: its logging, its monitoring, its signals and its exit
+ * code.
+ */
 public final class ReplicaProcess {
   private static final int EXIT_STOPPED = 0;
   private static final int EXIT_FAILED = 1;
@@ -19,7 +26,22 @@ public final class ReplicaProcess {
   /** A disk that is damaged more often than this is failing, and needs an operator. */
   private static final int MAX_REPAIRS = 16;
 
-  private ReplicaProcess() {}
+  private final ReplicaConfig config;
+  private final ServerHooks hooks;
+  private final Consumer<ReplicaServer> onStarted;
+  private final LineLogHandler logHandler;
+  private final Logger logger = System.getLogger(ReplicaProcess.class.getName());
+
+  /** Without a monitoring address it stays null, and no class of the metrics library is loaded. */
+  private @Nullable MonitoringServer monitoring;
+
+  private ReplicaProcess(
+      ReplicaConfig config, ServerHooks hooks, Consumer<ReplicaServer> onStarted) {
+    this.config = config;
+    this.hooks = hooks;
+    this.onStarted = onStarted;
+    this.logHandler = LineLogHandler.install(config.logFormat(), config.member());
+  }
 
   /**
    * Runs the replica until it fails or the JVM receives SIGTERM, and returns the code to exit with.
@@ -30,44 +52,45 @@ public final class ReplicaProcess {
    */
   public static int run(ReplicaConfig config, ServerHooks hooks, Consumer<ReplicaServer> onStarted)
       throws InterruptedException {
-    LineLogHandler logHandler = LineLogHandler.install(config.logFormat(), config.member());
-    Logger logger = System.getLogger(ReplicaProcess.class.getName());
     // Leak detection records a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    return new ReplicaProcess(config, hooks, onStarted).runWithRepairs();
+  }
 
+  private int runWithRepairs() throws InterruptedException {
     for (int repairCount = 0; ; repairCount++) {
       try {
-        return runServer(config, hooks, onStarted, logHandler);
+        return runServer();
       } catch (RuntimeException e) {
         if (!isDamage(e) || repairCount == MAX_REPAIRS) {
-          logger.log(Logger.Level.ERROR, "stopping: " + e.getMessage(), e);
+          logger.log(Level.ERROR, "stopping: " + e.getMessage(), e);
           return EXIT_FAILED;
         }
-        logger.log(Logger.Level.WARNING, "restarting to repair the store: " + e.getMessage());
+        logger.log(Level.WARNING, "restarting to repair the store: " + e.getMessage());
       }
     }
   }
 
-  private static int runServer(
-      ReplicaConfig config,
-      ServerHooks hooks,
-      Consumer<ReplicaServer> onStarted,
-      LineLogHandler logHandler)
-      throws InterruptedException {
-    Logger logger = System.getLogger(ReplicaProcess.class.getName());
+  private int runServer() throws InterruptedException {
     ReplicaServer server;
     try {
+      Address monitoringAddress = config.monitoringListenAddress();
+      if (monitoring == null && monitoringAddress != null) {
+        monitoring =
+            new MonitoringServer(monitoringAddress, config.member(), config.dataDirectory());
+      }
       server = ReplicaServer.start(config, hooks);
     } catch (IllegalArgumentException e) {
-      logger.log(Logger.Level.ERROR, "cannot start: " + e.getMessage());
+      logger.log(Level.ERROR, "cannot start: " + e.getMessage());
       return EXIT_INVALID_INPUT;
     } catch (IOException | UncheckedIOException e) {
-      logger.log(Logger.Level.ERROR, "cannot start: " + e);
+      logger.log(Level.ERROR, "cannot start: " + e);
       return EXIT_FAILED;
     }
-    Thread shutdownHook = new Thread(() -> stopServer(server, logHandler), "shutdown");
+    Thread shutdownHook = new Thread(() -> stopServer(server), "shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
+      setMonitoredReplica(server);
       onStarted.accept(server);
       server.awaitTermination();
       return EXIT_STOPPED;
@@ -77,6 +100,14 @@ public final class ReplicaProcess {
         server.close();
       }
       throw e;
+    } finally {
+      setMonitoredReplica(null);
+    }
+  }
+
+  private void setMonitoredReplica(@Nullable ReplicaServer server) {
+    if (monitoring != null) {
+      monitoring.setReplica(server);
     }
   }
 
@@ -85,7 +116,7 @@ public final class ReplicaProcess {
         || failure.getCause() instanceof DamagedStoreException;
   }
 
-  private static void stopServer(ReplicaServer server, LineLogHandler logHandler) {
+  private void stopServer(ReplicaServer server) {
     server.close();
     long height = server.getStatus().checkpoint().height();
     logHandler.publishAtShutdown(

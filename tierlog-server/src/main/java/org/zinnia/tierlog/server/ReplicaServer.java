@@ -6,7 +6,9 @@ import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.port.Network;
@@ -20,7 +22,10 @@ import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaCredentials;
+import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
+import org.zinnia.tierlog.server.runtime.BuildInfo;
 import org.zinnia.tierlog.server.runtime.EventLoops;
+import org.zinnia.tierlog.server.runtime.LogEvent;
 import org.zinnia.tierlog.server.transport.TrafficCounters;
 import org.zinnia.tierlog.server.transport.Transport;
 import org.zinnia.tierlog.server.transport.TransportSettings;
@@ -32,7 +37,7 @@ import org.zinnia.tierlog.storage.StoreOptions;
  * A running replica: the core, wired to its store, its peers and its clients. After a failure it
  * does no more work, and {@link #awaitTermination} tells its owner to close it. Thread-safe.
  */
-public final class ReplicaServer implements AutoCloseable {
+public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
   private static final int MAX_READ_THREADS = 4;
   private static final int MAX_QUEUED_CLIENT_READS = 1024;
@@ -114,27 +119,44 @@ public final class ReplicaServer implements AutoCloseable {
       close();
       throw e;
     }
-    LOGGER.log(
-        Level.INFO,
-        "member %d of cluster %s started at height %d, with peers on %s and clients on %s"
-            .formatted(
-                self,
-                epoch.getClusterId(),
-                getStatus().checkpoint().height(),
-                peerAddress,
-                clientAddress));
+    long height = getStatus().checkpoint().height();
+    new LogEvent(
+            "started",
+            "member %d of cluster %s started at height %d, with peers on %s and clients on %s"
+                .formatted(self, epoch.getClusterId(), height, peerAddress, clientAddress),
+            Map.of(
+                "height",
+                height,
+                "cluster_id",
+                epoch.getClusterId().toHex(),
+                "version",
+                BuildInfo.getVersion()))
+        .log(LOGGER);
   }
 
-  /** Returns the status after a recent poll. */
+  @Override
   public ReplicaStatus getStatus() {
     return protocol.getStatus();
   }
 
+  @Override
   public TrafficCounters getTrafficCounters() {
     return transport.getCounters();
   }
 
-  /** Returns how many messages and connections were rejected as ones no correct replica sends. */
+  @Override
+  public long getQueuedBytes() {
+    return transport.getQueuedBytes();
+  }
+
+  @Override
+  public CompletableFuture<Void> probeProtocolThread() {
+    CompletableFuture<Void> response = new CompletableFuture<>();
+    protocol.queueEvent(_ -> response.complete(null));
+    return response;
+  }
+
+  @Override
   public long getMisbehaviorCount() {
     return workers.getMisbehaviorCount() + transport.getRejectionCount();
   }

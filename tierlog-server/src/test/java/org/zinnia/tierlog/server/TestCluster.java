@@ -79,7 +79,7 @@ public final class TestCluster {
     return Bundle.assemble(header, 0, signature, instructions);
   }
 
-  private static List<Address> findFreeAddresses(int count) throws IOException {
+  public static List<Address> findFreeAddresses(int count) throws IOException {
     if (count == 0) {
       return new ArrayList<>();
     }

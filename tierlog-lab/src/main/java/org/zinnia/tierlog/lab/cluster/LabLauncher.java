@@ -64,6 +64,9 @@ public final class LabLauncher {
       List<Integer> members, JvmSizing sizing, LaunchOptions options) throws IOException {
     for (int member : members) {
       ReplicaProvisioner.provisionReplica(lab, member, options.dataRoot());
+      if (options.monitoringPort() != null) {
+        ReplicaProvisioner.enableMonitoring(lab, member, options.monitoringPort() + member);
+      }
     }
     endAbandonedFaults();
     int stoppedCount = members.size() - processes.findProcesses(members).size();

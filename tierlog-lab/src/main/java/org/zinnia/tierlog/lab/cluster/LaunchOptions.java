@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param jvmOptions they follow the lab's own options, and so override them
  * @param usesAotCache null to decide by the number of replicas to start
  * @param timeout null to derive it from the number of replicas per core
+ * @param monitoringPort member m serves its metrics on this port plus m; null changes nothing
  */
 public record LaunchOptions(
     @Nullable String host,
     @Nullable Path dataRoot,
     List<String> jvmOptions,
     @Nullable Boolean usesAotCache,
-    @Nullable Duration timeout) {
-  public static final LaunchOptions DEFAULT = new LaunchOptions(null, null, List.of(), null, null);
+    @Nullable Duration timeout,
+    @Nullable Integer monitoringPort) {
+  public static final LaunchOptions DEFAULT =
+      new LaunchOptions(null, null, List.of(), null, null, null);
 }

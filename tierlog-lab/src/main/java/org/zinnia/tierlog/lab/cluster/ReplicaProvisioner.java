@@ -48,6 +48,13 @@ public final class ReplicaProvisioner {
         .write(replica.getConfigFile());
   }
 
+  /** Makes later starts of a provisioned replica serve metrics on its host. */
+  static void enableMonitoring(LabDirectory lab, int member, int port) throws IOException {
+    Path file = lab.getReplica(member).getConfigFile();
+    String host = lab.getGenesis().members().get(member).clientAddress().host();
+    ReplicaConfig.setMonitoringListenAddress(file, chooseListenAddress(new Address(host, port)));
+  }
+
   /**
    * A host's own name often resolves to a loopback address there, which no other host can reach.
    */

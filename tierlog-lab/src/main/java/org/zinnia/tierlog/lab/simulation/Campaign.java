@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
@@ -83,6 +84,13 @@ public final class Campaign {
 
   public Summary runSeeds(long firstSeed, long seedCount, int threadCount)
       throws InterruptedException {
+    return runSeeds(firstSeed, seedCount, threadCount, _ -> {});
+  }
+
+  /** Also passes the number of finished runs to {@code progress}, on the workers' threads. */
+  public Summary runSeeds(long firstSeed, long seedCount, int threadCount, LongConsumer progress)
+      throws InterruptedException {
+    AtomicLong finishedCount = new AtomicLong();
     AtomicLong startedCount = new AtomicLong();
     Callable<Boolean> worker =
         () -> {
@@ -91,6 +99,7 @@ public final class Campaign {
               offset = startedCount.getAndIncrement()) {
             addResult(
                 new Simulation(Scenario.draw(firstSeed + offset, overrides), trace).runScenario());
+            progress.accept(finishedCount.incrementAndGet());
           }
           return true;
         };

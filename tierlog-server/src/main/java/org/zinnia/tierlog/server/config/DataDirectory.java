@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.server.config;
 
 import java.nio.file.Path;
-import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -17,7 +16,6 @@ public final class DataDirectory {
    * @param genesis has passed {@link Genesis#verifyKeys}, which is needed once for all members
    */
   public static void format(Path dataDirectory, Genesis genesis, int member) {
-    Checks.checkRange("member", member, 0, genesis.members().size() - 1);
     SegmentStore.format(new FileDisk(dataDirectory), genesis.computeClusterId(), member);
   }
 }

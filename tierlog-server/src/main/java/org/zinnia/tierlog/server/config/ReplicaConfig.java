@@ -23,7 +23,6 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * the genesis instead.
  *
  * @param member the replica's member id
- * @param nextKeyDirectory the keys that replace those of {@code keyDirectory} in a rotation
  * @param peerListenAddress null to listen on the member's peer address in the genesis
  * @param clientListenAddress null to listen on the member's client address in the genesis
  * @param monitoringListenAddress null to serve no metrics and no health checks
@@ -32,7 +31,6 @@ public record ReplicaConfig(
     int member,
     Path genesisFile,
     Path keyDirectory,
-    @Nullable Path nextKeyDirectory,
     Path dataDirectory,
     @Nullable Address peerListenAddress,
     @Nullable Address clientListenAddress,
@@ -41,7 +39,6 @@ public record ReplicaConfig(
   private static final String MEMBER = "member";
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
-  private static final String NEXT_KEY_DIRECTORY = "next_key_directory";
   private static final String DATA_DIRECTORY = "data_directory";
   private static final String PEER_LISTEN_ADDRESS = "peer_listen_address";
   private static final String CLIENT_LISTEN_ADDRESS = "client_listen_address";
@@ -52,7 +49,6 @@ public record ReplicaConfig(
           MEMBER,
           GENESIS_FILE,
           KEY_DIRECTORY,
-          NEXT_KEY_DIRECTORY,
           DATA_DIRECTORY,
           PEER_LISTEN_ADDRESS,
           CLIENT_LISTEN_ADDRESS,
@@ -67,34 +63,13 @@ public record ReplicaConfig(
 
   /** Creates a config that listens on the member's addresses in the genesis. */
   public ReplicaConfig(int member, Path genesisFile, Path keyDirectory, Path dataDirectory) {
-    this(member, genesisFile, keyDirectory, null, dataDirectory, null, null, null, LogFormat.TEXT);
+    this(member, genesisFile, keyDirectory, dataDirectory, null, null, null, LogFormat.TEXT);
   }
 
   public ReplicaConfig withListenAddresses(
       @Nullable Address peer, @Nullable Address client, @Nullable Address monitoring) {
     return new ReplicaConfig(
-        member,
-        genesisFile,
-        keyDirectory,
-        nextKeyDirectory,
-        dataDirectory,
-        peer,
-        client,
-        monitoring,
-        logFormat);
-  }
-
-  public ReplicaConfig withKeyDirectories(Path current, @Nullable Path next) {
-    return new ReplicaConfig(
-        member,
-        genesisFile,
-        current,
-        next,
-        dataDirectory,
-        peerListenAddress,
-        clientListenAddress,
-        monitoringListenAddress,
-        logFormat);
+        member, genesisFile, keyDirectory, dataDirectory, peer, client, monitoring, logFormat);
   }
 
   /**
@@ -128,11 +103,17 @@ public record ReplicaConfig(
             .put(KEY_DIRECTORY, keyDirectory.toString())
             .put(DATA_DIRECTORY, dataDirectory.toString())
             .put(LOG_FORMAT, logFormat.name().toLowerCase(Locale.ROOT));
-    putOptional(table, NEXT_KEY_DIRECTORY, nextKeyDirectory);
     putOptional(table, PEER_LISTEN_ADDRESS, peerListenAddress);
     putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
     Files.writeString(file, MAPPER.writeValueAsString(table));
+  }
+
+  /** Changes one key of a valid config file. Relative paths stay relative; comments are lost. */
+  public static void setMonitoringListenAddress(Path file, Address address) throws IOException {
+    ObjectNode table = MAPPER.readTree(file).asObject();
+    Files.writeString(
+        file, MAPPER.writeValueAsString(table.put(MONITORING_LISTEN_ADDRESS, address.toString())));
   }
 
   private static void putOptional(ObjectNode table, String key, @Nullable Object value) {
@@ -151,7 +132,6 @@ public record ReplicaConfig(
         member.intValue(),
         file.resolveSibling(getString(table, GENESIS_FILE)),
         file.resolveSibling(getString(table, KEY_DIRECTORY)),
-        findValue(table, NEXT_KEY_DIRECTORY, file::resolveSibling).orElse(null),
         file.resolveSibling(getString(table, DATA_DIRECTORY)),
         findValue(table, PEER_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, CLIENT_LISTEN_ADDRESS, Address::parse).orElse(null),

@@ -49,7 +49,6 @@ class ReplicaConfigTest {
             7,
             unusual,
             unusual,
-            directory.resolve("next"),
             unusual,
             new Address("0.0.0.0", 7000),
             new Address("node7", 7001),

@@ -1,0 +1,130 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tierlog status}. */
+@Command(
+    name = "status",
+    description = "Ask every replica for its state, and print lanes, leaders, lag and suspensions.")
+final class StatusCommand implements Callable<Integer> {
+  private static final long BASE_TIMEOUT_MS = 5000;
+
+  /** The CPU time of one TLS handshake in a cold JVM. */
+  private static final long TIMEOUT_PER_REPLICA_MS = 15;
+
+  /** A larger membership would push the summary off the screen. */
+  private static final int MAX_LISTED_REPLICAS = 30;
+
+  @Mixin ClientOptions clientOptions = new ClientOptions();
+  @Mixin Output output = new Output();
+
+  @Option(names = "--all", description = "List the active replicas too, however many there are.")
+  boolean listsAll;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterStatus status;
+    try (ClientContext context = clientOptions.createContext()) {
+      TierlogClient client = clientOptions.newClient(context).createStatusClient();
+      Epoch epoch = Epoch.createFirst(context.getGenesis(), Crypto.createNative());
+      status =
+          ClusterStatus.create(epoch, fetchAnswers(client, epoch.getValidators().getMembers()));
+    }
+    output.printResult(status, () -> formatStatus(status));
+    return status.spareCount() >= 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  private Map<Integer, ClusterStatus.Answer> fetchAnswers(
+      TierlogClient client, List<Integer> members) throws IOException {
+    long timeoutMs =
+        Math.min(
+            clientOptions.timeoutS * 1000L,
+            BASE_TIMEOUT_MS + TIMEOUT_PER_REPLICA_MS * members.size());
+    Map<Integer, ClusterStatus.Answer> answers = new ConcurrentHashMap<>();
+    try {
+      CompletableFuture.allOf(
+              members.stream()
+                  .map(
+                      member ->
+                          client
+                              .fetchReplicaStatus(member, timeoutMs)
+                              .thenAccept(
+                                  response ->
+                                      answers.put(
+                                          member,
+                                          new ClusterStatus.Answer(
+                                              response,
+                                              WireBytes.decodeField(
+                                                  response.getCheckpoint(), Checkpoint::decode),
+                                              System.currentTimeMillis()))))
+                  .toArray(CompletableFuture[]::new))
+          .join();
+    } catch (CompletionException e) {
+      // A replica without an answer is listed as unreachable.
+      if (answers.isEmpty()) {
+        throw new IOException(
+            "none of the %d replicas answered: %s".formatted(members.size(), e.getCause()), e);
+      }
+    }
+    return answers;
+  }
+
+  private String formatStatus(ClusterStatus status) {
+    Table lanes = new Table("lane", "state", "leader", "active", "quorum");
+    for (ClusterStatus.Lane lane : status.lanes()) {
+      lanes.addRow(
+          lane.lane(),
+          lane.state(),
+          lane.leader(),
+          lane.activeCount() + "/" + lane.size(),
+          lane.quorum());
+    }
+    boolean listsActive = listsAll || status.replicas().size() <= MAX_LISTED_REPLICAS;
+    Table replicas =
+        new Table("member", "name", "lane", "state", "height", "lag_ms", "execution_lag");
+    for (ClusterStatus.Replica replica : status.replicas()) {
+      if (listsActive || !replica.state().equals(ClusterStatus.ACTIVE)) {
+        replicas.addRow(
+            replica.member(),
+            replica.name(),
+            replica.lane(),
+            replica.state(),
+            replica.height(),
+            replica.lagMs(),
+            replica.executionLagBlocks());
+      }
+    }
+    return String.join(
+        "\n",
+        "log       epoch %d, height %d, %,d instructions"
+            .formatted(status.epoch(), status.height(), status.logSize()),
+        "tier 2    led by member %d in round %d"
+            .formatted(status.topLayerLeader(), status.topLayerRound()),
+        "replicas  %d of %d active, quorum %d, %s"
+            .formatted(
+                status.activeCount(),
+                status.replicas().size(),
+                status.quorum(),
+                status.spareCount() < 0 ? "NO QUORUM" : status.spareCount() + " spare"),
+        "",
+        lanes.formatText(),
+        listsActive || status.activeCount() < status.replicas().size()
+            ? replicas.formatText()
+            : "");
+  }
+}

@@ -1,0 +1,95 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.api.GetStatusResponse;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+
+class ClusterStatusTest {
+  private static final long NOW_MS = 100_000;
+  private static final Epoch EPOCH = new SigningCluster(8, 2).getEpoch();
+
+  private final Map<Integer, ClusterStatus.Answer> answers = new HashMap<>();
+
+  @BeforeEach
+  void addHealthyAnswers() {
+    for (int member = 0; member < 8; member++) {
+      setAnswer(member, 50, NOW_MS - 200, createResponse());
+    }
+  }
+
+  @Test
+  void twoOfEightHealthyReplicasAreSpare() {
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(status.spareCount()).isEqualTo(2);
+    assertThat(status.lanes())
+        .containsExactly(
+            new ClusterStatus.Lane(0, "ok", 3, 4, 4, 3),
+            new ClusterStatus.Lane(1, "ok", 4, 4, 4, 3));
+    assertThat(status.replicas().getFirst())
+        .isEqualTo(
+            new ClusterStatus.Replica(
+                0, EPOCH.getMember(0).name(), EPOCH.getLane(0), "active", 50L, 200L, 2L));
+  }
+
+  @Test
+  void unreachableRecoveringAndLaggingReplicasDoNotCount() {
+    List<Integer> committee = EPOCH.getCommittees().get(1).getMembers();
+    answers.remove(committee.get(0));
+    setAnswer(committee.get(1), 50, NOW_MS, createResponse().setLaneActive(false));
+    setAnswer(committee.get(2), 5, NOW_MS - 11_000, createResponse());
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(committee.stream().map(member -> status.replicas().get(member).state()))
+        .containsExactly("unreachable", "recovering", "behind", "active");
+    assertThat(status.lanes()).map(ClusterStatus.Lane::state).containsExactly("ok", "no_quorum");
+    assertThat(status.spareCount()).isEqualTo(-1);
+  }
+
+  @Test
+  void twoLiarsCannotRaiseTheHeightOrSuspendALane() {
+    for (int liar : List.of(0, 1)) {
+      setAnswer(liar, 9999, NOW_MS, createResponse().clearLaneLeaders().addSuspendedLanes(0));
+    }
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(status.height()).isEqualTo(50);
+    assertThat(status.lanes()).map(ClusterStatus.Lane::state).containsOnly("ok");
+  }
+
+  @Test
+  void aSuspendedAndAStalledLaneAreNamed() {
+    for (int member = 0; member < 8; member++) {
+      setAnswer(member, 50, NOW_MS, createResponse().addSuspendedLanes(0));
+    }
+    setAnswer(5, 50, NOW_MS, createResponse().addSuspendedLanes(0).addStalledLanes(1));
+
+    assertThat(ClusterStatus.create(EPOCH, answers).lanes())
+        .map(ClusterStatus.Lane::state)
+        .containsExactly("suspended", "stalled");
+  }
+
+  private static GetStatusResponse.Builder createResponse() {
+    return GetStatusResponse.newBuilder()
+        .setActive(true)
+        .setLaneActive(true)
+        .addAllLaneLeaders(List.of(3, 4))
+        .setExecutedHeight(48);
+  }
+
+  private void setAnswer(
+      int member, long height, long timestampMs, GetStatusResponse.Builder response) {
+    Checkpoint checkpoint =
+        new Checkpoint(0, height, timestampMs, 0, Hash.ZERO, 0, Hash.ZERO, null);
+    answers.put(member, new ClusterStatus.Answer(response.build(), checkpoint, NOW_MS));
+  }
+}
