@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 public final class Admission {
   public static final int MAX_REQUEST_BYTES = 4 << 20;
 
-  private static final int MAX_TOTAL_REQUEST_BYTES = 256 << 20;
+  private static final int MAX_TOTAL_REQUEST_BYTES = 64 << 20;
 
   /** Charged for each request besides its body: its thread, its connection and its buffers. */
-  private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
+  private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
 
   private final Quota requestBytes =
       new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress");

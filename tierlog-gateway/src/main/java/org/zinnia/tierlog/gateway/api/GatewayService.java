@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.client.Balance;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
+import org.zinnia.tierlog.gateway.payment.EncodedPayment;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -63,13 +65,15 @@ public final class GatewayService {
           member);
     }
     long deadlineNs = createDeadlineNs();
-    return awaitResult(
-            CompletableFuture.supplyAsync(() -> writer.trySubmit(payments), writerThread),
-            deadlineNs)
-        .orElseThrow(() -> new ApiException(Kind.OVERLOADED, "too many payments are pending"))
-        .stream()
+    List<EncodedPayment> encoded = writer.encodePayments(payments);
+    List<CompletableFuture<SubmitResult>> results =
+        askWriter(() -> writer.trySubmit(encoded), deadlineNs)
+            .orElseThrow(() -> new ApiException(Kind.OVERLOADED, "too many payments are pending"));
+    // The last payment usually completes last, so waiting backwards wakes this thread only once.
+    return results.reversed().stream()
         .map(result -> awaitResult(result, deadlineNs))
-        .toList();
+        .toList()
+        .reversed();
   }
 
   public PaymentState getPayment(String key) {
@@ -95,11 +99,13 @@ public final class GatewayService {
   private SavedPayment findPayment(String key, long deadlineNs) {
     Payment.checkKey(key);
     return awaitResult(
-        awaitResult(
-                CompletableFuture.supplyAsync(() -> writer.findPayment(key), writerThread),
-                deadlineNs)
+        askWriter(() -> writer.findPayment(key), deadlineNs)
             .orElseThrow(() -> new ApiException(Kind.NOT_FOUND, "no payment has the key " + key)),
         deadlineNs);
+  }
+
+  private <T> T askWriter(Supplier<T> operation, long deadlineNs) {
+    return awaitResult(CompletableFuture.supplyAsync(operation, writerThread), deadlineNs);
   }
 
   private long createDeadlineNs() {

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -15,8 +14,7 @@ public record Payment(String idempotencyKey, Transfer transfer) {
 
   private static final int DIGEST_BYTES = 16;
 
-  /** A key is one URL path segment without escapes, so it cannot be {@code .} or {@code ..}. */
-  private static final Pattern KEY = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9_.:=+@~-]+");
+  private static final String KEY_PUNCTUATION = "_.:=+@~-";
 
   public Payment {
     checkKey(idempotencyKey);
@@ -27,10 +25,17 @@ public record Payment(String idempotencyKey, Transfer transfer) {
   /** Throws {@link IllegalArgumentException} unless {@code key} is a valid idempotency key. */
   public static void checkKey(String key) {
     Checks.checkRange("idempotency key length", key.length(), 1, MAX_KEY_LENGTH);
+    // A key is one URL path segment without escapes.
+    boolean isValid = !key.equals(".") && !key.equals("..");
+    for (int i = 0; i < key.length(); i++) {
+      char c = key.charAt(i);
+      isValid &= (c < 128 && Character.isLetterOrDigit(c)) || KEY_PUNCTUATION.indexOf(c) >= 0;
+    }
     Checks.checkArgument(
-        KEY.matcher(key).matches(),
-        "idempotency key is \"%s\", expected letters, digits and _.:=+@~- but not . or .. alone",
-        key);
+        isValid,
+        "idempotency key is \"%s\", expected letters, digits and %s but not . or .. alone",
+        key,
+        KEY_PUNCTUATION);
   }
 
   /** Returns the digest that distinguishes a retry from another payment under the same key. */

@@ -17,9 +17,9 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Signs each idempotency key once. A key is in {@code pendingPayments} from its acceptance until it
- * is in the table, so no retry can miss it. Not thread-safe: every method must run on the executor
- * that {@link #start} was given.
+ * Signs each idempotency key once. A key is in {@code pendingPayments} from its acceptance until
+ * the task that adds it to the table, so no retry can miss it. Not thread-safe: unless it says
+ * otherwise, a method must run on the executor that {@link #start} was given.
  */
 public final class PaymentWriter {
   /** Bounds the payments that are not yet saved. */
@@ -28,16 +28,14 @@ public final class PaymentWriter {
   /** Charged for each payment besides its bytes. It also bounds a bundle's instruction count. */
   private static final int PAYMENT_OVERHEAD_BYTES = 256;
 
-  private static final int TARGET_BUNDLE_BYTES = 512 << 10;
+  private static final int MAX_BUNDLE_BYTES = 512 << 10;
 
-  private record PendingPayment(
-      String key,
-      long timestampMs,
-      Bytes instruction,
-      Bytes digest,
-      CompletableFuture<SavedPayment> saved) {
+  /** This much is sent at once, without waiting for the end of the linger period. */
+  private static final int SEND_THRESHOLD_BYTES = 256 << 10;
+
+  private record PendingPayment(EncodedPayment payment, CompletableFuture<SavedPayment> saved) {
     int getChargedBytes() {
-      return instruction.getLength() + PAYMENT_OVERHEAD_BYTES;
+      return payment.instruction().getLength() + PAYMENT_OVERHEAD_BYTES;
     }
   }
 
@@ -73,6 +71,7 @@ public final class PaymentWriter {
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private long pendingBytes;
+  private long unsentBytes;
   private boolean isStopping;
 
   private PaymentWriter(
@@ -103,17 +102,22 @@ public final class PaymentWriter {
     return termination;
   }
 
+  /** Prepares payments for {@link #trySubmit}. The caller may be any thread. */
+  public List<EncodedPayment> encodePayments(List<Payment> payments) {
+    long timestampMs = log.estimateTimeMs();
+    return payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList();
+  }
+
   /** Accepts all of {@code payments}, or returns empty and accepts none if too many are pending. */
-  public Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {
+  public Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<EncodedPayment> payments) {
     checkRunning();
     if (pendingBytes >= MAX_PENDING_BYTES) {
       return Optional.empty();
     }
     boolean wasIdle = pendingPayments.isEmpty();
-    long timestampMs = log.estimateTimeMs();
     List<CompletableFuture<SubmitResult>> results =
-        payments.stream().map(payment -> submitPayment(payment, timestampMs)).toList();
-    if (wasIdle) {
+        payments.stream().map(this::submitPayment).toList();
+    if (wasIdle || unsentBytes >= SEND_THRESHOLD_BYTES) {
       sendPayments();
     }
     return Optional.of(results);
@@ -180,14 +184,14 @@ public final class PaymentWriter {
     return log.getCertifiedTimeMs() - retention.toMillis();
   }
 
-  private CompletableFuture<SubmitResult> submitPayment(Payment payment, long timestampMs) {
-    String key = payment.idempotencyKey();
-    Bytes digest = payment.computeDigest();
+  private CompletableFuture<SubmitResult> submitPayment(EncodedPayment payment) {
+    String key = payment.key();
+    Bytes digest = payment.digest();
     Optional<CompletableFuture<SavedPayment>> earlier = findPayment(key);
     Status statusIfEqual = earlier.isPresent() ? Status.REPLAYED : Status.SAVED;
     // A conflict also waits for the earlier payment, which a crash could still discard.
     return earlier
-        .orElseGet(() -> enqueuePayment(payment, timestampMs, digest))
+        .orElseGet(() -> enqueuePayment(payment))
         .thenApply(
             saved ->
                 new SubmitResult(
@@ -197,18 +201,12 @@ public final class PaymentWriter {
                     saved.index()));
   }
 
-  private CompletableFuture<SavedPayment> enqueuePayment(
-      Payment payment, long timestampMs, Bytes digest) {
-    PendingPayment pending =
-        new PendingPayment(
-            payment.idempotencyKey(),
-            timestampMs,
-            GatewayRecord.encodePayment(payment, timestampMs),
-            digest,
-            new CompletableFuture<>());
-    pendingPayments.put(pending.key(), pending);
+  private CompletableFuture<SavedPayment> enqueuePayment(EncodedPayment payment) {
+    PendingPayment pending = new PendingPayment(payment, new CompletableFuture<>());
+    pendingPayments.put(payment.key(), pending);
     unsentPayments.add(pending);
     pendingBytes += pending.getChargedBytes();
+    unsentBytes += pending.getChargedBytes();
     return pending.saved();
   }
 
@@ -220,7 +218,8 @@ public final class PaymentWriter {
       bundleBytes += payments.getLast().getChargedBytes();
     } while (payments.size() < maxCount
         && !unsentPayments.isEmpty()
-        && bundleBytes + unsentPayments.element().getChargedBytes() <= TARGET_BUNDLE_BYTES);
+        && bundleBytes + unsentPayments.element().getChargedBytes() <= MAX_BUNDLE_BYTES);
+    unsentBytes -= bundleBytes;
     return payments;
   }
 
@@ -228,7 +227,7 @@ public final class PaymentWriter {
     CompletableFuture<List<LogEntry>> entries =
         log.submitBundle(
             streams.createId(state.stream, state.getNextSequence()),
-            payments.stream().map(PendingPayment::instruction).toList());
+            payments.stream().map(pending -> pending.payment().instruction()).toList());
     state.inFlightCount += payments.size();
     state.sentBundles.add(new SentBundle(payments, entries));
     var _ = entries.whenCompleteAsync((_, _) -> recordResults(state), executor);
@@ -252,23 +251,24 @@ public final class PaymentWriter {
     List<LogEntry> entries = bundle.entries().join();
     List<KeyTable.Row> rows = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size(); i++) {
-      PendingPayment pending = bundle.payments().get(i);
+      EncodedPayment payment = bundle.payments().get(i).payment();
       LogEntry entry = entries.get(i);
-      if (!entry.instruction().equals(pending.instruction())) {
+      if (!entry.instruction().equals(payment.instruction())) {
         throw new FencedException(state.stream);
       }
-      SavedPayment saved = new SavedPayment(entry.id(), entry.index(), pending.digest());
-      rows.add(new KeyTable.Row(pending.key(), pending.timestampMs(), saved));
+      SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.digest());
+      rows.add(new KeyTable.Row(payment.key(), payment.timestampMs(), saved));
     }
     state.verifiedSequence += rows.size();
     state.inFlightCount -= rows.size();
-    table.addRows(rows, Map.of(state.stream, state.verifiedSequence));
     for (int i = 0; i < rows.size(); i++) {
       PendingPayment pending = bundle.payments().get(i);
-      pendingPayments.remove(pending.key());
+      pendingPayments.remove(pending.payment().key());
       pendingBytes -= pending.getChargedBytes();
       pending.saved().complete(rows.get(i).saved());
     }
+    // The callers need not wait for this: a table that lacks the rows is completed from the log.
+    table.addRows(rows, Map.of(state.stream, state.verifiedSequence));
   }
 
   private void checkOwnership(List<Long> nextSequences) {

@@ -19,7 +19,9 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksSettings implements AutoCloseable {
   private static final long CACHE_BYTES = 512 << 20;
-  private static final long WRITE_BUFFER_BYTES = 64 << 20;
+
+  /** Random keys make an insertion into a larger skip list mostly cache misses. */
+  private static final long WRITE_BUFFER_BYTES = 16 << 20;
 
   /** Most look-ups are of new keys, and each false positive reads a block. */
   private static final int FILTER_BITS_PER_KEY = 12;
@@ -32,7 +34,7 @@ final class RocksSettings implements AutoCloseable {
 
   private final LRUCache cache = new LRUCache(CACHE_BYTES);
   private final WriteBufferManager writeBuffers =
-      new WriteBufferManager(3 * WRITE_BUFFER_BYTES, cache);
+      new WriteBufferManager(8 * WRITE_BUFFER_BYTES, cache);
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
   private final WriteOptions writeOptions = new WriteOptions();
   private final DBOptions databaseOptions =
@@ -41,7 +43,7 @@ final class RocksSettings implements AutoCloseable {
           // Even without the write-ahead log, next sequences are then never ahead of their rows.
           .setAtomicFlush(true)
           .setWriteBufferManager(writeBuffers)
-          .setMaxTotalWalSize(2 * WRITE_BUFFER_BYTES)
+          .setMaxTotalWalSize(4 * WRITE_BUFFER_BYTES)
           .setMaxOpenFiles(MAX_OPEN_FILES)
           .setMaxLogFileSize(1 << 20)
           .setKeepLogFileNum(4);

@@ -22,7 +22,7 @@ import org.zinnia.tierlog.client.LogEntry;
  * that was ever signed at any time that the sequencing rules allow.
  */
 class ExactlyOnceTest {
-  private static final int SEED_COUNT = Integer.getInteger("seedCount", 150);
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 350);
   private static final int STEP_COUNT = 300;
 
   @Test
@@ -169,7 +169,7 @@ class ExactlyOnceTest {
 
     private void submitPayments(ModelProcess process, List<Payment> payments) {
       try {
-        var results = process.writer.trySubmit(payments).orElseThrow();
+        var results = process.trySubmit(payments).orElseThrow();
         for (int i = 0; i < payments.size(); i++) {
           requests.add(new Request(payments.get(i), results.get(i)));
         }

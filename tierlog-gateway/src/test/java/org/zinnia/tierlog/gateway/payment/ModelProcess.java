@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.payment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.InstructionId;
@@ -42,6 +43,10 @@ final class ModelProcess implements LogAccess {
 
   void start(StreamSet streams, Duration retention) {
     writer = PaymentWriter.start(this, streams, table, retention, Runnable::run);
+  }
+
+  Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {
+    return writer.trySubmit(writer.encodePayments(payments));
   }
 
   /** Delivers each decided bundle's result with the given probability, so in any order. */

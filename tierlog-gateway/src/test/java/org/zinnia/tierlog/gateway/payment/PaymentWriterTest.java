@@ -27,7 +27,6 @@ class PaymentWriterTest {
   void answersARetryAndAConflictOnlyOnceTheFirstPaymentIsSaved() {
     List<CompletableFuture<SubmitResult>> results =
         first
-            .writer
             .trySubmit(List.of(createPayment("a", 1), createPayment("a", 1), createPayment("a", 2)))
             .orElseThrow();
     assertThat(results).noneMatch(CompletableFuture::isDone);
@@ -59,7 +58,6 @@ class PaymentWriterTest {
     Bytes attachment = Bytes.wrap(new byte[Payment.MAX_ATTACHMENT_BYTES]);
     int acceptedCount = 0;
     while (first
-        .writer
         .trySubmit(List.of(createPayment("k" + acceptedCount, 1, attachment)))
         .isPresent()) {
       acceptedCount++;
@@ -70,7 +68,7 @@ class PaymentWriterTest {
 
     first.drainSubmissions();
 
-    assertThat(first.writer.trySubmit(List.of(createPayment("later", 1)))).isPresent();
+    assertThat(first.trySubmit(List.of(createPayment("later", 1)))).isPresent();
   }
 
   @Test
@@ -81,6 +79,22 @@ class PaymentWriterTest {
 
     assertThatThrownBy(first.writer.getTermination()::join)
         .hasCauseInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void aStartFailsWhenASuccessorClaimsAmongItsFillersInTheSameMillisecond() {
+    ModelProcess second = new ModelProcess(log, new MemoryKeyTable(), random);
+    Bytes successorClaim = GatewayRecord.encodeClaim(log.timeMs);
+    second.onStartBundleSigned =
+        () -> {
+          if (log.entries.size() == 3) {
+            log.orderBundle(log.signBundle(STREAMS.createId(STREAM, 3), List.of(successorClaim)));
+          }
+        };
+
+    assertThatThrownBy(() -> second.start(STREAMS, RETENTION))
+        .hasCauseInstanceOf(FencedException.class);
+    assertThat(log.entries.get(2).instruction()).isNotEqualTo(successorClaim);
   }
 
   @Test
@@ -115,7 +129,7 @@ class PaymentWriterTest {
   }
 
   private static void savePayments(ModelProcess process, List<Payment> payments) {
-    assertThat(process.writer.trySubmit(payments)).isPresent();
+    assertThat(process.trySubmit(payments)).isPresent();
     process.drainSubmissions();
   }
 }

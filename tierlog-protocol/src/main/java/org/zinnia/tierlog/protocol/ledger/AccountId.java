@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.ledger;
 
+import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -8,6 +9,8 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /** One of a member's accounts. The genesis fixes how many each member has; indexes count from 0. */
 public record AccountId(int member, int index) implements Encodable {
+  private static final Pattern TEXT_FORM = Pattern.compile("[0-9]{1,9}:[0-9]{1,9}");
+
   public AccountId {
     Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     Checks.checkRange("account index", index, 0, Integer.MAX_VALUE);
@@ -20,7 +23,7 @@ public record AccountId(int member, int index) implements Encodable {
   /** Parses {@code member:index}. */
   public static AccountId parse(String text) {
     Checks.checkArgument(
-        text.matches("[0-9]{1,9}:[0-9]{1,9}"), "account is \"%s\", expected member:index", text);
+        TEXT_FORM.matcher(text).matches(), "account is \"%s\", expected member:index", text);
     int colon = text.indexOf(':');
     return new AccountId(
         Integer.parseInt(text.substring(0, colon)), Integer.parseInt(text.substring(colon + 1)));
