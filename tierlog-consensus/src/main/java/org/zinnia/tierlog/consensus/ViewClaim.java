@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -13,6 +13,9 @@ import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
 /** A candidate's attempt to get a view certificate. */
 final class ViewClaim {
+  /** Correct validators' highest certificates differ by about one pipeline. */
+  static final int MAX_REQUESTS = 2 * EngineConfig.PIPELINE_DEPTH;
+
   private final EngineConfig config;
   private final Peers peers;
   private final View view;
@@ -23,7 +26,7 @@ final class ViewClaim {
    * One for each certificate asked about. Earlier ones stay open, so a late higher one costs
    * nothing.
    */
-  private final Map<ViewStatement, Request> requests = new HashMap<>();
+  private final SequencedMap<ViewStatement, Request> requests = new LinkedHashMap<>();
 
   private record Request(QuorumCertificate base, SignatureCollector answers) {}
 
@@ -49,6 +52,9 @@ final class ViewClaim {
       requests.put(
           statement,
           new Request(highest, new SignatureCollector(config.validators(), peers, statement)));
+      if (requests.size() > MAX_REQUESTS) {
+        requests.pollFirstEntry();
+      }
       nextResend.expire();
     }
     if (nextResend.restartIfExpired(config.baseTimeoutMs() / 2)) {

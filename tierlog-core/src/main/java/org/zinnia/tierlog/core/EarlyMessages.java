@@ -1,42 +1,65 @@
 package org.zinnia.tierlog.core;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.core.context.Envelope;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.core.message.PeerMessageCodec;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Messages of the next epoch from peers that reached the boundary first. Any beyond the limits are
- * dropped.
+ * Messages of the next epoch from peers that reached the boundary first. Above the total limit, the
+ * sender that holds the most loses its newest, so each keeps at least an equal share.
  */
 final class EarlyMessages {
   private static final int MAX_PER_SENDER = 32;
-  private static final long MAX_BUNDLE_BYTES = 32L << 20;
+  private static final long MAX_BYTES = 32L << 20;
 
-  private final List<Envelope> envelopes = new ArrayList<>();
-  private final Map<Integer, Integer> countBySender = new HashMap<>();
-  private long bundleByteCount;
+  private final Map<Integer, SenderQueue> queues = new LinkedHashMap<>();
+  private long totalByteCount;
+
+  private record Entry(Envelope envelope, int byteCount) {}
+
+  private static final class SenderQueue {
+    final Deque<Entry> entries = new ArrayDeque<>();
+    long byteCount;
+  }
 
   void add(Envelope envelope) {
-    long byteCount = envelope.bundles().stream().mapToLong(VerifiedBundle::getByteCount).sum();
-    if (bundleByteCount + byteCount <= MAX_BUNDLE_BYTES
-        && !(envelope.message() instanceof PeerMessage.BlockResponse)
-        && !(envelope.message() instanceof PeerMessage.InvalidBatchDelivery)
-        && countBySender.getOrDefault(envelope.sender(), 0) < MAX_PER_SENDER) {
-      countBySender.merge(envelope.sender(), 1, Integer::sum);
-      bundleByteCount += byteCount;
-      envelopes.add(envelope);
+    SenderQueue queue = queues.computeIfAbsent(envelope.sender(), _ -> new SenderQueue());
+    if (queue.entries.size() >= MAX_PER_SENDER
+        || envelope.message() instanceof PeerMessage.BlockResponse
+        || envelope.message() instanceof PeerMessage.InvalidBatchDelivery) {
+      return;
+    }
+    int byteCount =
+        PeerMessageCodec.encodeParts(envelope.message()).stream().mapToInt(Bytes::getLength).sum();
+    queue.entries.add(new Entry(envelope, byteCount));
+    queue.byteCount += byteCount;
+    totalByteCount += byteCount;
+    while (totalByteCount > MAX_BYTES) {
+      SenderQueue largest =
+          Collections.max(queues.values(), Comparator.comparingLong(other -> other.byteCount));
+      int droppedByteCount = largest.entries.removeLast().byteCount();
+      largest.byteCount -= droppedByteCount;
+      totalByteCount -= droppedByteCount;
     }
   }
 
+  /** Removes all messages. Each sender's are in the order of arrival. */
   List<Envelope> takeAll() {
-    List<Envelope> taken = List.copyOf(envelopes);
-    envelopes.clear();
-    countBySender.clear();
-    bundleByteCount = 0;
+    List<Envelope> taken =
+        queues.values().stream()
+            .flatMap(queue -> queue.entries.stream())
+            .map(Entry::envelope)
+            .toList();
+    queues.clear();
+    totalByteCount = 0;
     return taken;
   }
 }

@@ -2,21 +2,27 @@ package org.zinnia.tierlog.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryQuery;
 import org.zinnia.tierlog.core.context.Envelope;
 import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
+import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.InvalidBatchDelivery;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 
 class EarlyMessagesTest {
   private final EarlyMessages messages = new EarlyMessages();
+  private final SigningCluster cluster = new SigningCluster(4, 1);
+  private final Proposal batch =
+      cluster.createBatch(0, cluster.getLaneGenesis(0), BatchBody.EMPTY.getBatch());
 
   @Test
   void aFloodingSenderIsCappedAndDisplacesNobodysEarlyMessages() {
@@ -31,15 +37,29 @@ class EarlyMessagesTest {
     assertThat(messages.takeAll()).isEmpty();
   }
 
-  /** Its summaries can take megabytes, and do not count as bundle bytes. */
+  @Test
+  void sendersOfLargeMessagesLeaveRoomForOthers() {
+    IntStream.range(0, 64).forEach(index -> messages.add(createBatch(index % 2, 1 << 20)));
+    IntStream.range(0, 4).forEach(_ -> messages.add(createBatch(2, 2 << 20)));
+
+    List<Integer> senders = messages.takeAll().stream().map(Envelope::sender).toList();
+
+    assertThat(Collections.frequency(senders, 2)).isEqualTo(4);
+    assertThat(senders).hasSize(4 + 23);
+  }
+
+  /** Its summaries can take megabytes, and have no encoding to measure. */
   @Test
   void anInvalidBatchIsNotKept() {
-    SigningCluster cluster = new SigningCluster(4, 1);
-    Proposal batch = cluster.createBatch(0, cluster.getLaneGenesis(0), BatchBody.EMPTY.getBatch());
 
     messages.add(new Envelope(1, new InvalidBatchDelivery(batch, List.of()), List.of()));
 
     assertThat(messages.takeAll()).isEmpty();
+  }
+
+  private Envelope createBatch(int sender, int byteCount) {
+    Bytes body = Bytes.wrap(new byte[byteCount]);
+    return new Envelope(sender, new BatchDelivery(batch, null, false, body), List.of());
   }
 
   private static Envelope createEnvelope(int sender, int index) {

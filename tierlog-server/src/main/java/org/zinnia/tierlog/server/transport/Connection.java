@@ -12,10 +12,11 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 
 /** One TCP connection of a {@link PeerLink}, above TLS. The link's event loop makes every call. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports results to listeners.
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements PartialFrames.Holder {
   /**
    * How much is encrypted ahead of the socket. The rest of a multicast stays in its shared frame,
    * so that a large batch is not copied whole for each recipient.
@@ -40,6 +41,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long handshakeAgeMs;
   private long confirmedNs;
   private int pendingWriteCount;
+
+  /** What {@link PartialFrames} has been told. */
+  private int chargedBytes;
 
   Connection(TransportContext context, PeerLink link, Channel channel) {
     this.context = context;
@@ -102,6 +106,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void close(@Nullable Throwable cause) {
     if (state != State.CLOSED) {
       state = State.CLOSED;
+      chargeBytes(0);
       link.onClosed(this, cause);
       PeerTls.closeChannel(channel);
     }
@@ -136,7 +141,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf in = (ByteBuf) message;
     try {
       while (in.isReadable() && state != State.CLOSED) {
-        onFrameProgress(decoder.readFrame(in, Limits.MAX_MESSAGE_BYTES));
+        Bytes frame = decoder.readFrame(in, Limits.MAX_MESSAGE_BYTES);
+        chargeBytes(decoder.getAllocatedBytes());
+        onFrameProgress(frame);
       }
     } finally {
       in.release();
@@ -155,6 +162,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
     close(cause);
+  }
+
+  /** The only method that another event loop may call. */
+  @Override
+  public void onEvicted() {
+    link.getLoop()
+        .execute(
+            () ->
+                close(
+                    new DecodeException(
+                        "its unfinished frame is the costliest, and memory for frames is full")));
+  }
+
+  private void chargeBytes(int byteCount) {
+    if (byteCount != chargedBytes) {
+      chargedBytes = byteCount;
+      context.dispatcher().getPartialFrames().setByteCount(this, byteCount, System.nanoTime());
+    }
   }
 
   /** Handles a whole frame, or null for a part of one, which shows a slow link to be alive. */

@@ -22,6 +22,11 @@ final class FrameDecoder {
   private byte[] body = EMPTY;
   private int bodyByteCount;
 
+  /** Returns the memory that the unfinished frame occupies. */
+  int getAllocatedBytes() {
+    return body.length;
+  }
+
   /**
    * Consumes bytes up to the end of the next frame. Returns its content, or null if it is
    * incomplete.

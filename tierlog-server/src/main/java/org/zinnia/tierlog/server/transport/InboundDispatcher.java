@@ -9,6 +9,7 @@ import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -24,10 +25,14 @@ final class InboundDispatcher {
   /** Roughly what a decoded message occupies on the heap besides its frame. */
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
+  /** Partly received frames may occupy this multiple of the backlog's bound. */
+  private static final int PARTIAL_FRAME_FACTOR = 4;
+
   private final MessageReader reader;
   private final MessageReceiver receiver;
   private final TrafficCounters counters;
   private final long maxBacklogBytes;
+  private final PartialFrames partialFrames;
   private final CoalescingTask deliveryTask;
   private Backlog backlog = new Backlog();
 
@@ -49,7 +54,14 @@ final class InboundDispatcher {
     this.receiver = receiver;
     this.counters = counters;
     this.maxBacklogBytes = maxBacklogBytes;
+    this.partialFrames =
+        new PartialFrames(
+            Math.max(PARTIAL_FRAME_FACTOR * maxBacklogBytes, 2L * Limits.MAX_MESSAGE_BYTES));
     this.deliveryTask = new CoalescingTask(controlLoop, this::deliverBacklog);
+  }
+
+  PartialFrames getPartialFrames() {
+    return partialFrames;
   }
 
   /**

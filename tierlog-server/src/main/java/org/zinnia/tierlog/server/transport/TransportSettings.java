@@ -13,7 +13,8 @@ import org.zinnia.tierlog.core.message.TrafficClass;
  * @param ackDelayMs how long received data may go unanswered before an empty frame is sent
  * @param silenceTimeoutMs how long sent data may go unanswered before the connection is closed
  * @param queueTimeoutMs how long a message waits for a connection
- * @param maxInboundBytes how much the bulk loops read ahead of the protocol thread
+ * @param maxInboundBytes how much the bulk loops read ahead of the protocol thread. Partly received
+ *     frames may occupy four times as much.
  */
 public record TransportSettings(
     int tickMs,

@@ -10,6 +10,8 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.server.Conditions;
 import org.zinnia.tierlog.server.TestCluster;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
@@ -50,6 +52,23 @@ class BoundsTest extends TransportFixture {
     assertThat(receiver.countMessages(Direction.RECEIVED)).isEqualTo(4);
     latch.countDown();
     waitUntil("every message is delivered", () -> receiver.inbox.size() == messageCount);
+  }
+
+  /** The memory for unfinished frames holds two of the largest. */
+  @Test
+  void closesAConnectionWhoseUnfinishedFrameExceedsTheTotalBound() throws Exception {
+    TestNode node = startNode(0);
+    Bytes frame = ScriptedPeer.encodeFrame(Bytes.wrap(new byte[Limits.MAX_MESSAGE_BYTES]));
+    for (int member = 1; member <= 3; member++) {
+      ScriptedPeer peer = connectAs(member, 0);
+      peer.writeFrame(encodeHello(TrafficClass.CONTROL));
+      peer.writeBytes(frame.slice(0, 2 * MIB));
+    }
+    waitUntil("a connection is closed", () -> node.transport.getRejectionCount() > 0);
+
+    startNode(1).transport.send(0, createBulkMessage(0, MIB));
+
+    assertThat(node.takeMessage().sender()).isEqualTo(1);
   }
 
   @Test
