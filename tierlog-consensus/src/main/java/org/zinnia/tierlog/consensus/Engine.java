@@ -428,7 +428,7 @@ public final class Engine {
    * that has not, and that must not stop its correct members, which also vote in tier 2.
    */
   private boolean isUsable(View view) {
-    return view.candidate() < validators.getSize() && view.round() < Limits.MAX_COUNTER;
+    return view.round() < Limits.MAX_COUNTER && validators.getLeader(view) >= 0;
   }
 
   private boolean isNewCommit(QuorumCertificate certificate) {

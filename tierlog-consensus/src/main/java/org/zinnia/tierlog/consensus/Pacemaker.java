@@ -29,7 +29,11 @@ final class Pacemaker {
   private final StepClock clock;
   private final Deadline timer;
 
-  /** Until it expires, a new leader is not blamed for what its predecessor left out. */
+  /**
+   * Runs from a round's first commit. Until it expires, the leader is not blamed for what its
+   * predecessor left out. Before that commit only the timer judges it, so that the timeout can
+   * grow.
+   */
   private final Deadline censorshipGrace;
 
   /** Until it expires, validators that started together may not have had the time to commit. */
@@ -80,7 +84,6 @@ final class Pacemaker {
       roundStartSweep = null;
       complaints = null;
       timer.restart(getTimeoutMs());
-      censorshipGrace.restart(2L * config.baseTimeoutMs());
     }
   }
 
@@ -107,6 +110,7 @@ final class Pacemaker {
     if (lastCommitRound < round) {
       lastCommitRound = round;
       timer.restart(config.baseTimeoutMs());
+      censorshipGrace.restart(config.baseTimeoutMs());
     } else {
       timer.extend(
           config.baseTimeoutMs() / 2 + config.proposalIntervalMs(), config.baseTimeoutMs());
@@ -160,7 +164,7 @@ final class Pacemaker {
     }
     if (hasLeaderResigned
         || (timer.hasExpired() && startGrace.hasExpired())
-        || (isLeaderCensoring && censorshipGrace.hasExpired())) {
+        || (isLeaderCensoring && lastCommitRound == round && censorshipGrace.hasExpired())) {
       if (complaintSweep == null) {
         complaintSweep = new CandidateSweep(config, peers, clock, round + 1);
       }

@@ -72,12 +72,21 @@ class PacemakerTest {
   }
 
   @Test
-  void aNewLeaderIsBlamedForCensorshipOnlyAfterTwoTimeouts() {
+  void aNewLeaderIsBlamedForCensorshipOneTimeoutAfterItsFirstCommit() {
     pacemaker.enterRound(1);
-    for (int step = 0; step < 4; step++) {
-      pacemaker.onIdleLeader(new View(1, 0));
-      assertThat(complainsWithin(TIMEOUT_MS / 2, true)).as("step %d", step).isEqualTo(step == 3);
+    assertThat(complainsWithin(TIMEOUT_MS - 1, true)).isFalse();
+    for (int step = 0; step < 2; step++) {
+      pacemaker.onCommit(new View(1, 0), true);
+      assertThat(complainsWithin(TIMEOUT_MS / 2, true)).as("step %d", step).isEqualTo(step == 1);
     }
+  }
+
+  @Test
+  void anOverdueBundleDoesNotShortenAGrownTimeout() {
+    pacemaker.enterRound(100);
+
+    assertThat(complainsWithin(8 * TIMEOUT_MS - 1, true)).isFalse();
+    assertThat(complainsWithin(1, true)).isTrue();
   }
 
   @Test

@@ -58,7 +58,12 @@ public final class EntryRouter {
    */
   private static final int BURST_BYTES = Limits.MAX_BATCH_BYTES / 2;
 
+  /** Limits the copies of escalated bundles that this replica uploads. */
+  private static final int ESCALATED_BYTES_PER_MS = 4000;
+
   private final ReplicaContext context;
+  private final Deadline nextEscalation;
+  private final Deadline nextReturn;
   private final Parameters parameters;
   private final StreamCounters counters;
   private final Map<StreamId, PendingStream> streams = new LinkedHashMap<>();
@@ -84,6 +89,8 @@ public final class EntryRouter {
   public EntryRouter(
       ReplicaContext context, Epoch epoch, List<Lane> lanes, StreamCounters counters) {
     this.context = context;
+    this.nextEscalation = context.createDeadline();
+    this.nextReturn = context.createDeadline();
     this.parameters = epoch.getParameters();
     this.counters = counters;
     this.selector = new LaneSelector(context, epoch, lanes);
@@ -231,15 +238,37 @@ public final class EntryRouter {
     if (idleMs > (long) EXPIRY_TIMEOUTS * parameters.resendTimeoutMs()) {
       remove(id, stream);
     } else if (Math.min(
-            stream.getInFlightMs(nowMs), selector.isCongested(lane) ? idleMs : Long.MAX_VALUE)
-        > timeoutMs) {
+                stream.getInFlightMs(0, nowMs),
+                selector.isCongested(lane) ? idleMs : Long.MAX_VALUE)
+            > timeoutMs
+        || isIgnored(id, stream, lane)) {
       onTimeout(id, stream, lane);
     } else if (stream.getLanes().size() == 1 && selector.isStalled(lane)) {
       List<Integer> other = selector.chooseOtherLanes(id, lane, 1);
       if (selector.isHealthy(other.getFirst())) {
         move(id, stream, other);
       }
+    } else if (stream.getLanes().size() == 1
+        && selector.mayReturnHome(id, lane)
+        && nextReturn.restartIfExpired(parameters.resendTimeoutMs())) {
+      // A busy stream is never empty, so it moves with copies of what is in flight.
+      move(id, stream, List.of(selector.getHomeLane(id)));
     }
+  }
+
+  /**
+   * Returns whether a bundle is missing from the lane's batches after half a timeout, while other
+   * lanes take bundles. This finds a dead or censoring leader long before ordering would.
+   */
+  private boolean isIgnored(StreamId id, PendingStream stream, int lane) {
+    long timeoutMs = selector.getTimeoutMs() / 2;
+    long nowMs = context.getNowMs();
+    return stream.getLanes().size() == 1
+        && !selector.isCongested(lane)
+        && stream.getInFlightMs(0, nowMs) > timeoutMs
+        && selector.hasOtherActiveLane(lane)
+        && stream.getInFlightMs(selector.getLane(lane).getChain().findEndSequence(id), nowMs)
+            > timeoutMs;
   }
 
   /**
@@ -250,15 +279,8 @@ public final class EntryRouter {
    * sends through a random member, or only the one escalated bundle would be ordered each timeout.
    */
   private void onTimeout(StreamId id, PendingStream stream, int lane) {
-    if (!selector.isStalled(lane)) {
-      ValidatorSet committee = selector.getLane(lane).getCommittee();
-      context
-          .outbox()
-          .forwardBundle(
-              committee.getMembers(),
-              committee.getEngine(),
-              Route.ESCALATED,
-              stream.getFirstBundle());
+    if (!selector.isStalled(lane) && nextEscalation.hasExpired()) {
+      escalateBundle(stream.getFirstBundle(), selector.getLane(lane).getCommittee());
     }
     stream.getLanes().forEach(selector::suspect);
     int doublingCount = stream.getFailureCount() * (selector.isCongested(lane) ? 1 : 2);
@@ -274,10 +296,18 @@ public final class EntryRouter {
     sendUnsent(id, stream);
   }
 
+  private void escalateBundle(VerifiedBundle bundle, ValidatorSet committee) {
+    context
+        .outbox()
+        .forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
+    nextEscalation.restart(
+        (long) bundle.getByteCount() * committee.getSize() / ESCALATED_BYTES_PER_MS);
+  }
+
   private void resendOnLane(int lane) {
     streams.forEach(
         (id, stream) -> {
-          if (stream.getLanes().equals(List.of(lane))) {
+          if (stream.getLanes().contains(lane)) {
             stream.rewind(counters.getNextSequence(id));
             sendUnsent(id, stream);
           }

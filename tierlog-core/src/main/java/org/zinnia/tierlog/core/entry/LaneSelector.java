@@ -68,6 +68,15 @@ final class LaneSelector {
         .toList();
   }
 
+  /** Returns whether a lane other than {@code lane} is taking bundles. */
+  boolean hasOtherActiveLane(int lane) {
+    return IntStream.range(0, lanes.size()).anyMatch(other -> other != lane && isActive(other));
+  }
+
+  private boolean isActive(int lane) {
+    return lanes.get(lane).getSilenceMs() < timeoutMs / 4;
+  }
+
   boolean isCongested(int lane) {
     return lanes.get(lane).isCongested();
   }
@@ -115,16 +124,27 @@ final class LaneSelector {
     suspicions.remove(lane);
   }
 
-  /**
-   * Chooses a lane for a stream with nothing in flight. Successive streams have successive home
-   * lanes.
-   */
+  /** Chooses a lane for a stream with nothing in flight. */
   int chooseLane(StreamId stream) {
-    int home = (epoch.getLane(context.getSelf()) + stream.stream()) % lanes.size();
-    long meanLoad = IntStream.range(0, lanes.size()).mapToLong(this::getLoad).sum() / lanes.size();
-    return isHealthy(home) && getLoad(home) <= Math.max(MIN_OVERLOAD_WEIGHT, 2 * meanLoad)
+    int home = getHomeLane(stream);
+    return isHealthy(home) && getLoad(home) <= Math.max(MIN_OVERLOAD_WEIGHT, 2 * computeMeanLoad())
         ? home
         : chooseOtherLanes(stream, home, 1).getFirst();
+  }
+
+  /** Successive streams have successive home lanes. */
+  int getHomeLane(StreamId stream) {
+    return (epoch.getLane(context.getSelf()) + stream.stream()) % lanes.size();
+  }
+
+  /** Returns whether a stream on {@code lane} has a healthy home lane with less load. */
+  boolean mayReturnHome(StreamId stream, int lane) {
+    int home = getHomeLane(stream);
+    return isHealthy(home) && getLoad(home) < getLoad(lane);
+  }
+
+  private long computeMeanLoad() {
+    return IntStream.range(0, lanes.size()).mapToLong(this::getLoad).sum() / lanes.size();
   }
 
   /**
@@ -140,7 +160,8 @@ final class LaneSelector {
             .thenComparing(lane -> !isHealthy(lane))
             .thenComparing(lane -> lane == current)
             .thenComparing(this::isCongested)
-            .thenComparing(lane -> lane != proven));
+            .thenComparing(lane -> lane != proven)
+            .thenComparing(lane -> !isActive(lane)));
     return List.copyOf(order.subList(0, Math.min(count, order.size())));
   }
 

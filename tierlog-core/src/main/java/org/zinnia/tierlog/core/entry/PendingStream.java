@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.entry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -14,6 +15,9 @@ final class PendingStream {
   private static final long BUNDLE_OVERHEAD_BYTES = 2048;
 
   private static final long MAX_IN_FLIGHT_COST = 16L << 20;
+
+  /** What a stream that has failed twice may have in flight, on all its lanes together. */
+  private static final long PROBE_COST = 1L << 20;
 
   private static final long UNSENT = Long.MAX_VALUE;
 
@@ -91,9 +95,10 @@ final class PendingStream {
     return bundles.firstEntry().getValue().bundle;
   }
 
-  /** Returns how long ago the first bundle was sent, or 0 if it has not been. */
-  long getInFlightMs(long nowMs) {
-    return Math.max(0, nowMs - bundles.firstEntry().getValue().sentMs);
+  /** Returns how long ago the first bundle at or after {@code sequence} was sent, or 0. */
+  long getInFlightMs(long sequence, long nowMs) {
+    Map.Entry<Long, Pending> first = bundles.ceilingEntry(sequence);
+    return first == null ? 0 : Math.max(0, nowMs - first.getValue().sentMs);
   }
 
   /** Adds a bundle, unless one that starts at the same sequence covers it. */
@@ -119,7 +124,7 @@ final class PendingStream {
       BundleHeader header = pending.bundle.getHeader();
       if (header.firstSequence() > sentSequence
           || byteCount >= maxByteCount
-          || inFlightCost > maxInFlightCost) {
+          || inFlightCost > getInFlightLimit()) {
         break;
       }
       inFlightCost += getCost(pending.bundle);
@@ -131,6 +136,18 @@ final class PendingStream {
       }
     }
     return unsent;
+  }
+
+  /**
+   * A stream that keeps failing sends less each time, down to one bundle. The cause may be load,
+   * and one bundle is enough to find a lane that works.
+   */
+  private long getInFlightLimit() {
+    return failureCount < 2
+        ? maxInFlightCost
+        : Math.min(
+            maxInFlightCost,
+            (PROBE_COST >> Math.min(2 * (failureCount - 2), Integer.SIZE)) / lanes.size());
   }
 
   /**

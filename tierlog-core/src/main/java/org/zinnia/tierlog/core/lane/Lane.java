@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -41,24 +40,25 @@ public final class Lane {
   private final LaneWindow window;
   private final Relay relay;
   private final Puller puller;
+  private final PullDelay pullDelay;
   private final BooleanSupplier isCatchingUp;
   private final @Nullable LaneValidator validator;
 
   /** The highest held batch that some certificate, possibly unverified, commits. */
   private @Nullable QuorumCertificate committed;
 
-  /**
-   * A certificate for a batch that is not held, and the time that the relay still has to deliver
-   * it.
-   */
+  /** A certificate, possibly unverified, for a batch that is not held. */
   private @Nullable QuorumCertificate awaited;
 
-  private final Deadline awaitedGrace;
   private boolean areCertificatesChanged;
 
   /** What tier 2 needs in this poll. */
   private @Nullable ProposalRef required;
 
+  /** The height of the last batch that arrived without a pull. */
+  private long pushedHeight;
+
+  private long lastContentMs;
   private @Nullable ProposalRef lastPulled;
   private boolean isSuspended;
   private int lastSeenLeader;
@@ -87,12 +87,12 @@ public final class Lane {
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
     this.window = window;
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
-    this.relay = new Relay(context, epoch, committee);
+    this.relay = new Relay(context, epoch, committee, topLayerLeader);
     int firstPeerIndex =
         Relay.getSlot(epoch, context.getSelf()) + 1 + epoch.getLane(context.getSelf());
     this.puller = new Puller(context, epoch, committee.getMembers(), firstPeerIndex);
     this.isCatchingUp = isCatchingUp;
-    this.awaitedGrace = context.createDeadline();
+    this.pullDelay = new PullDelay(context, epoch.getParameters());
     this.lastSeenLeader = committee.getLeader(View.FIRST);
     this.validator =
         committee.contains(context.getSelf())
@@ -185,6 +185,11 @@ public final class Lane {
     return Math.max(0, context.getNowMs() - waitingSinceMs);
   }
 
+  /** Returns how long ago the last batch with bundles arrived. */
+  public long getSilenceMs() {
+    return context.getNowMs() - lastContentMs;
+  }
+
   /** Puts back a batch that an earlier incarnation stored. */
   public void restoreBatch(StoredBatch stored) {
     BatchRecord batch = context.store().readBatch(stored.position());
@@ -210,7 +215,15 @@ public final class Lane {
         offerCertificate(sender, true, delivery.proposal().getJustify());
         markCertificatesChanged();
       }
-      case PeerMessage.BatchResponseEnd _ -> puller.onAnswerEnd(sender);
+      case PeerMessage.BatchResponseEnd _ -> {
+        puller.onAnswerEnd(sender);
+        pullDelay.onAnswerEnd();
+      }
+      case PeerMessage.Subscription subscription
+          when validator != null && committee.contains(sender) ->
+          validator.getTree().onSubscription(sender, subscription.active());
+      case PeerMessage.Agreement(EngineMessage.Propose header) when validator != null ->
+          validator.getEngine().acceptProposal(sender, header);
       case PeerMessage.Subscription subscription ->
           relay.onSubscription(sender, subscription.active());
       case PeerMessage.LaneCommit commit -> offerCertificate(sender, false, commit.certificate());
@@ -289,25 +302,33 @@ public final class Lane {
     if (validator != null) {
       validator.poll();
     }
-    relay.poll();
+    relay.poll(isCatchingUp.getAsBoolean());
     if (areCertificatesChanged) {
       areCertificatesChanged = false;
       committed = findHighestHeldCommit();
       evidenceFinder.search(committed);
       if (awaited == null || chain.hasReached(awaited.getCommitted())) {
         awaited = certificates.findHighest(batch -> !chain.hasReached(batch));
-        if (awaited != null) {
-          awaitedGrace.restart(epoch.getParameters().roundTripMs() / 2);
-        }
       }
     }
-    ProposalRef missing = findMissingBatch();
+    pullMissingBatch();
     required = null;
+  }
+
+  private void pullMissingBatch() {
+    ProposalRef missing = findMissingBatch();
     if (missing == null) {
       lastPulled = null;
       puller.reset();
-    } else {
-      puller.pull(getLeader(), () -> createRequest(orphans.findGap(missing)));
+      pullDelay.reset();
+    } else if (isCatchingUp.getAsBoolean() || pullDelay.hasExpired(missing, chain)) {
+      if (awaited != null
+          && missing.equals(awaited.getCommitted())
+          && !verifyCertificate(awaited)) {
+        awaited = null;
+      } else {
+        puller.pull(getLeader(), () -> createRequest(orphans.findGap(missing)));
+      }
     }
   }
 
@@ -324,12 +345,8 @@ public final class Lane {
       return required;
     }
     ProposalRef missing = validator == null ? null : validator.getEngine().getMissingProposal();
-    if (missing == null && awaited != null && awaitedGrace.hasExpired()) {
-      if (verifyCertificate(awaited)) {
-        missing = awaited.getCommitted();
-      } else {
-        awaited = null;
-      }
+    if (missing == null && awaited != null) {
+      missing = awaited.getCommitted();
     }
     return missing == null ? orphans.getNewest() : missing;
   }
@@ -346,6 +363,13 @@ public final class Lane {
     boolean isExpected;
     if (delivery.pulled()) {
       isExpected = puller.wasAsked(sender);
+      if (isExpected) {
+        pullDelay.onPulled(
+            proposal.getHeight() <= pushedHeight && chain.hasReached(proposal.getRef()));
+      }
+    } else if (validator != null && validator.getTree().isForwardedBy(sender, proposal)) {
+      isExpected = true;
+      validator.getTree().onForwarded(proposal, chain.getNewest());
     } else if (validator != null) {
       isExpected =
           validator
@@ -405,7 +429,10 @@ public final class Lane {
         sender, proposal, context.store().appendBatch(proposal, arrival.body()), arrival.bundles());
     onHeld(sender, proposal);
     if (!isCatchingUp.getAsBoolean()) {
-      PeerMessage delivery = new BatchDelivery(proposal, null, false, arrival.body());
+      BatchDelivery delivery = new BatchDelivery(proposal, null, false, arrival.body());
+      if (validator != null) {
+        validator.getTree().forwardBatch(delivery);
+      }
       // A view's first batch, although empty, tells entry replicas who leads.
       if (proposal.getBatch().hasContent()
           || !proposal.getView().equals(proposal.getJustify().getView())) {
@@ -413,11 +440,20 @@ public final class Lane {
       } else {
         relay.defer(delivery);
       }
-      if (arrival.isPulled()) {
-        relay.onPulled(sender);
-      } else if (relay.isSupplier(sender)) {
+      reportSource(arrival);
+    }
+  }
+
+  private void reportSource(Arrival arrival) {
+    if (!arrival.isPulled()) {
+      pushedHeight = arrival.proposal().getHeight();
+      if (relay.isSupplier(arrival.sender())) {
         relay.onPushed(lastSeenLeader);
       }
+    } else if (validator != null) {
+      validator.getTree().onPulled(arrival.proposal());
+    } else {
+      relay.onPulled(arrival.sender());
     }
   }
 
@@ -426,7 +462,8 @@ public final class Lane {
     lastSeenLeader = leader >= 0 ? leader : lastSeenLeader;
     if (proposal.getBatch().hasContent()) {
       window.onHeld(proposal.getHeight(), chain.getWeight(proposal.getRef()), context.getNowMs());
-      waitingSinceMs = Math.min(waitingSinceMs, context.getNowMs());
+      lastContentMs = context.getNowMs();
+      waitingSinceMs = Math.min(waitingSinceMs, lastContentMs);
     }
     offerCertificate(sender, true, proposal.getJustify());
     markCertificatesChanged();

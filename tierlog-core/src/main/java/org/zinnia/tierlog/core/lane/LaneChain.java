@@ -13,6 +13,8 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** The batches of one lane that a replica holds above the lane's ordered tip, which is the root. */
@@ -77,6 +79,17 @@ public final class LaneChain implements Chain {
   /** Returns whether any batch above {@code height} that leads to {@code tip} has bundles. */
   public boolean hasContent(long height, ProposalRef tip) {
     return getPath(height, tip).stream().anyMatch(batch -> !batch.bundles().isEmpty());
+  }
+
+  /** Returns the sequence that follows the stream's held bundles, or 0 if there are none. */
+  public long findEndSequence(StreamId stream) {
+    return batches.values().stream()
+        .flatMap(batch -> batch.bundles().stream())
+        .map(HeldBatch.Slot::header)
+        .filter(header -> header.stream().equals(stream))
+        .mapToLong(BundleHeader::getEndSequence)
+        .max()
+        .orElse(0);
   }
 
   /**

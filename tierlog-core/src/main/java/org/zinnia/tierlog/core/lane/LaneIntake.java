@@ -1,11 +1,9 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -21,8 +19,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
  * What a committee member does with bundles. As the leader it admits or refuses them. Otherwise it
- * passes them to the leader, and for an escalated one it watches that the leader serves the
- * bundle's member.
+ * passes them to the leader.
  */
 final class LaneIntake {
   private final ReplicaContext context;
@@ -37,22 +34,14 @@ final class LaneIntake {
    */
   private final Map<StreamId, Long> quietUntilMs = new HashMap<>();
 
-  /** At most one escalated bundle for each member. */
-  private final Map<Integer, Watch> watches = new LinkedHashMap<>();
-
   /**
    * For each stream, the end of what this leader has admitted without a gap from the committed log.
    * All of that is ordered if the view lasts, so a resent copy would only use up the window.
    */
   private final Map<StreamId, Long> admittedSequences = new HashMap<>();
 
-  /** For each member, the height of the last committed batch with one of its bundles. */
-  private final Map<Integer, Long> servedHeights = new HashMap<>();
-
   private @Nullable View view;
   private int leader = -1;
-
-  private record Watch(VerifiedBundle bundle, Deadline nextForward, Deadline overdue) {}
 
   LaneIntake(
       ReplicaContext context, Parameters parameters, EngineId engine, StreamCounters counters) {
@@ -72,7 +61,6 @@ final class LaneIntake {
       leader = currentLeader;
       queue.clear();
       quietUntilMs.clear();
-      watches.values().forEach(watch -> watch.nextForward().expire());
     }
   }
 
@@ -83,11 +71,7 @@ final class LaneIntake {
     if (leader == context.getSelf()) {
       admit(sender, bundle, queueCapacity);
     } else if (route == Route.ENTRY) {
-      forward(bundle);
-    } else if (route == Route.ESCALATED
-        && bundle.getHeader().firstSequence()
-            <= counters.getNextSequence(bundle.getHeader().stream())) {
-      watches.computeIfAbsent(bundle.getHeader().stream().member(), _ -> startWatch(bundle));
+      context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
     }
   }
 
@@ -97,45 +81,6 @@ final class LaneIntake {
 
   BatchBody takeBatch(long preferredByteCount) {
     return BatchBody.concatenate(queue.take(Math.min(preferredByteCount, Limits.MAX_BATCH_BYTES)));
-  }
-
-  /**
-   * A leader owes each member a turn, not each bundle: any committed bundle of the member ends its
-   * watch.
-   */
-  void onCommitted(HeldBatch batch) {
-    for (HeldBatch.Slot slot : batch.bundles()) {
-      int member = slot.header().stream().member();
-      watches.remove(member);
-      servedHeights.put(member, batch.getRef().height());
-    }
-  }
-
-  /**
-   * Forwards watched bundles, and returns whether one is overdue. A correct leader may have the
-   * bundle in its queue while {@code isCongested}, or in a batch of that member above {@code
-   * orderedHeight}. A slow tier 2 alone is no excuse, or two lying leaders could censor for ever.
-   */
-  boolean pollWatches(boolean isCongested, long orderedHeight) {
-    watches.values().removeIf(watch -> counters.isOrdered(watch.bundle().getHeader()));
-    boolean isOverdue = false;
-    for (Watch watch : watches.values()) {
-      if (watch.nextForward().restartIfExpired(parameters.laneTimeoutMs())) {
-        forward(watch.bundle());
-      }
-      int member = watch.bundle().getHeader().stream().member();
-      if (isCongested || servedHeights.getOrDefault(member, 0L) > orderedHeight) {
-        watch.overdue().restart(parameters.laneTimeoutMs());
-      }
-      isOverdue |= watch.overdue().hasExpired();
-    }
-    return isOverdue;
-  }
-
-  private Watch startWatch(VerifiedBundle bundle) {
-    Watch watch = new Watch(bundle, context.createDeadline(), context.createDeadline());
-    watch.overdue().restart(parameters.laneTimeoutMs());
-    return watch;
   }
 
   /**
@@ -166,9 +111,5 @@ final class LaneIntake {
     context
         .outbox()
         .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, retryAfterMs));
-  }
-
-  private void forward(VerifiedBundle bundle) {
-    context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
   }
 }

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
@@ -30,6 +29,8 @@ final class LaneValidator extends TierHost {
   private final int windowBytes;
   private final IntSupplier topLayerLeader;
   private final LaneIntake intake;
+  private final BundleWatch watch;
+  private final CommitteeTree tree;
   private final BatchPacer pacer;
   private final Engine engine;
 
@@ -58,6 +59,9 @@ final class LaneValidator extends TierHost {
     this.topLayerLeader = topLayerLeader;
     this.intake = new LaneIntake(context, parameters, committee.getEngine(), counters);
     this.pacer = new BatchPacer(lane.getWindow(), context.clock(), parameters.laneIntervalMs());
+    this.watch =
+        new BundleWatch(context, parameters.laneTimeoutMs(), committee.getEngine(), counters);
+    this.tree = new CommitteeTree(context, start.epoch(), committee, topLayerLeader);
     EngineConfig config =
         new EngineConfig(
             committee,
@@ -76,7 +80,15 @@ final class LaneValidator extends TierHost {
     return engine;
   }
 
+  CommitteeTree getTree() {
+    return tree;
+  }
+
   void onBundle(int sender, PeerMessage.BundleForward.Route route, VerifiedBundle bundle) {
+    if (route == PeerMessage.BundleForward.Route.ESCALATED
+        && engine.getLeader() != context.getSelf()) {
+      watch.addBundle(bundle);
+    }
     intake.setView(engine.getView(), engine.getLeader());
     intake.onBundle(sender, route, bundle, lane.getWindow().getWeight() / 2);
   }
@@ -93,7 +105,8 @@ final class LaneValidator extends TierHost {
       reportCommitted(commit.getCommitted());
     }
     intake.setView(engine.getView(), engine.getLeader());
-    isBundleOverdue = intake.pollWatches(lane.isCongested(), chain.getRoot().height());
+    tree.setLeader(engine.getLeader());
+    isBundleOverdue = watch.poll(engine.getLeader(), lane.isCongested(), chain.getRoot().height());
     engine.poll();
   }
 
@@ -101,19 +114,14 @@ final class LaneValidator extends TierHost {
     for (HeldBatch batch : chain.getPath(reportedHeight, tip)) {
       reportedHeight = batch.getRef().height();
       engine.onCommitted(batch.proposal());
-      intake.onCommitted(batch);
+      watch.onCommitted(batch);
     }
   }
 
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    if (message instanceof EngineMessage.Propose(Proposal proposal, ViewCertificate certificate)) {
-      context
-          .outbox()
-          .multicast(
-              members,
-              new PeerMessage.BatchDelivery(
-                  proposal, certificate, false, proposedBody.getEncoding()));
+    if (message instanceof EngineMessage.Propose propose) {
+      tree.sendProposal(members, propose, proposedBody.getEncoding());
     } else {
       super.multicast(members, message);
     }

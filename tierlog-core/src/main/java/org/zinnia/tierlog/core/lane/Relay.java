@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -24,10 +25,12 @@ public final class Relay {
   private static final int MISS_SCORE = 8;
 
   private static final int MAX_SCORE = 4 * MISS_SCORE;
+  private static final int MIN_REGIONAL_SUBSTITUTES = 4;
 
   private final ReplicaContext context;
   private final Epoch epoch;
   private final ValidatorSet committee;
+  private final IntSupplier topLayerLeader;
   private final SequencedSet<Integer> subscribers = new LinkedHashSet<>();
   private final Deadline supplierSilence;
   private final Deadline nextMove;
@@ -38,9 +41,11 @@ public final class Relay {
   private int supplier;
 
   private int score;
+  private boolean isPaused;
 
-  Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee) {
+  Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee, IntSupplier topLayerLeader) {
     this.context = context;
+    this.topLayerLeader = topLayerLeader;
     this.epoch = epoch;
     this.committee = committee;
     this.supplierSilence = context.createDeadline();
@@ -63,7 +68,11 @@ public final class Relay {
    * Returns who supplies {@code member}, which is outside {@code committee}, as an epoch starts.
    */
   public static int getFirstSupplier(Epoch epoch, ValidatorSet committee, int member) {
-    return getDefaultSupplier(epoch, committee, member, committee.getLeader(View.FIRST));
+    return getDefaultSupplier(
+        epoch,
+        committee,
+        member,
+        List.of(committee.getLeader(View.FIRST), epoch.getValidators().getLeader(View.FIRST)));
   }
 
   /** Returns the slot of {@code member} in its own committee. */
@@ -72,15 +81,24 @@ public final class Relay {
   }
 
   /**
-   * The leader already uploads to its whole committee, so its slot's subscribers go to different
-   * other slots.
+   * The {@code leaders} of the lane and of tier 2 have enough to upload, so the subscribers of
+   * their slots are spread over the other slots, in their own region if that has enough.
    */
   private static int getDefaultSupplier(
-      Epoch epoch, ValidatorSet committee, int member, int leader) {
-    int size = committee.getSize();
-    int slot = getSlot(epoch, member) % size;
-    int offset = committee.getIndex(leader) == slot ? 1 + epoch.getLane(member) % (size - 1) : 0;
-    return committee.getMembers().get((slot + offset) % size);
+      Epoch epoch, ValidatorSet committee, int member, List<Integer> leaders) {
+    int supplier = committee.getMembers().get(getSlot(epoch, member) % committee.getSize());
+    if (!leaders.contains(supplier)) {
+      return supplier;
+    }
+    String region = epoch.getConfiguration().getMember(member).region();
+    List<Integer> others =
+        committee.getMembers().stream().filter(other -> !leaders.contains(other)).toList();
+    List<Integer> near =
+        others.stream()
+            .filter(other -> epoch.getConfiguration().getMember(other).region().equals(region))
+            .toList();
+    List<Integer> substitutes = near.size() >= MIN_REGIONAL_SUBSTITUTES ? near : others;
+    return substitutes.get(epoch.getLane(member) % substitutes.size());
   }
 
   /**
@@ -114,7 +132,14 @@ public final class Relay {
     deferred.add(message);
   }
 
-  void poll() {
+  /**
+   * A replica that {@code isCatchingUp} cannot use the newest batches, and has no time for them.
+   */
+  void poll(boolean isCatchingUp) {
+    if (supplier >= 0 && isPaused != isCatchingUp) {
+      isPaused = isCatchingUp;
+      sendSubscription(supplier, !isPaused);
+    }
     if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
       flush();
     }
@@ -150,8 +175,9 @@ public final class Relay {
     Parameters parameters = epoch.getParameters();
     supplierSilence.restart(2L * parameters.roundTripMs() + parameters.laneIntervalMs());
     score = Math.max(0, score - 1);
-    if (supplier == leader) {
-      moveTo(getDefaultSupplier(epoch, committee, context.getSelf(), leader));
+    List<Integer> leaders = List.of(leader, topLayerLeader.getAsInt());
+    if (leaders.contains(supplier)) {
+      moveTo(getDefaultSupplier(epoch, committee, context.getSelf(), leaders));
     }
   }
 
@@ -161,7 +187,7 @@ public final class Relay {
    */
   void onPulled(int member) {
     score += MISS_SCORE;
-    if (supplier >= 0 && (supplierSilence.hasExpired() || score >= MAX_SCORE)) {
+    if (supplierSilence.hasExpired() || score >= MAX_SCORE) {
       moveTo(member);
     }
   }

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.core.message;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -94,10 +93,7 @@ public final class MessageReader {
     EngineId engine = message.engine();
     boolean isValid =
         switch (message) {
-          case PeerMessage.Agreement(EngineMessage.Propose _),
-              PeerMessage.BlockRequest _,
-              PeerMessage.EvidenceReport _ ->
-              engine.isTopLayer();
+          case PeerMessage.BlockRequest _, PeerMessage.EvidenceReport _ -> engine.isTopLayer();
           case PeerMessage.Agreement _ -> true;
           case PeerMessage.BlockResponse response ->
               engine.isTopLayer()

@@ -34,13 +34,21 @@ public sealed interface PeerMessage extends Encodable {
   }
 
   /**
-   * A message of either tier's engine. A lane's proposals travel as a {@link BatchDelivery}
-   * instead.
+   * A message of either tier's engine. A lane's proposal is a {@link BatchDelivery} unless it goes
+   * without its body.
    */
   record Agreement(EngineMessage message) implements Scoped {
     @Override
     public EngineId engine() {
       return message.getEngine();
+    }
+
+    /** A lane's proposals share one connection, so that they stay in order. */
+    @Override
+    public TrafficClass getTrafficClass() {
+      return message instanceof EngineMessage.Propose && !engine().isTopLayer()
+          ? TrafficClass.BULK
+          : TrafficClass.CONTROL;
     }
   }
 

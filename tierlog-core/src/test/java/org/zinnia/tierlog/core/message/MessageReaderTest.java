@@ -137,7 +137,6 @@ class MessageReaderTest {
   @Test
   void aMessageForTheWrongTierOrAnAbsentLaneIsMalformed() {
     List.of(
-            new Agreement(new Propose(batch, null)),
             new BatchDelivery(block, null, false, Bytes.EMPTY),
             new BlockRequest(LANE, 0, ref),
             new BlockResponse(TOP_LAYER, List.of(batch), null),

@@ -1,0 +1,78 @@
+package org.zinnia.tierlog.core.lane;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+
+/**
+ * How long a replica waits for the relay to deliver a missing batch, before it pulls it. Pulling
+ * what is merely queued doubles the traffic just when replicas are busiest. So the delay doubles
+ * after a pull that the relay outran, and returns to its minimum after one that helped.
+ */
+final class PullDelay {
+  private static final int MAX_DELAY_TIMEOUTS = 2;
+
+  /** The delay halves after this many base timeouts in which the relay outran no pull. */
+  private static final int HALF_LIFE_TIMEOUTS = 8;
+
+  private final long minDelayMs;
+  private final long timeoutMs;
+  private final Deadline deadline;
+  private final Deadline nextDecay;
+
+  private long delayMs;
+
+  /** The batch that has been missing the longest. */
+  private @Nullable ProposalRef awaited;
+
+  /** In the current answer: the batches that were new, less those that the relay had delivered. */
+  private int answerBenefit;
+
+  /** Whether the last answer helped, and something has been missing ever since. */
+  private boolean isRelayBehind;
+
+  PullDelay(ReplicaContext context, Parameters parameters) {
+    this.minDelayMs = parameters.roundTripMs() / 2L + parameters.laneIntervalMs();
+    this.timeoutMs = parameters.laneTimeoutMs();
+    this.deadline = context.createDeadline();
+    this.nextDecay = context.createDeadline();
+    this.delayMs = minDelayMs;
+  }
+
+  /** Returns whether it is time to pull. Called in each poll in which a batch is missing. */
+  boolean hasExpired(ProposalRef missing, LaneChain chain) {
+    if (awaited == null || chain.hasReached(awaited)) {
+      if (nextDecay.restartIfExpired(HALF_LIFE_TIMEOUTS * timeoutMs)) {
+        delayMs = Math.max(minDelayMs, delayMs / 2);
+      }
+      awaited = missing;
+      deadline.restart(delayMs);
+    }
+    return isRelayBehind || deadline.hasExpired();
+  }
+
+  /** Reports that nothing is missing. */
+  void reset() {
+    awaited = null;
+    isRelayBehind = false;
+  }
+
+  /** Reports a pulled batch, and whether the relay had delivered it first. */
+  void onPulled(boolean wasRelayed) {
+    answerBenefit += wasRelayed ? -1 : 1;
+  }
+
+  void onAnswerEnd() {
+    if (answerBenefit > 0) {
+      delayMs = minDelayMs;
+      isRelayBehind = awaited != null;
+    } else if (answerBenefit < 0) {
+      delayMs = Math.min(2 * delayMs, MAX_DELAY_TIMEOUTS * timeoutMs);
+      isRelayBehind = false;
+      nextDecay.restart(HALF_LIFE_TIMEOUTS * timeoutMs);
+    }
+    answerBenefit = 0;
+  }
+}
