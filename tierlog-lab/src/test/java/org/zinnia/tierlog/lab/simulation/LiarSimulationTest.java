@@ -28,6 +28,7 @@ import org.zinnia.tierlog.lab.simulation.LiarPlan.Placement;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -206,7 +207,10 @@ class LiarSimulationTest {
     assertThat(result.listEvidence()).hasSize(1);
   }
 
-  /** A run in which the reshuffle corrupts the same lane again proves nothing, and is replaced. */
+  /**
+   * A run proves nothing, and is replaced, if the reshuffle corrupts the same lane again or gives
+   * it no stream.
+   */
   @Test
   void nextEpochRestoresASuspendedLane() {
     assertThat(LongStream.range(SEED, SEED + 10).filter(this::checkLaneIsRestored).limit(3))
@@ -221,7 +225,15 @@ class LiarSimulationTest {
     EngineId suspended = result.listEvidence().getFirst().getEngine();
 
     assertThat(suspended.epoch()).isZero();
-    if (simulation.getCluster().isCorrupted(new EngineId(1, suspended.lane()))) {
+    Epoch next = simulation.getCluster().getEpoch(1);
+    boolean hasStream =
+        simulation.getCluster().getClients().stream()
+            .map(SimulatedClient::getStream)
+            .anyMatch(
+                stream ->
+                    (next.getLane(stream.member()) + stream.stream()) % next.getLaneCount()
+                        == suspended.lane());
+    if (!hasStream || simulation.getCluster().isCorrupted(new EngineId(1, suspended.lane()))) {
       return false;
     }
     assertThat(
