@@ -49,6 +49,10 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
     return report.exitCode();
   }
 
+  static Throwable findRootCause(Throwable exception) {
+    return exception.getCause() == null ? exception : findRootCause(exception.getCause());
+  }
+
   private static Throwable unwrapException(Throwable exception) {
     boolean isWrapper =
         exception instanceof UncheckedIOException

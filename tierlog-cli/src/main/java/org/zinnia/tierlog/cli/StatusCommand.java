@@ -78,7 +78,9 @@ final class StatusCommand implements Callable<Integer> {
       // A replica without an answer is listed as unreachable.
       if (answers.isEmpty()) {
         throw new IOException(
-            "none of the %d replicas answered: %s".formatted(members.size(), e.getCause()), e);
+            "none of the %d replicas answered: %s"
+                .formatted(members.size(), ErrorReporter.findRootCause(e).getMessage()),
+            e);
       }
     }
     return answers;
