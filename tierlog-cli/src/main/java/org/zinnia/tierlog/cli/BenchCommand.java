@@ -31,10 +31,16 @@ import picocli.CommandLine.Parameters;
       "   or: tierlog bench --lab DIR --trace FILE [OPTIONS]",
       "   or: tierlog bench merge FILE... [--json]",
       "   or: tierlog bench stages --lab DIR [--json]",
+      "   or: tierlog bench operations --lab DIR [OPTIONS]",
       "   or: tierlog bench ingest [OPTIONS]"
     },
     sortOptions = false,
-    subcommands = {BenchCommand.Merge.class, BenchIngestCommand.class, BenchStagesCommand.class})
+    subcommands = {
+      BenchCommand.Merge.class,
+      BenchIngestCommand.class,
+      BenchOperationsCommand.class,
+      BenchStagesCommand.class
+    })
 final class BenchCommand implements Callable<Integer> {
   /** Catches a time in milliseconds, for which the run would wait for millennia. */
   private static final long MAX_START_DELAY_S = 24 * 3600;
