@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Balance;
@@ -173,7 +175,12 @@ final class ReadCommand implements Callable<Integer> {
     PrintWriter out = output.getOut();
     if (!output.isJson) {
       out.println(CSV_HEADER);
-      readEntries(client, startIndex, maxCount, row -> out.println(row.formatCsv()), out::flush);
+      readEntries(
+          client,
+          startIndex,
+          maxCount,
+          row -> out.append(row.formatCsv()).append('\n'),
+          out::flush);
       return;
     }
     try (JsonGenerator json =
@@ -194,23 +201,27 @@ final class ReadCommand implements Callable<Integer> {
       Consumer<Row> printRow,
       Runnable flush) {
     try (LogFollower follower = client.follow(startIndex)) {
-      long printedCount = 0;
+      LongFunction<CompletableFuture<LogPage>> fetchPage =
+          offset ->
+              isFollowing
+                  ? follower.readNextPage()
+                  : client.readRange(
+                      startIndex + offset, Math.clamp(maxCount - offset, 1, Integer.MAX_VALUE));
+      long readCount = 0;
+      CompletableFuture<LogPage> nextPage = fetchPage.apply(0);
       // An error on standard output means that the reading end of a pipe has closed.
-      while (printedCount < maxCount && !System.out.checkError()) {
-        int remainingCount = Math.clamp(maxCount - printedCount, 1, Integer.MAX_VALUE);
-        LogPage page =
-            (isFollowing
-                    ? follower.readNextPage()
-                    : client.readRange(startIndex + printedCount, remainingCount))
-                .join();
+      while (nextPage != null && !System.out.checkError()) {
+        LogPage page = nextPage.join();
         List<LogEntry> entries =
-            page.entries().subList(0, Math.min(remainingCount, page.entries().size()));
+            page.entries().subList(0, (int) Math.min(maxCount - readCount, page.entries().size()));
+        readCount += entries.size();
+        boolean isLast =
+            readCount == maxCount
+                || (!isFollowing && startIndex + readCount >= page.checkpoint().logSize());
+        // The next page is fetched and verified while this one is printed.
+        nextPage = isLast ? null : fetchPage.apply(readCount);
         entries.forEach(entry -> printRow.accept(new Row(entry)));
         flush.run();
-        printedCount += entries.size();
-        if (!isFollowing && startIndex + printedCount >= page.checkpoint().logSize()) {
-          return;
-        }
       }
     }
   }

@@ -199,8 +199,8 @@ final class Batcher {
 
   /**
    * Takes the stream with the fewest bundles in flight: a quiet member stays on one stream, a busy
-   * one rotates over all, and a stream on a stalled lane gets less. The draft is sealed one linger
-   * period after the previous one, which after an idle period is at once.
+   * one rotates over all, and a stream on a stalled lane gets less. The draft lingers only while
+   * another bundle is in flight, or was sealed less than one linger period ago.
    */
   private Draft openNextDraft() {
     Checks.checkState(!streams.isEmpty(), "the client has no streams, so it can only read");
@@ -214,7 +214,9 @@ final class Batcher {
     RetryToken firstToken = new RetryToken(firstId, writerId);
     Draft draft = new Draft(best.getValue(), firstToken);
     openDraft = draft;
-    cluster.scheduleTask(nextSealMs - ClusterAccess.getNowMs(), () -> sealIfDue(firstToken));
+    cluster.scheduleTask(
+        unresolvedBundleCount > 0 ? lingerMs : nextSealMs - draft.openedMs,
+        () -> sealIfDue(firstToken));
     return draft;
   }
 

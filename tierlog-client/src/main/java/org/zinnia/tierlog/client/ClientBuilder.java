@@ -8,8 +8,11 @@ import org.zinnia.tierlog.protocol.Limits;
 
 /** The settings of one client. The defaults suit a member's only submitting process. */
 public final class ClientBuilder {
-  private static final long DEFAULT_MAX_BUFFERED_BYTES = 64 << 20;
+  private static final long DEFAULT_MAX_BUFFERED_BYTES = 128 << 20;
   private static final long DEFAULT_READ_TIMEOUT_MS = 30_000;
+
+  /** An entry replica sends a stream at half of the rate that a lane can carry. */
+  private static final int MIN_DEFAULT_STREAM_COUNT = 2;
 
   private final ClientContext context;
   private final Credentials credentials;
@@ -22,13 +25,13 @@ public final class ClientBuilder {
   ClientBuilder(ClientContext context, Credentials credentials) {
     this.context = context;
     this.credentials = credentials;
-    this.streamCount = context.getGenesis().committeeCount();
+    this.streamCount = Math.max(MIN_DEFAULT_STREAM_COUNT, context.getGenesis().committeeCount());
   }
 
   /**
    * Sets the streams that the client writes, which no other running client may write. With one
    * stream, the log keeps the order of submission; with none, the client only reads. The default is
-   * one stream for each lane, from stream 0.
+   * one stream for each lane, but at least two, from stream 0.
    */
   public ClientBuilder setStreams(int firstStream, int streamCount) {
     Checks.checkRange("stream", firstStream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
@@ -38,7 +41,7 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Limits the memory of instructions that have no receipt yet. The default is 64 MiB. */
+  /** Limits the memory of instructions that have no receipt yet. The default is 128 MiB. */
   public ClientBuilder setMaxBufferedBytes(long maxBufferedBytes) {
     Checks.checkRange(
         "maxBufferedBytes", maxBufferedBytes, Limits.MAX_BUNDLE_BYTES, Limits.MAX_COUNTER);

@@ -2,18 +2,15 @@ package org.zinnia.tierlog.client;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
-import org.zinnia.tierlog.protocol.merkle.MerkleTree;
-import org.zinnia.tierlog.protocol.proof.InstructionProof;
-import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 
 /** A signed bundle, and the receipts that its instructions wait for. */
@@ -72,49 +69,72 @@ final class PendingBundle {
     return hasConflict;
   }
 
-  /** Returns the first identifier from {@code sequence} on that has no result yet. */
-  Optional<InstructionId> findUnresolved(long sequence) {
-    int position = unresolved.nextSetBit((int) Math.max(0, sequence - header.firstSequence()));
-    return position < 0 ? Optional.empty() : Optional.of(createId(position));
+  int getUnresolvedCount() {
+    return unresolved.cardinality();
+  }
+
+  /** Lists up to {@code maxCount} identifiers without a result, at least {@code stride} apart. */
+  List<InstructionId> listUnresolved(int stride, int maxCount) {
+    return IntStream.iterate(
+            unresolved.nextSetBit(0),
+            position -> position >= 0,
+            position -> unresolved.nextSetBit(position + stride))
+        .limit(maxCount)
+        .mapToObj(position -> new InstructionId(header.stream(), header.firstSequence() + position))
+        .toList();
   }
 
   /**
-   * Verifies that this very bundle is in the log, once, and gives each instruction of the run its
-   * receipt. Returns false if all of them had one.
+   * Verifies that this very bundle is in the log, and gives each instruction of the run its
+   * receipt.
    */
-  boolean resolveRun(RunProof proof, Receipt.Evidence evidence) {
-    Run run = proof.run();
-    InvalidProofException.checkProof(
-        run.bundle().equals(header), "the proof is of %s, expected %s", run.bundle(), header);
-    proof.verify(evidence.getCheckpoint());
-    boolean isProgress = unresolved.nextSetBit(run.skippedCount()) >= 0;
-    ProofSource source = new ProofSource(bundle, proof);
-    for (int i = run.skippedCount(); i < header.instructionCount(); i++) {
-      int position = i;
-      if (markResolved(position)) {
-        long index = run.firstIndex() + position - run.skippedCount();
-        LogEntry entry = new LogEntry(index, createId(position), bundle.getInstruction(position));
-        receipts
-            .get(position)
-            .complete(
-                new Receipt(
-                    entry, header.writerId(), evidence, () -> source.createProof(position)));
-      }
-    }
-    return isProgress;
+  void resolveOwnRun(RunProof proof, Receipt.Evidence evidence) {
+    OrderedRun ordered = new OrderedRun(bundle, header, proof, evidence);
+    forEachUnresolved(
+        ordered.getRun(), sequence -> completeReceipt(ordered.createReceipt(sequence), false));
+  }
+
+  /** Takes a run of the same stream, from another bundle. */
+  void resolveOtherRun(OrderedRun ordered) {
+    forEachUnresolved(
+        ordered.getRun(), sequence -> resolveInstruction(ordered.createReceipt(sequence)));
   }
 
   /**
    * Takes the verified receipt of one of this bundle's identifiers, which another bundle ordered.
    */
   void resolveInstruction(Receipt receipt) {
-    int position = (int) (receipt.getId().sequence() - header.firstSequence());
-    boolean isConflict =
+    completeReceipt(
+        receipt,
         receipt.getRetryToken().writerId() != header.writerId()
-            || !receipt.getInstruction().equals(bundle.getInstruction(position));
-    hasConflict |= isConflict;
-    if (!markResolved(position)) {
+            || !receipt.getInstruction().equals(bundle.getInstruction(getPosition(receipt))));
+  }
+
+  void fail(Throwable error) {
+    receipts.forEach(receipt -> receipt.completeExceptionally(error));
+  }
+
+  private void forEachUnresolved(Run run, LongConsumer action) {
+    long endSequence = Math.min(run.bundle().getEndSequence(), header.getEndSequence());
+    for (long sequence = Math.max(run.getFirstSequence(), header.firstSequence());
+        sequence < endSequence;
+        sequence++) {
+      if (unresolved.get((int) (sequence - header.firstSequence()))) {
+        action.accept(sequence);
+      }
+    }
+  }
+
+  /** Frees the buffer before the last receipt completes, so that its callback can submit again. */
+  private void completeReceipt(Receipt receipt, boolean isConflict) {
+    int position = getPosition(receipt);
+    if (!unresolved.get(position)) {
       return;
+    }
+    hasConflict |= isConflict;
+    unresolved.clear(position);
+    if (unresolved.isEmpty()) {
+      onResolved.accept(this);
     }
     if (isConflict) {
       receipts.get(position).completeExceptionally(new ConflictException(receipt));
@@ -123,43 +143,7 @@ final class PendingBundle {
     }
   }
 
-  void fail(Throwable error) {
-    receipts.forEach(receipt -> receipt.completeExceptionally(error));
-  }
-
-  /** Frees the buffer before the last receipt completes, so that its callback can submit again. */
-  private boolean markResolved(int position) {
-    if (!unresolved.get(position)) {
-      return false;
-    }
-    unresolved.clear(position);
-    if (unresolved.isEmpty()) {
-      onResolved.accept(this);
-    }
-    return true;
-  }
-
-  private InstructionId createId(int position) {
-    return new InstructionId(header.stream(), header.firstSequence() + position);
-  }
-
-  /** Builds the bundle's tree when the first of its receipts is exported. Thread-safe. */
-  private static final class ProofSource {
-    private final Bundle bundle;
-    private final RunProof runProof;
-    private @Nullable MerkleTree tree;
-
-    ProofSource(Bundle bundle, RunProof runProof) {
-      this.bundle = bundle;
-      this.runProof = runProof;
-    }
-
-    synchronized InstructionProof createProof(int position) {
-      if (tree == null) {
-        tree = InstructionProof.createTree(bundle);
-      }
-      return new InstructionProof(
-          bundle.getInstruction(position), tree.proveLeaf(position), runProof);
-    }
+  private int getPosition(Receipt receipt) {
+    return (int) (receipt.getId().sequence() - header.firstSequence());
   }
 }

@@ -72,6 +72,10 @@ public final class Receipt {
     return evidence.getCheckpoint();
   }
 
+  InstructionProof getProof() {
+    return proof.get();
+  }
+
   /** Returns the self-contained form, for a third party. */
   public ReceiptFile toFile() {
     return new ReceiptFile(
@@ -79,7 +83,7 @@ public final class Receipt {
         entry.id(),
         entry.index(),
         Hash.compute(entry.instruction()),
-        proof.get(),
+        getProof(),
         evidence.saved(),
         evidence.boundaries());
   }

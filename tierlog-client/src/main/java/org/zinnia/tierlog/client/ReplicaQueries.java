@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
+import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -47,22 +48,45 @@ final class ReplicaQueries {
 
   /** Returns empty if the replica says, without proof, that the identifier is not in its log. */
   CompletableFuture<Optional<Receipt>> lookUp(Attempt attempt, InstructionId id) {
+    return lookUp(attempt, id, false, (response, evidence) -> verifyLookUp(response, evidence, id));
+  }
+
+  /** Like {@link #lookUp}, for the whole run that holds the identifier. */
+  CompletableFuture<Optional<OrderedRun>> lookUpRun(Attempt attempt, InstructionId id) {
+    return lookUp(
+        attempt,
+        id,
+        true,
+        (response, evidence) -> {
+          RunProof proof = verifyLookUp(response, evidence, id).getProof().runProof();
+          Bundle bundle = WireBytes.decodeField(response.getBundle(), Bundle::decode);
+          return new OrderedRun(bundle, bundle.computeHeader(), proof, evidence);
+        });
+  }
+
+  private <T> CompletableFuture<Optional<T>> lookUp(
+      Attempt attempt,
+      InstructionId id,
+      boolean includesBundle,
+      BiFunction<LookUpResponse, Receipt.Evidence, T> verifyAnswer) {
     LookUpRequest request =
         LookUpRequest.newBuilder()
             .setMember(id.member())
             .setStream(id.stream())
             .setSequence(id.sequence())
+            .setIncludeBundle(includesBundle)
             .setMinIndex(attempt.minIndex())
             .build();
     return callReplica(attempt, LogGrpc.getLookUpMethod(), request)
         .thenCompose(
             response ->
                 response.getInstructionProof().isEmpty()
-                    ? CompletableFuture.completedFuture(Optional.<Receipt>empty())
+                    ? CompletableFuture.completedFuture(Optional.<T>empty())
                     : cluster
                         .verifySaved(
                             attempt.replica(), response.getSavedCheckpoint(), attempt.minIndex())
-                        .thenApply(evidence -> Optional.of(verifyLookUp(response, evidence, id))));
+                        .thenApply(
+                            evidence -> Optional.of(verifyAnswer.apply(response, evidence))));
   }
 
   private static Receipt verifyLookUp(

@@ -5,8 +5,6 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +22,11 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
  * One Submit call to one replica: it sends from a queue, and verifies the results into that queue.
  */
 final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
-  private static final int MAX_LOOK_UPS_IN_PROGRESS = 48;
-
   /** Keeps a replica that refuses with no delay from causing a busy loop. */
   private static final int MIN_RETRY_DELAY_MS = 5;
 
   private final ClusterAccess cluster;
-  private final ReplicaQueries queries;
+  private final LookUpResolver resolver;
   private final SendQueue queue;
   private final SendCursor cursor;
   private final int replica;
@@ -38,10 +34,6 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
   private final Consumer<SubmitCall> onProgress;
   private final ClientCall<SubmitRequest, SubmitResponse> grpcCall;
 
-  /** For each bundle whose identifiers other bundles ordered: the next sequence to look up. */
-  private final LinkedHashMap<Long, Long> lookUpCursors = new LinkedHashMap<>();
-
-  private int lookUpCount;
   private boolean isSending = true;
   private boolean isPacingTimerSet;
 
@@ -53,7 +45,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
       Consumer<SubmitCall> onProgress) {
     this.onProgress = onProgress;
     this.cluster = cluster;
-    this.queries = new ReplicaQueries(cluster);
+    this.resolver = new LookUpResolver(cluster, queue, replica, this::removeBundle, this::fail);
     this.queue = queue;
     this.cursor =
         new SendCursor(
@@ -107,7 +99,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
 
   void cancel() {
     isSending = false;
-    lookUpCursors.clear();
+    resolver.cancel();
     grpcCall.cancel("the client has moved or closed", null);
   }
 
@@ -128,7 +120,6 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
         evidence,
         verified -> {
           response.getResultsList().forEach(result -> applyResult(result, verified));
-          startLookUps();
           grpcCall.request(1);
         },
         this::fail);
@@ -150,19 +141,17 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     }
     switch (result.getResultCase()) {
       case ORDERED -> {
-        boolean isProgress =
-            bundle.resolveRun(
-                WireBytes.decodeField(result.getOrdered(), RunProof::decode),
-                evidence.orElseThrow(
-                    () -> new InvalidProofException("an ordered result has no saved checkpoint")));
-        if (isProgress) {
-          recordProgress(requestId, bundle);
-        }
-        if (!bundle.isResolved()) {
-          lookUpCursors.putIfAbsent(requestId, 0L);
+        bundle.resolveOwnRun(
+            WireBytes.decodeField(result.getOrdered(), RunProof::decode),
+            evidence.orElseThrow(
+                () -> new InvalidProofException("an ordered result has no saved checkpoint")));
+        if (bundle.isResolved()) {
+          removeBundle(requestId);
+        } else {
+          resolver.addBundle(requestId);
         }
       }
-      case SUPERSEDED -> lookUpCursors.putIfAbsent(requestId, 0L);
+      case SUPERSEDED -> resolver.addBundle(requestId);
       case REFUSED -> {
         if (isSending) {
           long delayMs =
@@ -181,45 +170,9 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     }
   }
 
-  private void recordProgress(long requestId, PendingBundle bundle) {
-    if (bundle.isResolved()) {
-      queue.removeBundle(requestId, ClusterAccess.getNowMs());
-    }
+  private void removeBundle(long requestId) {
+    queue.removeBundle(requestId, ClusterAccess.getNowMs());
     onProgress.accept(this);
-  }
-
-  private void startLookUps() {
-    while (lookUpCount < MAX_LOOK_UPS_IN_PROGRESS && !lookUpCursors.isEmpty()) {
-      Map.Entry<Long, Long> lookUpCursor = lookUpCursors.firstEntry();
-      long requestId = lookUpCursor.getKey();
-      PendingBundle bundle = queue.findBundle(requestId);
-      InstructionId id =
-          bundle == null ? null : bundle.findUnresolved(lookUpCursor.getValue()).orElse(null);
-      if (bundle == null || id == null) {
-        lookUpCursors.remove(requestId);
-      } else {
-        lookUpCursors.put(requestId, id.sequence() + 1);
-        startLookUp(requestId, bundle, id);
-      }
-    }
-  }
-
-  /** Asks the replica that said that the identifier is ordered, so it cannot answer "not found". */
-  private void startLookUp(long requestId, PendingBundle bundle, InstructionId id) {
-    lookUpCount++;
-    cluster.handleResult(
-        queries.lookUp(new ReplicaQueries.Attempt(replica, 0, cluster.getStallTimeoutMs()), id),
-        receipt -> {
-          bundle.resolveInstruction(
-              receipt.orElseThrow(
-                  () ->
-                      new InvalidProofException(
-                          "the replica reported " + id + " as ordered, but has no proof")));
-          recordProgress(requestId, bundle);
-          lookUpCount--;
-          startLookUps();
-        },
-        this::fail);
   }
 
   private void fail(Throwable error) {

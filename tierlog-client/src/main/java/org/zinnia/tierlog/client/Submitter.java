@@ -42,6 +42,7 @@ final class Submitter {
 
   private boolean isSelecting;
   private boolean isTimerSet;
+  private boolean isClosed;
 
   Submitter(ClusterAccess cluster, ReplicaRoute route) {
     this.cluster = cluster;
@@ -60,12 +61,13 @@ final class Submitter {
   }
 
   void close() {
+    isClosed = true;
     calls.forEach(SubmitCall::cancel);
     queue.failBundles(TierlogException.createClosed());
   }
 
   private void sendBundles() {
-    if (queue.isEmpty()) {
+    if (isClosed || queue.isEmpty()) {
       return;
     }
     if (roundCount > 0) {

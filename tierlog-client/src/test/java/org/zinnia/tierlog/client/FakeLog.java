@@ -229,12 +229,14 @@ public final class FakeLog {
 
     Optional<InstructionProof> proveInstruction(StreamId stream, long sequence) {
       return proveRun(stream, sequence)
-          .map(
-              proof -> {
-                List<OrderedRun> block = blocks.get((int) proof.blockPath().index());
-                return InstructionProof.create(
-                    block.get((int) proof.runPath().index()).bundle(), sequence, proof);
-              });
+          .map(proof -> InstructionProof.create(getBundle(proof), sequence, proof));
+    }
+
+    Bundle getBundle(RunProof proof) {
+      return blocks
+          .get((int) proof.blockPath().index())
+          .get((int) proof.runPath().index())
+          .bundle();
     }
 
     List<BlockSlice> sliceRange(long firstIndex, long endIndex) {

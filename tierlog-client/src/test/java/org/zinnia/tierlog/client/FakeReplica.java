@@ -62,6 +62,8 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     REPEATED_REPLY,
     MIXED_COMMITTEES,
     ALTERED_PAYLOAD,
+    /** Alters only the bundle that accompanies the valid proof of a look-up. */
+    ALTERED_BUNDLE,
     /** Answers with a valid proof of something that was not asked for. */
     WRONG_SUBJECT,
     /** Says that each bundle is superseded without ordering it. */
@@ -173,6 +175,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
                       LookUpResponse.newBuilder()
                           .setSavedCheckpoint(createSaved(snapshot))
                           .setInstructionProof(WireBytes.encodeField(proof))
+                          .setBundle(
+                              request.getIncludeBundle()
+                                  ? encodeBundle(snapshot.getBundle(proof.runProof()))
+                                  : ByteString.EMPTY)
                           .build())
               .orElse(LookUpResponse.getDefaultInstance());
         });
@@ -355,9 +361,17 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     return new BlockSlice(firstIndex, parts, slice.runsPath(), slice.blockPath());
   }
 
+  private ByteString encodeBundle(Bundle bundle) {
+    Bytes encoding = bundle.toBytes();
+    return ByteString.copyFrom(
+        (behavior == Behavior.ALTERED_BUNDLE ? flipLastBit(encoding) : encoding).toArray());
+  }
+
+  private static Bytes flipLastBit(Bytes bytes) {
+    return CodecAssertions.flipBit(bytes, bytes.getLength() * Byte.SIZE - 1);
+  }
+
   private Bytes falsifyPayload(Bytes payload) {
-    return behavior == Behavior.ALTERED_PAYLOAD
-        ? CodecAssertions.flipBit(payload, payload.getLength() * Byte.SIZE - 1)
-        : payload;
+    return behavior == Behavior.ALTERED_PAYLOAD ? flipLastBit(payload) : payload;
   }
 }

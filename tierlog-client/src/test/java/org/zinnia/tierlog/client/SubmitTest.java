@@ -184,6 +184,60 @@ class SubmitTest extends ClientTestBase {
   }
 
   @Test
+  void retriesOfSavedInstructionsNeedFewLookUps() throws Exception {
+    for (int first = 0; first < 1200; first += 300) {
+      cluster.commitBundle(
+          "0:0:" + first,
+          IntStream.range(first, first + 300).mapToObj(i -> "a" + i).toArray(String[]::new));
+    }
+    TierlogClient client = connectFifoClient();
+    RetryToken first = FakeCluster.createToken("0:0:0");
+
+    List<CompletableFuture<Receipt>> receipts =
+        IntStream.range(0, 1100)
+            .mapToObj(
+                i ->
+                    client.retry(
+                        first.advanceSequence(i), Bytes.encodeUtf8(i == 700 ? "other" : "a" + i)))
+            .toList();
+
+    for (int i = 0; i < receipts.size(); i++) {
+      if (i != 700) {
+        assertThat(receipts.get(i).get().getIndex()).isEqualTo(i);
+      }
+    }
+    assertThatThrownBy(receipts.get(700)::get).hasCauseInstanceOf(ConflictException.class);
+    assertThat(
+            context.getVerifier().verifyReceipt(receipts.get(444).get().toFile()).getInstruction())
+        .isEqualTo(Bytes.encodeUtf8("a444"));
+    assertThat(
+            IntStream.range(0, FakeCluster.MEMBER_COUNT)
+                .map(member -> cluster.getReplica(member).readCount.get())
+                .sum())
+        .isLessThan(receipts.size() / 2);
+  }
+
+  @Test
+  void alteredBundleInALookUpCausesNoFalseConflict() throws Exception {
+    TierlogClient client = connectFifoClient();
+    RetryToken next = saveText(client, "first").getRetryToken().advanceSequence(1);
+    cluster
+        .getLog()
+        .commitBlock(
+            List.of(
+                cluster.createBundle(next, "a"),
+                cluster.createBundle(next.advanceSequence(1), "b", "c")));
+    getOwnReplica().behavior = Behavior.ALTERED_BUNDLE;
+
+    List<Submission> submissions =
+        Stream.of("a", "b", "c").map(text -> client.submit(Bytes.encodeUtf8(text))).toList();
+
+    for (Submission submission : submissions) {
+      assertThat(submission.receipt().get().getIndex()).isEqualTo(submission.id().sequence());
+    }
+  }
+
+  @Test
   void partlyDuplicateBundleResolvesEachInstructionByItself() throws Exception {
     TierlogClient client = connectFifoClient();
     RetryToken next = saveText(client, "first").getRetryToken().advanceSequence(1);

@@ -17,7 +17,6 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
-import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 
 /**
@@ -63,13 +62,11 @@ public final class ProofBuilder {
     return located.createProof(log.proveBlock(located.height(), checkpoint.height()));
   }
 
-  /** Proves the instruction of {@code located} that has {@code sequence}. */
-  public InstructionProof proveInstruction(
-      LocatedRun located, long sequence, Checkpoint checkpoint) {
+  /** Reads the whole bundle of a run. */
+  public Bundle readBundle(LocatedRun located) {
     CommittedBlock block = blocks.getBlock(located.height()).getBlock();
     StoredRun run = block.runs().get(Math.toIntExact(located.runPath().index()));
-    Bundle bundle = new BlockContents(log, block).readBundle(run);
-    return InstructionProof.create(bundle, sequence, proveRun(located, checkpoint));
+    return new BlockContents(log, block).readBundle(run);
   }
 
   /**

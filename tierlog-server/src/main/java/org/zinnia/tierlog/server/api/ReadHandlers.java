@@ -32,11 +32,13 @@ import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
+import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
 
 /**
@@ -62,13 +64,20 @@ final class ReadHandlers {
       return LookUpResponse.getDefaultInstance();
     }
     SavedCheckpoint saved = scope.awaitSaved(found.get().height(), minIndex);
-    InstructionProof proof =
-        scope.readStore(
-            () -> proofs.proveInstruction(found.get(), sequence, saved.order().checkpoint()));
-    return LookUpResponse.newBuilder()
-        .setSavedCheckpoint(encodeField(saved))
-        .setInstructionProof(encodeField(proof))
-        .build();
+    return scope.readStore(
+        () -> {
+          Bundle bundle = proofs.readBundle(found.get());
+          RunProof runProof = proofs.proveRun(found.get(), saved.order().checkpoint());
+          return LookUpResponse.newBuilder()
+              .setSavedCheckpoint(encodeField(saved))
+              .setInstructionProof(encodeField(InstructionProof.create(bundle, sequence, runProof)))
+              // A copy, since the bundle keeps its whole batch reachable.
+              .setBundle(
+                  request.getIncludeBundle()
+                      ? ByteString.copyFrom(bundle.toBytes().asByteBuffer())
+                      : ByteString.EMPTY)
+              .build();
+        });
   }
 
   GetNextSequencesResponse getNextSequences(GetNextSequencesRequest request, Scope scope)

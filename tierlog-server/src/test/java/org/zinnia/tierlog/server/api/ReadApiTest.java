@@ -38,6 +38,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Run;
@@ -175,6 +176,13 @@ class ReadApiTest {
             .checkpoint());
     assertThat(proof.instruction()).isEqualTo(Bytes.encodeUtf8("third"));
     assertThat(proof.getIndex()).isEqualTo(5);
+    assertThat(response.get().getBundle()).isEmpty();
+    assertThat(
+            decodeField(
+                    stub.lookUp(request.toBuilder().setIncludeBundle(true).build()).getBundle(),
+                    Bundle::decode)
+                .computeHeader())
+        .isEqualTo(proof.runProof().run().bundle());
     assertThat(stub.lookUp(request.toBuilder().setSequence(3).build()))
         .isEqualTo(LookUpResponse.getDefaultInstance());
   }

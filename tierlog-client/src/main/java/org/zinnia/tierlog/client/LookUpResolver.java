@@ -1,0 +1,130 @@
+package org.zinnia.tierlog.client;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+
+/**
+ * Resolves bundles whose identifiers other bundles have ordered, by look-ups at the replica that
+ * said so. One answer covers a whole run. A bundle's first round of look-ups therefore asks for one
+ * identifier, and each later round spaces its identifiers by the length of the runs that it has
+ * seen.
+ */
+final class LookUpResolver {
+  private static final int MAX_LOOK_UPS_IN_PROGRESS = 48;
+
+  private final ClusterAccess cluster;
+  private final ReplicaQueries queries;
+  private final SendQueue queue;
+  private final ReplicaQueries.Attempt attempt;
+  private final LongConsumer onResolved;
+  private final Consumer<Throwable> onFailure;
+
+  /** The bundles that wait for their next round. */
+  private final SequencedMap<Long, Integer> stridesByRequestId = new LinkedHashMap<>();
+
+  private final Set<Long> requestIds = new HashSet<>();
+  private int lookUpCount;
+  private boolean isCancelled;
+
+  /** {@code onResolved} gets the request id of each bundle whose instructions all have a result. */
+  LookUpResolver(
+      ClusterAccess cluster,
+      SendQueue queue,
+      int replica,
+      LongConsumer onResolved,
+      Consumer<Throwable> onFailure) {
+    this.cluster = cluster;
+    this.queries = new ReplicaQueries(cluster);
+    this.queue = queue;
+    this.attempt = new ReplicaQueries.Attempt(replica, 0, cluster.getStallTimeoutMs());
+    this.onResolved = onResolved;
+    this.onFailure = onFailure;
+  }
+
+  void addBundle(long requestId) {
+    if (requestIds.add(requestId)) {
+      stridesByRequestId.put(requestId, Limits.MAX_BUNDLE_INSTRUCTIONS);
+      startRounds();
+    }
+  }
+
+  void cancel() {
+    isCancelled = true;
+  }
+
+  private void startRounds() {
+    while (!isCancelled
+        && lookUpCount < MAX_LOOK_UPS_IN_PROGRESS
+        && !stridesByRequestId.isEmpty()) {
+      Map.Entry<Long, Integer> next = stridesByRequestId.pollFirstEntry();
+      PendingBundle bundle = queue.findBundle(next.getKey());
+      if (bundle == null || bundle.isResolved()) {
+        requestIds.remove(next.getKey());
+      } else {
+        startRound(next.getKey(), bundle, next.getValue());
+      }
+    }
+  }
+
+  private void startRound(long requestId, PendingBundle bundle, int stride) {
+    List<InstructionId> ids = bundle.listUnresolved(stride, MAX_LOOK_UPS_IN_PROGRESS - lookUpCount);
+    lookUpCount += ids.size();
+    cluster.handleResult(
+        ids.stream()
+            .map(id -> lookUp(requestId, bundle, id))
+            .reduce((first, second) -> first.thenCombine(second, Math::max))
+            .orElseThrow(),
+        longestRunLength -> {
+          lookUpCount -= ids.size();
+          stridesByRequestId.put(requestId, longestRunLength);
+          startRounds();
+        },
+        onFailure);
+  }
+
+  /** Returns how many instructions the answer covered. */
+  private CompletableFuture<Integer> lookUp(
+      long requestId, PendingBundle bundle, InstructionId id) {
+    CompletableFuture<Integer> runLength =
+        bundle.getUnresolvedCount() == 1
+            ? queries
+                .lookUp(attempt, id)
+                .thenApply(
+                    receipt -> {
+                      bundle.resolveInstruction(requireFound(receipt, id));
+                      return 1;
+                    })
+            : queries
+                .lookUpRun(attempt, id)
+                .thenApply(
+                    found -> {
+                      OrderedRun ordered = requireFound(found, id);
+                      bundle.resolveOtherRun(ordered);
+                      return ordered.getRun().getInstructionCount();
+                    });
+    // At once, since another look-up of the round may never return.
+    return runLength.whenComplete(
+        (_, _) -> {
+          if (bundle.isResolved()) {
+            onResolved.accept(requestId);
+          }
+        });
+  }
+
+  private static <T> T requireFound(Optional<T> answer, InstructionId id) {
+    return answer.orElseThrow(
+        () ->
+            new InvalidProofException(
+                "the replica reported " + id + " as ordered, but has no proof"));
+  }
+}
