@@ -4,8 +4,8 @@
 set -euo pipefail
 shopt -s inherit_errexit
 
-# Loaded by name, so jdeps does not find them: jcmd, and the flight recorder.
-readonly DIAGNOSTIC_MODULES=jdk.jcmd,jdk.jfr
+# Loaded by name, so jdeps does not find them: jcmd, the flight recorder, and direct I/O.
+readonly REFLECTED_MODULES=jdk.jcmd,jdk.jfr,jdk.unsupported
 
 jdk_home=$1 lib_directory=$2 output_directory=$3
 root_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -28,7 +28,7 @@ cp -r "$root_directory"/{packaging/bin,deploy,docs,networks,scenarios} \
 echo "tierlog: linking the Java runtime" >&2
 modules=$("$jdk_home/bin/jdeps" --print-module-deps --ignore-missing-deps --multi-release base \
   "$home_directory"/lib/*.jar)
-"$jdk_home/bin/jlink" --add-modules "$modules,$DIAGNOSTIC_MODULES" --no-header-files \
+"$jdk_home/bin/jlink" --add-modules "$modules,$REFLECTED_MODULES" --no-header-files \
   --no-man-pages --generate-cds-archive --output "$home_directory/runtime" >&2
 
 echo "tierlog: compressing" >&2

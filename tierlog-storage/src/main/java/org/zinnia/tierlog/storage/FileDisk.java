@@ -3,9 +3,11 @@ package org.zinnia.tierlog.storage;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.zinnia.tierlog.storage.FileOperations.call;
+import static org.zinnia.tierlog.storage.FileOperations.createFailure;
+import static org.zinnia.tierlog.storage.FileOperations.run;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * A directory of the real file system, accessed through the page cache (see journal/storage.md).
+ * A directory of the real file system. Appends to segments bypass the page cache, and everything
+ * else uses it.
  *
  * <p>Each read opens its own channel. The number of descriptors therefore does not grow with the
  * log, and interrupting a reader, which closes its channel, cannot affect another thread.
@@ -30,7 +33,20 @@ public final class FileDisk implements Disk {
   private static final String LOCK_FILE = "lock";
 
   /** Bounds native memory: the JDK keeps a buffer per thread as large as its largest transfer. */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+  static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  /**
+   * Sends appends through the page cache too. Off, because that costs more CPU time and sync
+   * latency (journal/direct-writes.md). Turn it on where the disk reads slowly and memory is
+   * plentiful: peers and clients that are seconds to minutes behind are then served from the page
+   * cache.
+   */
+  private static final boolean IS_BUFFERED = Boolean.getBoolean("tierlog.storage.bufferedWrites");
+
+  /**
+   * A sixteenth of the heap's size holds about five seconds of the traffic that the heap is for.
+   */
+  private static final long RING_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /**
    * POSIX releases a process's lock when it closes any descriptor of the file: never open a second.
@@ -38,10 +54,16 @@ public final class FileDisk implements Disk {
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
+  private final AppendRing ring;
 
   /** Does not touch the file system. */
   public FileDisk(Path directory) {
+    this(directory, RING_BYTES);
+  }
+
+  FileDisk(Path directory, long ringBytes) {
     this.directory = directory.toAbsolutePath();
+    this.ring = new AppendRing(ringBytes);
   }
 
   @Override
@@ -55,6 +77,7 @@ public final class FileDisk implements Disk {
       FileChannel channel = call("lock", directory, this::openLockedChannel);
       return () -> {
         if (channel.isOpen()) {
+          ring.clear();
           run("unlock", directory, channel::close);
           LOCKED_DIRECTORIES.remove(realPath);
         }
@@ -92,6 +115,11 @@ public final class FileDisk implements Disk {
 
   @Override
   public Bytes read(String name, long offset, int length) {
+    Bytes recent = ring.findRange(name, offset, length);
+    return recent == null ? readFile(name, offset, length) : recent;
+  }
+
+  private Bytes readFile(String name, long offset, int length) {
     Path path = directory.resolve(name);
     try (FileChannel channel = FileChannel.open(path, READ)) {
       byte[] array = new byte[length];
@@ -115,7 +143,9 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile openFile(String name) {
     Path path = directory.resolve(name);
-    return new ChannelFile(path, call("open", path, () -> FileChannel.open(path, CREATE, WRITE)));
+    return Positions.isSegmentName(name) && !IS_BUFFERED
+        ? new DirectFile(this, path, ring)
+        : new BufferedFile(path);
   }
 
   @Override
@@ -183,93 +213,6 @@ public final class FileDisk implements Disk {
   private static void forceDirectory(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
-    }
-  }
-
-  private static void run(String verb, Path path, IoAction action) {
-    try {
-      action.run();
-    } catch (IOException e) {
-      throw createFailure(verb, path, e);
-    }
-  }
-
-  private static <T> T call(String verb, Path path, IoCall<T> call) {
-    try {
-      return call.call();
-    } catch (IOException e) {
-      throw createFailure(verb, path, e);
-    }
-  }
-
-  private static UncheckedIOException createFailure(String verb, Path path, IOException cause) {
-    return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
-  }
-
-  private interface IoAction {
-    void run() throws IOException;
-  }
-
-  private interface IoCall<T> {
-    T call() throws IOException;
-  }
-
-  /** Gathers the parts of a write in a native buffer, so that small records share a system call. */
-  private static final class ChannelFile implements DiskFile {
-    private static final ThreadLocal<ByteBuffer> BUFFER =
-        ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES));
-
-    private final Path path;
-    private final FileChannel channel;
-
-    ChannelFile(Path path, FileChannel channel) {
-      this.path = path;
-      this.channel = channel;
-    }
-
-    @Override
-    public void write(long offset, List<Bytes> parts) {
-      run("write", path, () -> writeParts(offset, parts));
-    }
-
-    @Override
-    public void truncate(long size) {
-      run("truncate", path, () -> channel.truncate(size));
-    }
-
-    @Override
-    public void sync() {
-      run("sync", path, () -> channel.force(false));
-    }
-
-    @Override
-    public void close() {
-      run("close", path, channel::close);
-    }
-
-    private void writeParts(long offset, List<Bytes> parts) throws IOException {
-      ByteBuffer buffer = BUFFER.get().clear();
-      long nextOffset = offset;
-      for (Bytes part : parts) {
-        for (int start = 0; start < part.getLength(); ) {
-          int length = Math.min(part.getLength() - start, buffer.remaining());
-          buffer.put(part.slice(start, length).asByteBuffer());
-          start += length;
-          if (!buffer.hasRemaining()) {
-            nextOffset += drainBuffer(buffer, nextOffset);
-          }
-        }
-      }
-      drainBuffer(buffer, nextOffset);
-    }
-
-    private int drainBuffer(ByteBuffer buffer, long offset) throws IOException {
-      int byteCount = buffer.flip().limit();
-      while (buffer.hasRemaining()) {
-        channel.write(buffer, offset + buffer.position());
-      }
-      buffer.clear();
-      return byteCount;
     }
   }
 }

@@ -29,10 +29,14 @@ final class Positions {
     return HexFormat.of().toHexDigits((int) (position >>> 32)) + ".log";
   }
 
+  static boolean isSegmentName(String name) {
+    return SEGMENT_NAME.matcher(name).matches();
+  }
+
   /** Returns the start of each segment on the disk, in ascending order. */
   static List<Long> listSegmentStarts(Disk disk) {
     return disk.listFiles().stream()
-        .filter(SEGMENT_NAME.asMatchPredicate())
+        .filter(Positions::isSegmentName)
         .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 8) << 32)
         .toList();
   }

@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -29,78 +32,107 @@ import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /**
- * Drives a store on the real file system as a replica would; docs/storage.md has the command. Each
- * second has 240 batches, 10 blocks of 600 runs and 30 syncs, and every batch is read back after a
- * second. The first {@link #WARMUP_SECONDS} are not measured.
+ * Drives stores on the real file system as replicas would; docs/storage.md has the command. Each
+ * sync has 8 batches, every third also a block of one run for each 8 KB, and every batch is read
+ * back after half a second. The first {@link #WARMUP_SECONDS} are not measured.
  */
 final class StoreBenchmark {
-  private static final int WARMUP_SECONDS = 3;
-  private static final int SYNCS_PER_SECOND = 30;
+  private static final int WARMUP_SECONDS = 2;
   private static final int SYNCS_PER_BLOCK = 3;
   private static final int BATCHES_PER_SYNC = 8;
-  private static final int RUNS_PER_BLOCK = 600;
+  private static final int BYTES_PER_RUN = 8000;
 
   private final SegmentStore store;
   private final Bytes body;
+  private final int syncsPerSecond;
+  private final int runsPerBlock;
   private final Queue<Long> unreadPositions = new ArrayDeque<>();
   private long batchHeight;
 
-  private StoreBenchmark(SegmentStore store, int megabytesPerSecond) {
+  private record Result(List<Long> syncTimesNs, long byteCount, long cpuNs, long elapsedNs) {}
+
+  private StoreBenchmark(SegmentStore store, double megabytesPerSecond, int syncsPerSecond) {
     this.store = store;
-    byte[] array = new byte[megabytesPerSecond * 1_000_000 / (SYNCS_PER_SECOND * BATCHES_PER_SYNC)];
+    this.syncsPerSecond = syncsPerSecond;
+    byte[] array = new byte[(int) (megabytesPerSecond * 1e6 / (syncsPerSecond * BATCHES_PER_SYNC))];
     new SplittableRandom(1).nextBytes(array);
     body = Bytes.wrap(array);
+    runsPerBlock = 1 + array.length * BATCHES_PER_SYNC * SYNCS_PER_BLOCK / BYTES_PER_RUN;
   }
 
-  /** Takes an empty directory, a rate in MB/s and a duration in seconds. */
-  public static void main(String[] arguments) {
-    Disk disk = new FileDisk(Path.of(arguments[0]));
-    SegmentStore.format(disk, ModelReplica.CLUSTER_ID, ModelReplica.MEMBER);
-    try (SegmentStore store = ModelReplica.openStore(disk, StoreOptions.DEFAULT)) {
-      StoreBenchmark benchmark = new StoreBenchmark(store, Integer.parseInt(arguments[1]));
-      benchmark.runLoad(WARMUP_SECONDS);
-      System.out.println(benchmark.runLoad(Integer.parseInt(arguments[2])));
-      long startNs = System.nanoTime();
-      LogStore view = SegmentStore.openReadOnly(disk, ModelReplica.CLUSTER_ID, ModelReplica.MEMBER);
-      System.out.printf(
-          "replay to height %d: %.0f ms%n",
-          view.getCommittedHeight(), (System.nanoTime() - startNs) / 1e6);
+  /**
+   * Takes an empty directory, the number of stores, each one's MB/s and syncs a second, and the
+   * seconds.
+   */
+  public static void main(String[] arguments) throws InterruptedException, ExecutionException {
+    int storeCount = Integer.parseInt(arguments[1]);
+    double megabytesPerSecond = Double.parseDouble(arguments[2]);
+    int syncsPerSecond = Integer.parseInt(arguments[3]);
+    List<Future<Result>> futures = new ArrayList<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(storeCount)) {
+      for (int index = 0; index < storeCount; index++) {
+        Disk disk =
+            new FileDisk(
+                Path.of(arguments[0], "store-" + index),
+                (long) Math.min(256 << 20, 2e6 * megabytesPerSecond));
+        SegmentStore.format(disk, ModelReplica.CLUSTER_ID, ModelReplica.MEMBER);
+        futures.add(
+            threads.submit(
+                () -> {
+                  try (SegmentStore store = ModelReplica.openStore(disk, StoreOptions.DEFAULT)) {
+                    StoreBenchmark benchmark =
+                        new StoreBenchmark(store, megabytesPerSecond, syncsPerSecond);
+                    benchmark.runLoad(WARMUP_SECONDS);
+                    return benchmark.runLoad(Integer.parseInt(arguments[4]));
+                  }
+                }));
+      }
     }
+    List<Result> results = new ArrayList<>();
+    for (Future<Result> future : futures) {
+      results.add(future.get());
+    }
+    long[] syncTimesNs =
+        results.stream()
+            .flatMap(result -> result.syncTimesNs().stream())
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    System.out.printf(
+        Locale.ROOT,
+        "%.0f MB/s, %.2f CPU s/GB, sync p50 %.1f ms, p99 %.1f ms%n",
+        results.stream().mapToDouble(result -> 1e3 * result.byteCount() / result.elapsedNs()).sum(),
+        (double) results.stream().mapToLong(Result::cpuNs).sum()
+            / results.stream().mapToLong(Result::byteCount).sum(),
+        syncTimesNs[syncTimesNs.length / 2] / 1e6,
+        syncTimesNs[syncTimesNs.length * 99 / 100] / 1e6);
   }
 
-  private String runLoad(int seconds) {
-    long[] syncTimesNs = new long[seconds * SYNCS_PER_SECOND];
-    long appendTimeNs = 0;
+  private Result runLoad(int seconds) {
+    long[] syncTimesNs = new long[seconds * syncsPerSecond];
     long startNs = System.nanoTime();
     long startCpuNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (int i = 0; i < syncTimesNs.length; i++) {
       LockSupport.parkNanos(
-          startNs + Duration.ofSeconds(i).toNanos() / SYNCS_PER_SECOND - System.nanoTime());
-      appendTimeNs += appendGroup(i % SYNCS_PER_BLOCK == 0);
+          startNs + Duration.ofSeconds(i + 1).toNanos() / syncsPerSecond - System.nanoTime());
+      appendGroup(i % SYNCS_PER_BLOCK == 0);
       long syncStartNs = System.nanoTime();
       store.sync();
       syncTimesNs[i] = System.nanoTime() - syncStartNs;
-      while (unreadPositions.size() > SYNCS_PER_SECOND * BATCHES_PER_SYNC) {
+      while (unreadPositions.size() > syncsPerSecond * BATCHES_PER_SYNC / 2) {
         Checks.checkState(
             store.readBatch(unreadPositions.remove()).body().equals(body),
             "a batch read back differs");
       }
     }
-    double elapsedNs = (double) (System.nanoTime() - startNs);
-    Arrays.sort(syncTimesNs);
-    return String.format(
-        Locale.ROOT,
-        "%.0f MB/s, %.3f cores (appends %.3f), sync p50 %.1f ms, p99 %.1f ms",
-        1e3 * syncTimesNs.length * BATCHES_PER_SYNC * body.getLength() / elapsedNs,
-        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNs) / elapsedNs,
-        appendTimeNs / elapsedNs,
-        syncTimesNs[syncTimesNs.length / 2] / 1e6,
-        syncTimesNs[syncTimesNs.length * 99 / 100] / 1e6);
+    return new Result(
+        Arrays.stream(syncTimesNs).boxed().toList(),
+        (long) syncTimesNs.length * BATCHES_PER_SYNC * body.getLength(),
+        ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNs,
+        System.nanoTime() - startNs);
   }
 
-  /** Returns the time spent in nanoseconds. */
-  private long appendGroup(boolean hasCommit) {
-    long startNs = System.nanoTime();
+  private void appendGroup(boolean hasCommit) {
     for (int i = 0; i < BATCHES_PER_SYNC; i++) {
       Proposal proposal =
           ModelReplica.createProposal(
@@ -110,18 +142,18 @@ final class StoreBenchmark {
     if (hasCommit) {
       store.appendCommit(createBlock(store.getCommittedHeight() + 1));
     }
-    return System.nanoTime() - startNs;
   }
 
   /** Every run is of another stream, which is the worst case for the index of sequences. */
   private CommittedBlock createBlock(long height) {
     List<StoredRun> runs = new ArrayList<>();
-    for (int i = 0; i < RUNS_PER_BLOCK; i++) {
-      BundleHeader header = new BundleHeader(new StreamId(i, 0), height - 1, 0, 1, Hash.ZERO);
-      runs.add(new StoredRun(new Run(header, 0, (height - 1) * RUNS_PER_BLOCK + i), 0, 0, 0));
+    for (int i = 0; i < runsPerBlock; i++) {
+      BundleHeader header =
+          new BundleHeader(new StreamId(i % 600, i / 600), height - 1, 0, 1, Hash.ZERO);
+      runs.add(new StoredRun(new Run(header, 0, (height - 1) * runsPerBlock + i), 0, 0, 0));
     }
     Checkpoint checkpoint =
-        new Checkpoint(0, height, 0, height * RUNS_PER_BLOCK, Hash.ZERO, 0, Hash.ZERO, null);
+        new Checkpoint(0, height, 0, height * runsPerBlock, Hash.ZERO, 0, Hash.ZERO, null);
     Block block =
         new Block(
             List.of(new LaneTip(new ProposalRef(batchHeight, Hash.ZERO), null)), checkpoint, null);

@@ -22,23 +22,37 @@ public record SyncedSizes(Path recordDirectory, Path dataDirectory) {
     private final RandomAccessFile dataFile;
     private final RandomAccessFile recordFile;
 
+    /** The end of this descriptor's appends. A direct write pads the file beyond it. */
+    private long appendedSize;
+
+    private boolean hasAppended;
+
     private Tracker(Path dataPath, Path recordPath) throws IOException {
       dataFile = new RandomAccessFile(dataPath.toFile(), "r");
       recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
+      appendedSize = dataFile.length();
       if (recordFile.length() == 0) {
         writeRecord(dataFile.length());
       }
     }
 
+    public void recordWrite(long offset, long byteCount) {
+      if (offset + byteCount > appendedSize) {
+        appendedSize = offset + byteCount;
+        hasAppended = true;
+      }
+    }
+
     /** Runs {@code sync}, and then records the size that the file had before it. */
     public void recordSync(Runnable sync) throws IOException {
-      long size = dataFile.length();
+      long size = hasAppended ? appendedSize : dataFile.length();
       sync.run();
       writeRecord(size);
     }
 
     /** Call it after a truncation, so that what is then appended counts as unsynced. */
     public void recordTruncation(long size) throws IOException {
+      appendedSize = Math.min(appendedSize, size);
       recordFile.seek(0);
       writeRecord(Math.min(size, recordFile.readLong()));
     }

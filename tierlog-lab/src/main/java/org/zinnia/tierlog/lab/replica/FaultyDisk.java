@@ -101,6 +101,7 @@ final class FaultyDisk extends ForwardingDisk {
         throw new UncheckedIOException("cannot write " + name + ": " + cause.getMessage(), cause);
       }
       file.write(offset, parts);
+      tracker.recordWrite(offset, parts.stream().mapToLong(Bytes::getLength).sum());
     }
 
     @Override

@@ -49,6 +49,19 @@ class FaultyDiskTest {
   }
 
   @Test
+  void powerCutDiscardsAnAppendToTheLastBlockOfASegment() throws IOException {
+    try (DiskFile file = disk.openFile("00000000.log")) {
+      writeText(file, 0, "synced");
+      file.sync();
+      writeText(file, 6, "lost");
+
+      syncedSizes.discardUnsyncedWrites();
+
+      assertThat(dataDirectory.resolve("00000000.log")).hasContent("synced");
+    }
+  }
+
+  @Test
   void powerCutKeepsASyncedFileThatReplacedAShorterOne() throws IOException {
     for (String text : List.of("short", "much longer")) {
       try (DiskFile file = disk.openFile("draft")) {
