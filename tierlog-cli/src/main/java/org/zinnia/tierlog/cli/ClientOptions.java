@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
-import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 /** A mixin with what a command needs to act as a member's client. */
 final class ClientOptions {
   @Mixin GenesisOptions cluster = new GenesisOptions();
+  @Mixin EpochOptions epochOptions = new EpochOptions();
 
   @Option(
       names = "--member",
@@ -45,20 +46,14 @@ final class ClientOptions {
   }
 
   ClientBuilder newClient(ClientContext context) throws IOException {
-    Checks.checkRange("--member", member, 0, context.getGenesis().members().size() - 1);
+    Checks.checkRange("--member", member, 0, Limits.MAX_MEMBERS - 1);
+    epochOptions.bootstrapEpochs(context.getEpochs());
     Signer key =
         new NativeEd25519Scheme().createSigner(KeyFile.read(resolveKeyFile(), KeyFile.Kind.CLIENT));
     return context.newClient(member, key).setReadTimeoutMs(timeoutS * 1000L);
   }
 
   Path resolveKeyFile() {
-    if (keyFile != null) {
-      return keyFile;
-    }
-    if (cluster.labDirectory == null) {
-      throw new IllegalArgumentException("--genesis needs --key, the member's client key file");
-    }
-    return KeyFile.Kind.CLIENT.resolveFile(
-        LabDirectory.resolveReplica(cluster.labDirectory, member).getKeyDirectory());
+    return cluster.resolveKeyFile(keyFile, member, KeyFile.Kind.CLIENT);
   }
 }

@@ -2,10 +2,12 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import picocli.CommandLine.Option;
 
 /** A mixin that names the cluster: its genesis file, or a lab that has one. */
@@ -18,6 +20,20 @@ final class GenesisOptions {
       paramLabel = "DIR",
       description = "A lab directory, which supplies the genesis and keys.")
   @Nullable Path labDirectory;
+
+  /** Returns {@code keyFile}, the value of {@code --key}, or else the member's key in the lab. */
+  Path resolveKeyFile(@Nullable Path keyFile, int member, KeyFile.Kind kind) {
+    if (keyFile != null) {
+      return keyFile;
+    }
+    if (labDirectory == null) {
+      throw new IllegalArgumentException(
+          "--genesis needs --key, the member's "
+              + kind.name().toLowerCase(Locale.ROOT)
+              + " key file");
+    }
+    return kind.resolveFile(LabDirectory.resolveReplica(labDirectory, member).getKeyDirectory());
+  }
 
   Genesis readGenesis() throws IOException {
     if (genesisFile != null && labDirectory == null) {

@@ -54,6 +54,7 @@ public final class Tierlog {
     root.addSubcommand(new ReadCommand());
     root.addSubcommand(new VerifyCommand());
     root.addSubcommand(new GatewayCommand());
+    root.addSubcommand(new GovernanceCommand());
     root.addSubcommand(new PlanCommand());
     root.addSubcommand(new SimulateCommand());
     root.addSubcommand(new LabCommand());

@@ -98,8 +98,8 @@ final class Batcher {
     this.bundleSink = bundleSink;
     this.retrySink = retrySink;
     this.onConflict = onConflict;
-    this.lingerMs = cluster.getGenesis().parameters().bundleLingerMs();
-    this.resendTimeoutMs = cluster.getGenesis().parameters().resendTimeoutMs();
+    this.lingerMs = cluster.getConfiguration().parameters().bundleLingerMs();
+    this.resendTimeoutMs = cluster.getConfiguration().parameters().resendTimeoutMs();
     streamNumbers.forEach(number -> streams.put(number, new StreamState()));
   }
 

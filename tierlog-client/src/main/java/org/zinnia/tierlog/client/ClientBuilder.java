@@ -25,7 +25,8 @@ public final class ClientBuilder {
   ClientBuilder(ClientContext context, Credentials credentials) {
     this.context = context;
     this.credentials = credentials;
-    this.streamCount = Math.max(MIN_DEFAULT_STREAM_COUNT, context.getGenesis().committeeCount());
+    this.streamCount =
+        Math.max(MIN_DEFAULT_STREAM_COUNT, context.getConfiguration().committeeCount());
   }
 
   /**

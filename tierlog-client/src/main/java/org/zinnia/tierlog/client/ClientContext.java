@@ -8,12 +8,19 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToIntFunction;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -31,10 +38,16 @@ public final class ClientContext implements AutoCloseable {
 
   private static final int SHUTDOWN_TIMEOUT_MS = 2000;
 
+  /**
+   * The pause after a discovery, which bounds what a replica with a wrong certificate can cause.
+   */
+  private static final Duration DISCOVERY_PAUSE = Duration.ofMillis(500);
+
   private final Genesis genesis;
   private final ReceiptVerifier verifier;
   private final EventLoopGroup eventLoops;
-  private final Map<Integer, SslContext> tlsByReplica = new ConcurrentHashMap<>();
+  private final Map<Bytes, SslContext> tlsByCertificate = new ConcurrentHashMap<>();
+  private final Semaphore discoveryPermit = new Semaphore(1);
   private final Set<TierlogClient> openClients = ConcurrentHashMap.newKeySet();
 
   /** Creates a context with {@code threadCount} event loops, which also hash, sign and verify. */
@@ -50,17 +63,23 @@ public final class ClientContext implements AutoCloseable {
   }
 
   /**
-   * Starts to configure a client.
+   * Starts to configure a client. If the key is not known, as when governance has added it, this
+   * call blocks while it asks replicas for later epochs.
    *
-   * @throws IllegalArgumentException if the genesis does not list {@code clientKey} for {@code
-   *     member}
+   * @throws IllegalArgumentException if the configuration does not list {@code clientKey} for
+   *     {@code member}
    */
   public ClientBuilder newClient(int member, Signer clientKey) {
-    Checks.checkRange("member", member, 0, genesis.members().size() - 1);
-    int keyIndex = genesis.members().get(member).clientKeys().indexOf(clientKey.getPublicKey());
+    ToIntFunction<Configuration> indexFinder =
+        known -> known.findClientKeyIndex(member, clientKey.getPublicKey());
+    BoundaryFetcher.fetchUntil(getEpochs(), known -> indexFinder.applyAsInt(known) >= 0);
+    Configuration configuration = getConfiguration();
+    configuration.checkActive(member);
+    int keyIndex = indexFinder.applyAsInt(configuration);
     Checks.checkArgument(
         keyIndex >= 0,
-        "the genesis does not list key %s as a client key of member %d",
+        "configuration %d does not list key %s as a client key of member %d",
+        configuration.number(),
         clientKey.getPublicKey(),
         member);
     Hash clusterId = verifier.getEpochs().getLatestEpoch().getClusterId();
@@ -69,6 +88,17 @@ public final class ClientContext implements AutoCloseable {
 
   public Genesis getGenesis() {
     return genesis;
+  }
+
+  /**
+   * Returns the epochs that this process has verified. It grows as clients see later checkpoints.
+   */
+  public EpochChain getEpochs() {
+    return verifier.getEpochs();
+  }
+
+  Configuration getConfiguration() {
+    return getEpochs().getLatestEpoch().getConfiguration();
   }
 
   public ReceiptVerifier getVerifier() {
@@ -91,15 +121,38 @@ public final class ClientContext implements AutoCloseable {
   }
 
   SslContext getTlsContext(int replica) {
-    return tlsByReplica.computeIfAbsent(replica, this::createTlsContext);
+    return tlsByCertificate.computeIfAbsent(
+        getConfiguration().getMember(replica).tlsCertificate(),
+        pinned -> createTlsContext(replica, pinned));
   }
 
-  private SslContext createTlsContext(int replica) {
-    Set<Bytes> pinned = Set.of(genesis.members().get(replica).tlsCertificate());
+  /**
+   * Another certificate may be a rotated one, so the replica is then asked for the boundaries that
+   * would show it.
+   */
+  private boolean checkCertificate(int replica, Bytes pinned, Bytes presented) {
+    boolean isPinned = presented.equals(pinned);
+    if (!isPinned && discoveryPermit.tryAcquire()) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              BoundaryFetcher.fetchBoundaries(
+                  getEpochs(), getConfiguration().getMember(replica).clientAddress());
+              LockSupport.parkNanos(DISCOVERY_PAUSE.toNanos());
+            } finally {
+              discoveryPermit.release();
+            }
+          });
+    }
+    return isPinned;
+  }
+
+  private SslContext createTlsContext(int replica, Bytes pinned) {
     try {
       return GrpcSslContexts.forClient()
           .protocols("TLSv1.3")
-          .trustManager(new PinnedTrustManager(pinned))
+          .trustManager(
+              new PinnedTrustManager(presented -> checkCertificate(replica, pinned, presented)))
           .build();
     } catch (SSLException e) {
       throw new UncheckedIOException(e);

@@ -10,9 +10,9 @@ import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -25,7 +25,7 @@ final class ClusterAccess {
   private static final int PROBE_TIMEOUT_FACTOR = 2;
 
   private final EventLoop loop;
-  private final Genesis genesis;
+
   private final Credentials credentials;
   private final ReceiptVerifier verifier;
   private final ReplicaConnections connections;
@@ -41,7 +41,7 @@ final class ClusterAccess {
 
   ClusterAccess(ClientContext context, Credentials credentials, ConnectionHook hook) {
     this.loop = context.selectEventLoop();
-    this.genesis = context.getGenesis();
+
     this.credentials = credentials;
     this.verifier = context.getVerifier();
     this.connections = new ReplicaConnections(context, credentials, hook, loop);
@@ -93,8 +93,12 @@ final class ClusterAccess {
             });
   }
 
-  Genesis getGenesis() {
-    return genesis;
+  EpochChain getEpochs() {
+    return verifier.getEpochs();
+  }
+
+  Configuration getConfiguration() {
+    return getEpochs().getLatestEpoch().getConfiguration();
   }
 
   Credentials getCredentials() {
@@ -111,7 +115,7 @@ final class ClusterAccess {
 
   /** Leaves the entry replica the time to notice a stalled lane and to resend on another one. */
   long getStallTimeoutMs() {
-    return genesis.parameters().resendTimeoutMs() * 3L / 2;
+    return getConfiguration().parameters().resendTimeoutMs() * 3L / 2;
   }
 
   long getFloor() {
@@ -208,6 +212,17 @@ final class ClusterAccess {
     return checkpoint;
   }
 
+  /** Asks a replica once for the boundaries that follow the known ones. */
+  CompletableFuture<Void> fetchBoundaries(int replica) {
+    GetBoundariesRequest request =
+        GetBoundariesRequest.newBuilder()
+            .setFirstEpoch(getEpochs().getLatestEpoch().getNumber())
+            .build();
+    return connections
+        .callUnary(replica, LogGrpc.getGetBoundariesMethod(), request, getStallTimeoutMs())
+        .thenAccept(getEpochs()::addBoundaries);
+  }
+
   /**
    * Gets the missing boundaries from the replica that claims {@code epoch}, which must have them.
    */
@@ -217,15 +232,9 @@ final class ClusterAccess {
     if (latest.getNumber() >= epoch) {
       return CompletableFuture.completedFuture(latest);
     }
-    GetBoundariesRequest request =
-        GetBoundariesRequest.newBuilder().setFirstEpoch(latest.getNumber()).build();
-    return connections
-        .callUnary(replica, LogGrpc.getGetBoundariesMethod(), request, getStallTimeoutMs())
+    return fetchBoundaries(replica)
         .thenCompose(
-            response -> {
-              for (ByteString field : response.getOrderCertificatesList()) {
-                epochs.addBoundary(WireBytes.decodeField(field, OrderCertificate::decode));
-              }
+            _ -> {
               InvalidProofException.checkProof(
                   epochs.getLatestEpoch().getNumber() > latest.getNumber(),
                   "the replica claims epoch %d, but has no boundary of epoch %d",

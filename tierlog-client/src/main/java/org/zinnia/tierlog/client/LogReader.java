@@ -43,7 +43,8 @@ final class LogReader {
     this.route = new ReplicaRoute(cluster, cluster.getCredentials().member());
     this.readTimeoutMs = readTimeoutMs;
     this.executionWaitMs =
-        (long) EXECUTION_WAIT_BLOCK_TIMEOUTS * cluster.getGenesis().parameters().blockTimeoutMs();
+        (long) EXECUTION_WAIT_BLOCK_TIMEOUTS
+            * cluster.getConfiguration().parameters().blockTimeoutMs();
   }
 
   ReplicaRoute getRoute() {

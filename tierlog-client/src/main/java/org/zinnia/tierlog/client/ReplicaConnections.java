@@ -119,7 +119,7 @@ final class ReplicaConnections {
   }
 
   private ManagedChannel openChannel(int replica) {
-    Address address = context.getGenesis().members().get(replica).clientAddress();
+    Address address = context.getConfiguration().getMember(replica).clientAddress();
     return NettyChannelBuilder.forAddress(address.host(), address.port())
         .eventLoopGroup(loop)
         .executor(loop)

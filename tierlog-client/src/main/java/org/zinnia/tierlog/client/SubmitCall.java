@@ -49,7 +49,9 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     this.queue = queue;
     this.cursor =
         new SendCursor(
-            queue, ClusterAccess.getNowMs(), cluster.getGenesis().parameters().blockIntervalMs());
+            queue,
+            ClusterAccess.getNowMs(),
+            cluster.getConfiguration().parameters().blockIntervalMs());
     this.replica = replica;
     this.onFailure = onFailure;
     this.grpcCall =

@@ -47,7 +47,7 @@ final class Submitter {
   Submitter(ClusterAccess cluster, ReplicaRoute route) {
     this.cluster = cluster;
     this.route = route;
-    this.resendTimeoutMs = cluster.getGenesis().parameters().resendTimeoutMs();
+    this.resendTimeoutMs = cluster.getConfiguration().parameters().resendTimeoutMs();
     this.queue = new SendQueue(resendTimeoutMs);
   }
 

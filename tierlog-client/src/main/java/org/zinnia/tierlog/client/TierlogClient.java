@@ -15,9 +15,11 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /**
  * A member's connection to the log. It trusts no replica: every receipt and every read is verified,
@@ -33,6 +35,8 @@ public final class TierlogClient implements AutoCloseable {
   private final LogReader reader;
   private final Batcher batcher;
   private final Set<LogFollower> followers = ConcurrentHashMap.newKeySet();
+  private final Set<GovernanceSubmitter> governanceSubmitters = ConcurrentHashMap.newKeySet();
+  private final long readTimeoutMs;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   // Each is created on first use, when the ranking reflects what connecting has shown.
@@ -50,6 +54,7 @@ public final class TierlogClient implements AutoCloseable {
     this.context = context;
     this.cluster = cluster;
     this.streams = streams;
+    this.readTimeoutMs = readTimeoutMs;
     this.reader = new LogReader(cluster, readTimeoutMs);
     this.batcher =
         new Batcher(
@@ -188,7 +193,7 @@ public final class TierlogClient implements AutoCloseable {
   /** Returns a certified balance that reflects every receipt and read that this client has had. */
   public CompletableFuture<Balance> getBalance(AccountId account) {
     checkMember("member of the account", account.member());
-    int accountCount = cluster.getGenesis().members().get(account.member()).accountCount();
+    int accountCount = cluster.getConfiguration().getMember(account.member()).accountCount();
     Checks.checkArgument(
         account.index() < accountCount,
         "account %s does not exist: member %d has %d accounts",
@@ -216,12 +221,31 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Like {@link #setReadReplica}, for a random replica other than the one in use. */
   public void changeReadReplica() {
-    int memberCount = cluster.getGenesis().members().size();
-    int offset = ThreadLocalRandom.current().nextInt(1, memberCount);
+    List<Integer> members = cluster.getConfiguration().listActiveMembers();
+    int offset = ThreadLocalRandom.current().nextInt(1, members.size());
     ReplicaRoute route = reader.getRoute();
     cluster
         .getExecutor()
-        .execute(() -> route.setPreferred((route.getReplica() + offset) % memberCount));
+        .execute(
+            () ->
+                route.setPreferred(
+                    members.get((members.indexOf(route.getReplica()) + offset) % members.size())));
+  }
+
+  /**
+   * Has a record that a quorum of members signed ordered, and returns the boundary that puts it
+   * into effect. The future fails if another record takes its configuration number, or after the
+   * read timeout.
+   */
+  public CompletableFuture<Checkpoint> submitGovernance(GovernanceRecord record) {
+    return runOnLoop(
+        () -> {
+          GovernanceSubmitter submission = new GovernanceSubmitter(cluster, record);
+          governanceSubmitters.add(submission);
+          return submission
+              .start(readTimeoutMs)
+              .whenComplete((_, _) -> governanceSubmitters.remove(submission));
+        });
   }
 
   /** Asks one replica, once, for its own view of the cluster. Nothing proves the answer. */
@@ -245,6 +269,7 @@ public final class TierlogClient implements AutoCloseable {
             () -> {
               cluster.close();
               reader.close();
+              governanceSubmitters.forEach(GovernanceSubmitter::close);
               Stream.of(submitter, retrySubmitter)
                   .filter(Objects::nonNull)
                   .forEach(Submitter::close);
@@ -252,7 +277,7 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   private void checkMember(String name, int member) {
-    Checks.checkRange(name, member, 0, cluster.getGenesis().members().size() - 1);
+    Checks.checkRange(name, member, 0, cluster.getConfiguration().memberships().size() - 1);
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> operation) {

@@ -192,7 +192,7 @@ class FailoverTest extends ClientTestBase {
                       .connect()
                       .get())
           .hasMessageContaining("no verified answer within 3000 ms")
-          .hasMessageContaining("is not the peer's in the genesis");
+          .hasMessageContaining("is not a current member's");
     }
   }
 

@@ -29,6 +29,7 @@ import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -184,8 +185,12 @@ public final class FakeCluster implements AutoCloseable {
       @Override
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        Decoder.decodeAll(Bytes.wrap(headers.get(ClientToken.METADATA_KEY)), ClientToken::decode)
-            .verify(epoch, member, System.currentTimeMillis());
+        if (!call.getMethodDescriptor()
+            .getFullMethodName()
+            .equals(LogGrpc.getGetBoundariesMethod().getFullMethodName())) {
+          Decoder.decodeAll(Bytes.wrap(headers.get(ClientToken.METADATA_KEY)), ClientToken::decode)
+              .verify(epoch, member, System.currentTimeMillis());
+        }
         return next.startCall(call, headers);
       }
     };

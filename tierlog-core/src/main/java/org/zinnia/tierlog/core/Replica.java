@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneChain;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.ordering.ExecutedStates;
@@ -38,7 +40,9 @@ import org.zinnia.tierlog.core.sync.HistoryServer;
 import org.zinnia.tierlog.core.sync.SnapshotFetcher;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -58,7 +62,6 @@ public final class Replica {
 
   private static final int MAX_COMMITS_PER_PASS = 8;
 
-  private final Epoch firstEpoch;
   private final ReplicaContext context;
 
   private final ExecutedStates executedStates = new ExecutedStates();
@@ -79,11 +82,12 @@ public final class Replica {
   /**
    * Resumes from what {@code store} holds.
    *
+   * @param epochs the replica extends it, and follows when its shell does
    * @param random unpredictable in production: recovery nonces are drawn from it
    */
   public Replica(
-      Epoch firstEpoch,
-      ReplicaKeys keys,
+      EpochChain epochs,
+      Keyring keys,
       ReplicaStore store,
       Network network,
       ReplicaListener listener,
@@ -96,30 +100,30 @@ public final class Replica {
     SyncQueue syncQueue = new SyncQueue(store, listener);
     Outbox outbox = new Outbox(keys.member(), network, clock);
     DiskTrust diskTrust = new DiskTrust(store, syncQueue, store.getRecoveredState().marker());
-    this.firstEpoch = firstEpoch;
+
     this.context =
-        new ReplicaContext(keys, clock, random, store, listener, outbox, syncQueue, diskTrust);
+        new ReplicaContext(
+            keys, epochs, clock, random, store, listener, outbox, syncQueue, diskTrust);
     this.history =
-        new HistoryServer(context, network, firstEpoch.getParameters(), states, syncOptions);
-    this.snapshotFetcher = new SnapshotFetcher(context, firstEpoch, states, syncOptions);
-    this.backfill = new Backfill(context, firstEpoch, syncOptions);
-    this.replySigner = new ReplySigner(context, firstEpoch.getClusterId());
+        new HistoryServer(
+            context, network, epochs.getLatestEpoch().getParameters(), states, syncOptions);
+    this.snapshotFetcher = new SnapshotFetcher(context, states, syncOptions);
+    this.backfill = new Backfill(context, syncOptions);
+    this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
     this.nextEpochProbe = context.createDeadline();
 
-    resumeFromStore(firstEpoch);
+    resumeFromStore();
   }
 
-  /** Starts a recovery at the store's committed height, which is in or after {@code knownEpoch}. */
-  private void resumeFromStore(Epoch knownEpoch) {
+  /** Starts a recovery at the store's committed height. */
+  private void resumeFromStore() {
     ReplicaStore store = context.store();
     isRestoringTip = getTipLag() > 0;
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
-    Epoch epoch =
-        isRestoringTip
-            ? firstEpoch
-            : knownEpoch.advanceTo(store.getCommittedHeight(), store.getBoundaries());
+    context.epochs().addVerifiedBoundaries(store.getBoundaries());
+    Epoch epoch = context.epochs().getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = new EpochRuntime(context, start, counters, executedStates);
@@ -133,13 +137,32 @@ public final class Replica {
     context.clock().setTime(nowMs, wallClockMs);
   }
 
-  /** Delivers a message whose sender the transport has authenticated. */
+  /**
+   * Delivers a message whose sender the transport has authenticated. A removed member's is ignored.
+   */
   public void onMessage(int sender, InboundMessage message) {
-    dispatch(new Envelope(sender, message.getMessage(), message.getBundles()));
+    if (message.isVerified() && context.getLatestEpoch().getConfiguration().isActive(sender)) {
+      dispatch(new Envelope(sender, message.getMessage(), message.getBundles()));
+    }
+  }
+
+  /** Has tier 2 order a client's governance record. An invalid one is ignored. */
+  public void submitGovernance(GovernanceRecord record) {
+    context
+        .outbox()
+        .send(
+            context.getSelf(),
+            new PeerMessage.GovernanceReport(
+                runtime.getEpoch().getValidators().getEngine(), record));
   }
 
   /** Makes this replica the entry replica of a client's bundle. */
   public Admission submit(VerifiedBundle bundle) {
+    if (isRemoved() || !bundle.isAuthorized(getEpoch())) {
+      return new Admission.Refused(
+          "the bundle's client key or this replica is not valid in epoch " + getEpoch().getNumber(),
+          getEpoch().getParameters().roundTripMs());
+    }
     replyCollector.extendInterest();
     return entry.submit(bundle);
   }
@@ -168,6 +191,11 @@ public final class Replica {
     int passCount = 0;
     do {
       clock.beginPoll();
+      if (isRemoved()) {
+        // Peers that have not reached the boundary may still need it from here.
+        history.poll();
+        break;
+      }
       if (isRestoringTip) {
         restoreTip();
         continue;
@@ -177,6 +205,7 @@ public final class Replica {
           local = context.outbox().takeLoopback()) {
         dispatch(local);
       }
+      followKnownBoundary();
       commitBlocks();
       runtime.poll();
       entry.poll();
@@ -188,6 +217,10 @@ public final class Replica {
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
     context.syncQueue().flush();
     return clock.getNextPollMs();
+  }
+
+  public EpochChain getEpochs() {
+    return context.epochs();
   }
 
   public Epoch getEpoch() {
@@ -203,7 +236,7 @@ public final class Replica {
         epoch.getNumber(),
         epoch.getSeed(),
         ownLane,
-        engine.isActive(),
+        engine.isActive() && !isRemoved(),
         lanes.get(ownLane).isValidatorActive(),
         engine.getView(),
         engine.getLeader(),
@@ -227,8 +260,23 @@ public final class Replica {
     snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
     backfill.poll();
     if (getTipLag() == 0) {
-      resumeFromStore(runtime.getEpoch());
+      resumeFromStore();
       context.clock().requestPoll();
+    }
+  }
+
+  private boolean isRemoved() {
+    return context.getLatestEpoch().getConfiguration().isRemoved(context.getSelf());
+  }
+
+  /**
+   * Catches up with epochs that the shell has learned of, as it does before a new member starts.
+   */
+  private void followKnownBoundary() {
+    long number = getEpoch().getNumber();
+    if (context.getLatestEpoch().getNumber() > number) {
+      runtime.getTopLayer().onBoundary(context.epochs().getBoundaries(number + 1).getLast());
+      snapshotFetcher.onLaterEpoch();
     }
   }
 
@@ -266,7 +314,7 @@ public final class Replica {
   private void installSnapshot(CertifiedSnapshot snapshot) {
     context.store().appendSnapshot(snapshot);
     context.syncQueue().runAfterSync(() -> {});
-    resumeFromStore(runtime.getEpoch());
+    resumeFromStore();
     earlyMessages.takeAll().forEach(this::dispatch);
     backfill.onSnapshotInstalled();
     context.listener().requestExecution();
@@ -285,7 +333,7 @@ public final class Replica {
       replyCollector.onCommitted(runtime.getEpoch(), block);
       replySigner.onCommitted(block, isCurrent);
       if (block.getCheckpoint().isBoundary()) {
-        startNextEpoch(block.getCheckpoint());
+        startNextEpoch(Objects.requireNonNull(block.getOrderCertificate()));
       }
     }
     context.clock().requestPoll();
@@ -295,9 +343,10 @@ public final class Replica {
    * The boundary has been appended, so it is durable before any signature of the new epoch is
    * released.
    */
-  private void startNextEpoch(Checkpoint boundary) {
+  private void startNextEpoch(OrderCertificate boundary) {
     TopLayer previous = runtime.getTopLayer();
-    Epoch epoch = runtime.getEpoch().createNext(boundary);
+    context.epochs().addVerifiedBoundaries(List.of(boundary));
+    Epoch epoch = context.epochs().getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
         new EpochStart(
             epoch,
@@ -325,7 +374,7 @@ public final class Replica {
           onFutureMessage(envelope, epochsAhead);
         } else if (epochsAhead < 0) {
           onPastMessage(sender, message);
-        } else {
+        } else if (MessageReader.isValidIn(getEpoch(), message, envelope.bundles())) {
           onCurrentMessage(sender, message, envelope.bundles());
         }
       }
@@ -358,7 +407,10 @@ public final class Replica {
   /** Serves history, and shows the boundary to a peer that is evidently stuck before it. */
   private void onPastMessage(int sender, PeerMessage.Scoped message) {
     switch (message) {
-      case PeerMessage.BatchRequest request -> history.serveBatches(sender, request, List.of());
+      case PeerMessage.BatchRequest request
+          when MessageReader.isValidIn(
+              context.epochs().getEpoch(request.engine().epoch()), request, List.of()) ->
+          history.serveBatches(sender, request, List.of());
       case PeerMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
       case PeerMessage.Agreement(EngineMessage.Complaint _),
           PeerMessage.Agreement(EngineMessage.RoundStart _),

@@ -35,6 +35,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -54,7 +55,7 @@ class FaultyPeerTest {
   private final SigningCluster keys =
       new SigningCluster(MEMBER_COUNT, MEMBER_COUNT / COMMITTEE_SIZE, EPOCH_DURATION_MS);
   private final LockstepCluster cluster = new LockstepCluster(keys);
-  private final MessageReader reader = new MessageReader(keys.getEpoch());
+  private final MessageReader reader = new MessageReader(new EpochChain(keys.getEpoch()));
   private int deliveredCount;
 
   static IntStream listSeeds() {

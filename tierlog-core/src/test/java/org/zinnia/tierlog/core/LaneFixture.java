@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -40,6 +41,7 @@ public final class LaneFixture {
     context =
         new ReplicaContext(
             shell.keys,
+            new EpochChain(cluster.getEpoch()),
             clock,
             new Random(1),
             shell.store,

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -28,14 +29,14 @@ final class LockstepCluster {
   LockstepCluster(SigningCluster keys) {
     Epoch epoch = keys.getEpoch();
     this.keys = keys;
-    reader = new MessageReader(epoch);
+    reader = new MessageReader(new EpochChain(epoch));
     nextSequences = new long[epoch.getMembers().size()];
     for (int member = 0; member < nextSequences.length; member++) {
       RecordingShell shell = new RecordingShell(keys, member);
       shells.add(shell);
       replicas.add(
           new Replica(
-              epoch,
+              new EpochChain(epoch),
               shell.keys,
               shell.store,
               shell,

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -88,12 +89,13 @@ final class RecordingShell implements Network, ReplicaListener, StateTransfer {
   }
 
   @Override
-  public long getMaxStateBytes() {
+  public long getMaxStateBytes(Configuration configuration) {
     return 0;
   }
 
   @Override
-  public VerifiedState verifyState(StateSummary summary, List<Bytes> chunks) {
+  public VerifiedState verifyState(
+      StateSummary summary, List<Bytes> chunks, Configuration configuration) {
     throw new IllegalArgumentException("this shell has no state");
   }
 }

@@ -1,9 +1,6 @@
 package org.zinnia.tierlog.ledger;
 
-import java.util.Arrays;
-import java.util.List;
-import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
 
@@ -12,27 +9,44 @@ final class AccountLayout {
   static final int NO_PAGE = -1;
 
   private final int[] accountCounts;
+
+  /** Zero for a removed member. */
+  private final int[] openAccountCounts;
+
+  /** Has a last entry for the end of the pages. */
   private final int[] firstPages;
 
-  AccountLayout(List<Member> members) {
-    accountCounts = members.stream().mapToInt(Member::accountCount).toArray();
-    Checks.checkRange(
-        "total accountCount",
-        Arrays.stream(accountCounts).asLongStream().sum(),
-        0,
-        Limits.MAX_ACCOUNTS);
-    firstPages = new int[accountCounts.length];
-    for (int member = 1; member < firstPages.length; member++) {
-      firstPages[member] =
-          firstPages[member - 1]
-              + Math.ceilDiv(accountCounts[member - 1], BalancePage.MAX_ACCOUNTS);
+  AccountLayout(Configuration configuration) {
+    accountCounts = configuration.listMembers().stream().mapToInt(Member::accountCount).toArray();
+    openAccountCounts = new int[accountCounts.length];
+    firstPages = new int[accountCounts.length + 1];
+    for (int member = 0; member < accountCounts.length; member++) {
+      openAccountCounts[member] = configuration.isActive(member) ? accountCounts[member] : 0;
+      firstPages[member + 1] =
+          firstPages[member] + Math.ceilDiv(accountCounts[member], BalancePage.MAX_ACCOUNTS);
     }
+  }
+
+  int getMemberCount() {
+    return accountCounts.length;
+  }
+
+  int getPageCount() {
+    return firstPages[accountCounts.length];
   }
 
   /** Returns the page of an account, or {@link #NO_PAGE}. It accepts any two integers. */
   int findPage(int member, int index) {
-    boolean exists =
-        member >= 0 && member < accountCounts.length && index >= 0 && index < accountCounts[member];
+    return findPageWithin(accountCounts, member, index);
+  }
+
+  /** Like {@link #findPage}, but a removed member's accounts have no page. */
+  int findOpenPage(int member, int index) {
+    return findPageWithin(openAccountCounts, member, index);
+  }
+
+  private int findPageWithin(int[] counts, int member, int index) {
+    boolean exists = member >= 0 && member < counts.length && index >= 0 && index < counts[member];
     return exists ? firstPages[member] + index / BalancePage.MAX_ACCOUNTS : NO_PAGE;
   }
 

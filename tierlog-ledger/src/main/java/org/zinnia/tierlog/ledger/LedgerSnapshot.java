@@ -51,7 +51,7 @@ record LedgerSnapshot(AccountLayout layout, PageTree tree) implements StateMachi
   public Bytes answerQuery(Bytes query) {
     AccountId account = Decoder.decodeAll(query, AccountId::decode);
     int page = layout.findPage(account.member(), account.index());
-    Checks.checkArgument(page != AccountLayout.NO_PAGE, "the genesis has no account %s", account);
+    Checks.checkArgument(page != AccountLayout.NO_PAGE, "the ledger has no account %s", account);
     return new BalancePageProof(
             Decoder.decodeAll(tree.getPage(page), BalancePage::decode),
             tree.proveLeaf(page, tree.getPageCount()))

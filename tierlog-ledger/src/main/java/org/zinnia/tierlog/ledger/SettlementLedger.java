@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.core.execution.StateMachine;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -29,27 +31,38 @@ public final class SettlementLedger implements StateMachine {
   private static final VarHandle BALANCE =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final AccountLayout layout;
-
   /** The pages that have been copied since {@link #tree} was built. Only these may be written. */
   private final BitSet dirtyPages = new BitSet();
 
   /** Receives each instruction's header, so that executing allocates nothing. */
   private final ByteBuffer header = ByteBuffer.allocate(Transfer.HEADER_BYTES);
 
+  private AccountLayout layout;
   private byte[][] pages;
   private PageTree tree;
 
   /** Opens the accounts of the genesis. */
   public SettlementLedger(Genesis genesis) {
-    layout = new AccountLayout(genesis.members());
-    pages = createOpeningPages(genesis.members());
+    layout = new AccountLayout(Configuration.createFirst(genesis));
+    pages = createOpeningPages(genesis.members(), 0).toArray(byte[][]::new);
     tree = PageTree.create(pages);
   }
 
-  private static byte[][] createOpeningPages(List<Member> members) {
+  /** Opens the accounts of new members, and closes those of removed ones with their balances. */
+  @Override
+  public void applyConfiguration(Configuration configuration) {
+    List<byte[]> opened = createOpeningPages(configuration.listMembers(), layout.getMemberCount());
+    layout = new AccountLayout(configuration);
+    if (!opened.isEmpty()) {
+      pages = Stream.concat(Arrays.stream(pages), opened.stream()).toArray(byte[][]::new);
+      tree = PageTree.create(pages);
+      dirtyPages.clear();
+    }
+  }
+
+  private static List<byte[]> createOpeningPages(List<Member> members, int firstMember) {
     List<byte[]> pages = new ArrayList<>();
-    for (int member = 0; member < members.size(); member++) {
+    for (int member = firstMember; member < members.size(); member++) {
       int accountCount = members.get(member).accountCount();
       for (int first = 0; first < accountCount; first += BalancePage.MAX_ACCOUNTS) {
         List<Long> balances =
@@ -59,7 +72,7 @@ public final class SettlementLedger implements StateMachine {
         pages.add(new BalancePage(new AccountId(member, first), balances).toBytes().toArray());
       }
     }
-    return pages.toArray(byte[][]::new);
+    return pages;
   }
 
   @Override
@@ -81,8 +94,8 @@ public final class SettlementLedger implements StateMachine {
     }
     int payerIndex = header.getInt(Transfer.PAYER_INDEX_OFFSET);
     int payeeIndex = header.getInt(Transfer.PAYEE_INDEX_OFFSET);
-    int payerPage = layout.findPage(signingMember, payerIndex);
-    int payeePage = layout.findPage(header.getInt(Transfer.PAYEE_MEMBER_OFFSET), payeeIndex);
+    int payerPage = layout.findOpenPage(signingMember, payerIndex);
+    int payeePage = layout.findOpenPage(header.getInt(Transfer.PAYEE_MEMBER_OFFSET), payeeIndex);
     if (payerPage == AccountLayout.NO_PAGE || payeePage == AccountLayout.NO_PAGE) {
       return Outcome.UNKNOWN_ACCOUNT;
     }
@@ -121,23 +134,28 @@ public final class SettlementLedger implements StateMachine {
     return new LedgerSnapshot(layout, tree);
   }
 
-  /** The accounts are fixed, and a chunk adds a length prefix to at least one page. */
+  /** Accounts are never deleted, and a chunk adds a length prefix to at least one page. */
   @Override
-  public long getMaxSnapshotBytes() {
-    return Arrays.stream(pages).mapToLong(page -> page.length + Integer.BYTES).sum();
+  public long getMaxSnapshotBytes(Configuration configuration) {
+    long accountCount = configuration.listMembers().stream().mapToLong(Member::accountCount).sum();
+    long pageCount = new AccountLayout(configuration).getPageCount();
+    return accountCount * Long.BYTES + pageCount * (BalancePage.HEADER_BYTES + Integer.BYTES);
   }
 
   @Override
-  public void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest) {
+  public void restoreSnapshot(
+      List<Bytes> chunks, Hash expectedDigest, Configuration configuration) {
+    AccountLayout restoredLayout = new AccountLayout(configuration);
+    int pageCount = restoredLayout.getPageCount();
     byte[][] restoredPages = LedgerSnapshot.parsePages(chunks);
-    Checks.checkRange(
-        "page count of the snapshot", restoredPages.length, pages.length, pages.length);
+    Checks.checkRange("page count of the snapshot", restoredPages.length, pageCount, pageCount);
     PageTree restoredTree = PageTree.create(restoredPages);
     Checks.checkArgument(
         restoredTree.getRoot().equals(expectedDigest),
         "the snapshot's balances have digest %s, expected %s",
         restoredTree.getRoot(),
         expectedDigest);
+    layout = restoredLayout;
     pages = restoredPages;
     tree = restoredTree;
     dirtyPages.clear();

@@ -14,9 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.execution.StateMachine.Snapshot;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -26,6 +29,18 @@ class SettlementLedgerTest {
 
   private static SettlementLedger createLedger(int accountsPerMember, long openingBalance) {
     return new SettlementLedger(new LedgerCluster(accountsPerMember, openingBalance).getGenesis());
+  }
+
+  private static Configuration createConfiguration(int accountsPerMember, long openingBalance) {
+    return new LedgerCluster(accountsPerMember, openingBalance).getEpoch().getConfiguration();
+  }
+
+  /** Adds member 4, with 500 accounts of 7 units, and removes member 1. */
+  private static Configuration replaceMember() {
+    Configuration first = createConfiguration(130, 100);
+    MemberChange added = new MemberChange(4, createConfiguration(500, 7).getMember(0));
+    return first.applyProposal(
+        new GovernanceProposal(1, 0, List.of(added), List.of(1), 1, first.parameters()));
   }
 
   /** Executes the instruction from the middle of a buffer, as in a bundle. */
@@ -110,9 +125,9 @@ class SettlementLedgerTest {
     assertThat(executeInstruction(0, encodeTransfer("0:0", "1:0", 1)))
         .isEqualTo(Outcome.UNKNOWN_ACCOUNT);
     Snapshot snapshot = ledger.createSnapshot();
-    ledger.restoreSnapshot(snapshot.toChunks(), Hash.ZERO);
+    ledger.restoreSnapshot(snapshot.toChunks(), Hash.ZERO, createConfiguration(0, 0));
     assertThatThrownBy(() -> readProvenBalance(snapshot, "0:0"))
-        .hasMessage("the genesis has no account 0:0");
+        .hasMessage("the ledger has no account 0:0");
   }
 
   @ParameterizedTest
@@ -159,12 +174,47 @@ class SettlementLedgerTest {
     Hash expectedDigest = ledger.createSnapshot().getDigest();
 
     ledger = createLedger(accountsPerMember, 100);
-    ledger.restoreSnapshot(stored.toChunks(), stored.getDigest());
+    ledger.restoreSnapshot(
+        stored.toChunks(), stored.getDigest(), createConfiguration(accountsPerMember, 100));
 
     assertThat(stored.toChunks()).hasSize(2);
     assertThat(executeInstruction(3, encodeTransfer("3:39999", "1:5", 130)))
         .isEqualTo(Outcome.SETTLED);
     assertThat(ledger.createSnapshot().getDigest()).isEqualTo(expectedDigest);
+  }
+
+  @Test
+  void governanceOpensAndClosesAccountsAndKeepsEveryBalance() {
+    executeInstruction(0, encodeTransfer("0:0", "1:0", 30));
+    assertThat(executeInstruction(0, encodeTransfer("0:0", "4:499", 1)))
+        .isEqualTo(Outcome.UNKNOWN_ACCOUNT);
+
+    ledger.applyConfiguration(replaceMember());
+    Snapshot opened = ledger.createSnapshot();
+
+    assertThat(executeInstruction(0, encodeTransfer("0:0", "4:499", 1))).isEqualTo(Outcome.SETTLED);
+    assertThat(executeInstruction(0, encodeTransfer("0:0", "1:0", 1)))
+        .isEqualTo(Outcome.UNKNOWN_ACCOUNT);
+    assertThat(List.of("0:0", "1:0", "4:499"))
+        .map(account -> readProvenBalance(ledger.createSnapshot(), account))
+        .containsExactly(69L, 130L, 8L);
+    assertThat(readProvenBalance(opened, "4:499")).isEqualTo(7);
+  }
+
+  @Test
+  void aLedgerInItsGenesisStateRestoresTheSnapshotOfALaterConfiguration() {
+    Configuration configuration = replaceMember();
+    ledger.applyConfiguration(configuration);
+    Snapshot stored = ledger.createSnapshot();
+
+    ledger = createLedger(130, 100);
+    ledger.restoreSnapshot(stored.toChunks(), stored.getDigest(), configuration);
+
+    assertThat(ledger.getMaxSnapshotBytes(configuration))
+        .isGreaterThanOrEqualTo(stored.toChunks().getFirst().getLength());
+    assertThat(executeInstruction(4, encodeTransfer("4:0", "0:0", 7))).isEqualTo(Outcome.SETTLED);
+    assertThat(executeInstruction(0, encodeTransfer("0:0", "1:0", 1)))
+        .isEqualTo(Outcome.UNKNOWN_ACCOUNT);
   }
 
   @Test
@@ -174,7 +224,11 @@ class SettlementLedgerTest {
     chunk[chunk.length - 1]++;
 
     assertThatThrownBy(
-            () -> ledger.restoreSnapshot(List.of(Bytes.wrap(chunk)), snapshot.getDigest()))
+            () ->
+                ledger.restoreSnapshot(
+                    List.of(Bytes.wrap(chunk)),
+                    snapshot.getDigest(),
+                    createConfiguration(130, 100)))
         .hasMessageContaining("expected " + snapshot.getDigest());
     assertThat(ledger.createSnapshot().getDigest()).isEqualTo(snapshot.getDigest());
   }

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
@@ -109,6 +110,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
           admission.complete(hooks.submitBundle(target, bundle));
         });
     return admission;
+  }
+
+  @Override
+  public void submitGovernance(GovernanceRecord record) {
+    queueEvent(target -> target.submitGovernance(record));
   }
 
   @Override

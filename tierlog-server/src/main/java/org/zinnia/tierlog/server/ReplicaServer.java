@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server;
 
+import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -7,25 +8,26 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.sync.SyncOptions;
-import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
-import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
-import org.zinnia.tierlog.server.config.ReplicaCredentials;
+import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import org.zinnia.tierlog.server.runtime.EventLoops;
 import org.zinnia.tierlog.server.runtime.LogEvent;
+import org.zinnia.tierlog.server.transport.TlsIdentity;
 import org.zinnia.tierlog.server.transport.TrafficCounters;
 import org.zinnia.tierlog.server.transport.Transport;
 import org.zinnia.tierlog.server.transport.TransportSettings;
@@ -60,61 +62,82 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   public static ReplicaServer start(ReplicaConfig config, ServerHooks hooks) throws IOException {
     Crypto crypto = Crypto.createNative();
     Epoch epoch = Epoch.createFirst(GenesisFile.read(config.genesisFile()), crypto);
-    return new ReplicaServer(config, epoch, ReplicaCredentials.load(config, epoch), hooks);
+    return new ReplicaServer(config, epoch, hooks);
   }
 
-  private ReplicaServer(
-      ReplicaConfig config, Epoch epoch, ReplicaCredentials credentials, ServerHooks hooks)
+  private ReplicaServer(ReplicaConfig config, Epoch firstEpoch, ServerHooks hooks)
       throws IOException {
     int self = config.member();
     int coreCount = Runtime.getRuntime().availableProcessors();
     int readThreadCount = Math.clamp(coreCount / 2, 1, MAX_READ_THREADS);
-    TransportSettings settings =
-        TransportSettings.derive(
-            epoch.getParameters().roundTripMs(), Runtime.getRuntime().maxMemory());
-    Member member = epoch.getMember(self);
-    Address peerAddress =
-        Objects.requireNonNullElse(config.peerListenAddress(), member.peerAddress());
-    Address clientAddress =
-        Objects.requireNonNullElse(config.clientListenAddress(), member.clientAddress());
+    EpochChain epochs = new EpochChain(firstEpoch);
+    ReplicaKeyring keyring =
+        new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto());
+    ReplicaEndpoints endpoints;
     try {
-      SegmentStore store = addResource(openStore(config, epoch, hooks));
+      SegmentStore store = addResource(openStore(config, firstEpoch, hooks));
+      epochs.addVerifiedBoundaries(store.getBoundaries());
+      // The disk of a new member, or a replaced one, lacks the record that names its keys.
+      BoundaryFetcher.fetchUntil(
+          epochs, known -> known.isRemoved(self) || keyring.findCredentials(known).isPresent());
+      Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+      TlsIdentity identity = keyring.loadCredentials(configuration).tls();
+      TransportSettings settings =
+          TransportSettings.derive(
+              configuration.parameters().roundTripMs(), Runtime.getRuntime().maxMemory());
       EventLoops loops = addResource(new EventLoops(coreCount));
       protocol = new ProtocolThread(loops.getControlLoop(), lifecycle, hooks);
-      transport = new Transport(epoch, self, credentials.tls(), settings, loops, protocol, hooks);
+      transport = new Transport(epochs, self, identity, settings, loops, protocol, hooks);
       // Clients have their own pool, so that they cannot delay a peer that catches up.
       WorkerPool clientReads =
           addResource(new WorkerPool("client-read", readThreadCount, MAX_QUEUED_CLIENT_READS));
       LogService service =
-          addResource(new LogService(epoch, self, protocol, store, store, clientReads));
+          addResource(new LogService(epochs, self, protocol, store, store, clientReads));
       workers =
           addResource(
               new ReplicaWorkers(
-                  epoch.getGenesis(), store, protocol, service, lifecycle, hooks, readThreadCount));
+                  firstEpoch.getGenesis(),
+                  store,
+                  protocol,
+                  service,
+                  lifecycle,
+                  hooks,
+                  readThreadCount));
       Network network = hooks.decorateNetwork(transport);
       protocol.startReplica(
           (nowMs, wallClockMs) ->
               new Replica(
-                  epoch,
-                  credentials.keys(),
+                  epochs,
+                  keyring,
                   store,
                   network,
                   workers,
                   workers.getStateTransfer(),
-                  SyncOptions.derive(epoch.getParameters()),
+                  SyncOptions.derive(configuration.parameters()),
                   new SecureRandom(),
                   nowMs,
                   wallClockMs));
-      transport.listen(peerAddress);
+
       workers.requestExecution();
       addResource(new ScrubThread(store, lifecycle));
-      addResource(
-          new ClientListener(
-              clientAddress,
-              credentials.tls(),
-              hooks.decorateService(service.bindService()),
-              loops.getBulkGroup(),
-              hooks));
+      ServerServiceDefinition api = hooks.decorateService(service.bindService());
+      endpoints =
+          addResource(
+              new ReplicaEndpoints(
+                  config,
+                  configuration,
+                  keyring,
+                  transport,
+                  (address, tls) ->
+                      new ClientListener(address, tls, api, loops.getBulkGroup(), hooks)));
+      Runnable update =
+          lifecycle.guardTask(
+              "a change of the configuration",
+              () -> endpoints.applyConfiguration(epochs.getLatestEpoch().getConfiguration()));
+      epochs.addListener(_ -> Thread.startVirtualThread(update));
+      // The protocol thread may have committed a record meanwhile.
+      update.run();
+      addResource(new EpochDiscovery(epochs, protocol, transport, lifecycle));
     } catch (IOException | RuntimeException | Error e) {
       close();
       throw e;
@@ -122,13 +145,13 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     long height = getStatus().checkpoint().height();
     new LogEvent(
             "started",
-            "member %d of cluster %s started at height %d, with peers on %s and clients on %s"
-                .formatted(self, epoch.getClusterId(), height, peerAddress, clientAddress),
+            "member %d of cluster %s started at height %d, with %s"
+                .formatted(self, firstEpoch.getClusterId(), height, endpoints.formatAddresses()),
             Map.of(
                 "height",
                 height,
                 "cluster_id",
-                epoch.getClusterId().toHex(),
+                firstEpoch.getClusterId().toHex(),
                 "version",
                 BuildInfo.getVersion()))
         .log(LOGGER);

@@ -3,13 +3,21 @@ package org.zinnia.tierlog.core.context;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.Keyring;
 import org.zinnia.tierlog.core.ReplicaKeys;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 
-/** The parts of a replica that outlive an epoch and belong to no one component. */
+/**
+ * The parts of a replica that outlive an epoch and belong to no one component.
+ *
+ * @param epochs may reach further than the replica's log
+ */
 public record ReplicaContext(
-    ReplicaKeys keys,
+    Keyring keys,
+    EpochChain epochs,
     StepClock clock,
     RandomGenerator random,
     ReplicaStore store,
@@ -19,6 +27,17 @@ public record ReplicaContext(
     DiskTrust diskTrust) {
   public int getSelf() {
     return keys.member();
+  }
+
+  /**
+   * Returns the latest epoch that a certificate has proved, whose members are this replica's peers.
+   */
+  public Epoch getLatestEpoch() {
+    return epochs.getLatestEpoch();
+  }
+
+  public ReplicaKeys getKeys(Epoch epoch) {
+    return keys.selectKeys(epoch.getConfiguration());
   }
 
   public long getNowMs() {

@@ -64,7 +64,7 @@ public final class EntryRouter {
   private final ReplicaContext context;
   private final Deadline nextEscalation;
   private final Deadline nextReturn;
-  private final Parameters parameters;
+
   private final StreamCounters counters;
   private final Map<StreamId, PendingStream> streams = new LinkedHashMap<>();
 
@@ -76,6 +76,7 @@ public final class EntryRouter {
 
   private final Map<Integer, Long> costByMember = new HashMap<>();
   private final List<Integer> laneLeaders = new ArrayList<>();
+  private Parameters parameters;
   private LaneSelector selector;
   private long totalCost;
   private long lastCommitMs;
@@ -141,9 +142,17 @@ public final class EntryRouter {
 
   /**
    * Discards the previous epoch's lanes, with the batches that they had not ordered, and resends
-   * everything.
+   * everything that is still authorised.
    */
   public void startEpoch(Epoch epoch, List<Lane> lanes) {
+    Map.copyOf(streams)
+        .forEach(
+            (id, stream) -> {
+              if (!stream.isAuthorized(epoch)) {
+                remove(id, stream);
+              }
+            });
+    parameters = epoch.getParameters();
     selector = new LaneSelector(context, epoch, lanes);
     laneLeaders.clear();
     lanes.forEach(lane -> laneLeaders.add(lane.getLeader()));

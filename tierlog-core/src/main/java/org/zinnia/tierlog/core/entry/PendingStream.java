@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -89,6 +90,10 @@ final class PendingStream {
 
   long getLastProgressMs() {
     return lastProgressMs;
+  }
+
+  boolean isAuthorized(Epoch epoch) {
+    return bundles.values().stream().allMatch(pending -> pending.bundle.isAuthorized(epoch));
   }
 
   VerifiedBundle getFirstBundle() {

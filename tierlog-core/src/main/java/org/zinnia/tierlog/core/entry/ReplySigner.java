@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.Reply;
 
@@ -24,14 +24,13 @@ public final class ReplySigner {
   private static final int RECENT_COUNT = 32;
 
   private final ReplicaContext context;
-  private final Hash clusterId;
+
   private final Map<Integer, Long> leaseExpiriesMs = new TreeMap<>();
   private final NavigableMap<Long, Checkpoint> durableCheckpoints = new TreeMap<>();
   private long certifiedLogSize;
 
-  public ReplySigner(ReplicaContext context, Hash clusterId) {
+  public ReplySigner(ReplicaContext context) {
     this.context = context;
-    this.clusterId = clusterId;
   }
 
   /**
@@ -66,7 +65,12 @@ public final class ReplySigner {
   }
 
   private void sendReply(Collection<Integer> members, Checkpoint checkpoint) {
-    Bytes signature = context.keys().replySigner().sign(Reply.createMessage(clusterId, checkpoint));
+    Epoch epoch = context.epochs().getEpoch(checkpoint.epoch());
+    Bytes signature =
+        context
+            .getKeys(epoch)
+            .replySigner()
+            .sign(Reply.createMessage(epoch.getClusterId(), checkpoint));
     context
         .outbox()
         .multicast(members, new PeerMessage.ReplyDelivery(checkpoint.height(), signature));

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -35,6 +36,7 @@ public final class BlockExecutor {
 
   private static final System.Logger LOGGER = System.getLogger(BlockExecutor.class.getName());
 
+  private final Configuration firstConfiguration;
   private final long baseHeight;
   private final LogStore log;
   private final ExecutionStore store;
@@ -59,6 +61,7 @@ public final class BlockExecutor {
       ExecutionStore store,
       StateMachine machine,
       Consumer<StateSummary> summaryListener) {
+    this.firstConfiguration = Configuration.createFirst(genesis);
     this.baseHeight = baseHeight;
     this.log = log;
     this.store = store;
@@ -128,8 +131,7 @@ public final class BlockExecutor {
   private void executeInstructions(CommittedBlock block) {
     bytesSinceStored += block.runs().stream().mapToLong(StoredRun::length).sum();
     ExecutionState.HashedOutcomes outcomes =
-        state.executeBlock(
-            block.getCheckpoint().logSize(), new BlockContents(log, block)::forEachRun);
+        state.executeBlock(block.getCheckpoint(), new BlockContents(log, block)::forEachRun);
     if (outcomes != null) {
       store.writeOutcomes(block.getHeight(), outcomes.codes(), outcomes.leaf());
     }
@@ -191,8 +193,10 @@ public final class BlockExecutor {
   }
 
   private void restoreState(ExecutionSnapshot.Header header, List<Bytes> chunks) {
-    state.restoreSnapshot(header, chunks);
-    executedHeight = header.summary().block().height();
+    long height = header.summary().block().height();
+    state.restoreSnapshot(
+        header, chunks, firstConfiguration.advanceTo(height, log.getBoundaries()));
+    executedHeight = height;
     storedHeight = executedHeight;
     publishSnapshot(header.summary().block());
   }

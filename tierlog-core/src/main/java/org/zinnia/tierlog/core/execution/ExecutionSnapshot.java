@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.execution;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -42,8 +43,9 @@ record ExecutionSnapshot(
     }
 
     /** Restores the application's part of {@code chunks}, if it has the summary's digest. */
-    void restoreApplication(StateMachine machine, List<Bytes> chunks) {
-      machine.restoreSnapshot(chunks.subList(1, chunks.size()), summary.applicationDigest());
+    void restoreApplication(StateMachine machine, List<Bytes> chunks, Configuration configuration) {
+      machine.restoreSnapshot(
+          chunks.subList(1, chunks.size()), summary.applicationDigest(), configuration);
     }
 
     static Header decode(Decoder decoder) {

@@ -5,11 +5,13 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -29,6 +31,7 @@ public final class ExecutionState {
   public record HashedOutcomes(Bytes codes, Hash leaf) {}
 
   private final StateMachine machine;
+  private Configuration configuration;
   private long logSize;
   private MerkleAccumulator outcomes = MerkleAccumulator.EMPTY;
   private StreamCounters streams;
@@ -36,19 +39,26 @@ public final class ExecutionState {
   /** Creates the state of the empty log. {@code machine} must be in its genesis state. */
   public ExecutionState(Genesis genesis, StateMachine machine) {
     this.machine = machine;
+    this.configuration = Configuration.createFirst(genesis);
     this.streams = new StreamCounters(genesis.members().size());
   }
 
   /**
-   * Executes a block whose runs end at log index {@code endIndex}. Returns null if it has no
-   * instruction.
+   * Executes the block that leads to {@code checkpoint}, and then its governance record. Returns
+   * null if it has no instruction.
    */
-  public @Nullable HashedOutcomes executeBlock(long endIndex, RunSource runs) {
+  public @Nullable HashedOutcomes executeBlock(Checkpoint checkpoint, RunSource runs) {
+    long endIndex = checkpoint.logSize();
     long firstIndex = logSize;
     byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);
+    if (checkpoint.getGovernanceRecord() != null) {
+      configuration = configuration.applyCheckpoint(checkpoint);
+      streams = streams.extendTo(configuration.memberships().size());
+      machine.applyConfiguration(configuration);
+    }
     if (codes.length == 0) {
       return null;
     }
@@ -77,8 +87,10 @@ public final class ExecutionState {
     return new ExecutionSnapshot(summary, outcomes, counters, application);
   }
 
-  void restoreSnapshot(ExecutionSnapshot.Header header, List<Bytes> chunks) {
-    header.restoreApplication(machine, chunks);
+  void restoreSnapshot(
+      ExecutionSnapshot.Header header, List<Bytes> chunks, Configuration restored) {
+    header.restoreApplication(machine, chunks, restored);
+    configuration = restored;
     outcomes = header.outcomes();
     streams = header.streams();
     logSize = header.summary().logSize();

@@ -3,12 +3,14 @@ package org.zinnia.tierlog.core.execution;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -29,7 +31,7 @@ public final class LogExecutor implements StateTransfer {
   private final ExecutionStore store;
   private final Supplier<StateMachine> machineFactory;
   private final Consumer<StateSummary> summaryListener;
-  private final long maxStateBytes;
+  private final ToLongFunction<Configuration> maxApplicationBytes;
   private volatile BlockExecutor live;
   private @Nullable BlockExecutor backfill;
 
@@ -51,9 +53,7 @@ public final class LogExecutor implements StateTransfer {
     this.machineFactory = machineFactory;
     this.summaryListener = summaryListener;
     StateMachine machine = machineFactory.get();
-    long counterBytes =
-        genesis.members().size() * (1L + Limits.MAX_STREAMS_PER_MEMBER) * Long.BYTES;
-    this.maxStateBytes = STATE_OVERHEAD_BYTES + counterBytes + machine.getMaxSnapshotBytes();
+    this.maxApplicationBytes = machine::getMaxSnapshotBytes;
     this.live =
         new BlockExecutor(
             genesis, log.getSpans().getLast().baseHeight(), log, store, machine, summaryListener);
@@ -78,19 +78,22 @@ public final class LogExecutor implements StateTransfer {
   }
 
   @Override
-  public long getMaxStateBytes() {
-    return maxStateBytes;
+  public long getMaxStateBytes(Configuration configuration) {
+    long counterBytes =
+        configuration.memberships().size() * (1L + Limits.MAX_STREAMS_PER_MEMBER) * Long.BYTES;
+    return STATE_OVERHEAD_BYTES + counterBytes + maxApplicationBytes.applyAsLong(configuration);
   }
 
   @Override
-  public VerifiedState verifyState(StateSummary summary, List<Bytes> chunks) {
+  public VerifiedState verifyState(
+      StateSummary summary, List<Bytes> chunks, Configuration configuration) {
     ExecutionSnapshot.Header header = ExecutionSnapshot.Header.parse(chunks);
     Checks.checkArgument(
         header.summary().equals(summary),
         "the snapshot has %s, expected %s",
         header.summary(),
         summary);
-    header.restoreApplication(machineFactory.get(), chunks);
+    header.restoreApplication(machineFactory.get(), chunks, configuration);
     return new VerifiedState(header.outcomes(), header.streams().getNextSequences());
   }
 

@@ -1,13 +1,14 @@
 package org.zinnia.tierlog.core.execution;
 
 import java.util.List;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
  * The application that every replica runs over the log. Its outcomes and digests must depend on the
- * genesis and the instructions alone. One thread makes every call.
+ * configurations and the instructions alone. One thread makes every call.
  */
 public interface StateMachine {
   /**
@@ -18,6 +19,9 @@ public interface StateMachine {
    */
   byte executeInstruction(int member, Bytes source, int offset, int length);
 
+  /** Follows a governance record, after the instructions of the block that records it. */
+  void applyConfiguration(Configuration configuration);
+
   /** Captures the current state, at a cost proportional to what changed since the last call. */
   Snapshot createSnapshot();
 
@@ -25,13 +29,17 @@ public interface StateMachine {
    * Replaces the state with one from {@link Snapshot#toChunks}, if its digest is {@code
    * expectedDigest}. After an exception the state is unchanged.
    *
+   * @param configuration the one that was applied last before that state
    * @throws IllegalArgumentException if the chunks hold another state
    * @throws DecodeException if they are malformed
    */
-  void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest);
+  void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration configuration);
 
-  /** Returns a bound on the total size of the chunks of any state, which limits a download. */
-  long getMaxSnapshotBytes();
+  /**
+   * Returns a bound on the total size of the chunks of any state up to {@code configuration}, which
+   * limits a download. Thread-safe.
+   */
+  long getMaxSnapshotBytes(Configuration configuration);
 
   /** An immutable state. Thread-safe. */
   interface Snapshot {

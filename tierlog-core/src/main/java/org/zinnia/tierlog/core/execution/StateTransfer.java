@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.execution;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -19,14 +20,18 @@ public interface StateTransfer {
   /** Returns the latest certified state that this replica holds, or null if there is none yet. */
   @Nullable CertifiedState getCertifiedState();
 
-  /** Returns a bound on the total size of the chunks of any state, with their length prefixes. */
-  long getMaxStateBytes();
+  /**
+   * Returns a bound on the total size of the chunks of any state up to {@code configuration}, with
+   * their length prefixes.
+   */
+  long getMaxStateBytes(Configuration configuration);
 
   /**
    * Checks that {@code chunks} hold exactly the state that {@code summary} describes.
    *
+   * @param configuration the one that follows the summary's block
    * @throws IllegalArgumentException if they hold another state
    * @throws DecodeException if they are malformed
    */
-  VerifiedState verifyState(StateSummary summary, List<Bytes> chunks);
+  VerifiedState verifyState(StateSummary summary, List<Bytes> chunks, Configuration configuration);
 }

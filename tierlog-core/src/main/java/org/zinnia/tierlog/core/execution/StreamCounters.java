@@ -75,6 +75,13 @@ final class StreamCounters {
         .toArray();
   }
 
+  /** Returns these counters followed by empty ones for new members. It takes over their state. */
+  StreamCounters extendTo(int memberCount) {
+    long[][] extended = new long[memberCount][0];
+    System.arraycopy(nextSequences, 0, extended, 0, nextSequences.length);
+    return new StreamCounters(extended);
+  }
+
   /** Advances a stream past a run, which must start at the stream's next sequence. */
   void recordRun(Run run) {
     StreamId id = run.bundle().stream();

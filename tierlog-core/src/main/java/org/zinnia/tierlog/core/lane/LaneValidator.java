@@ -66,7 +66,7 @@ final class LaneValidator extends TierHost {
         new EngineConfig(
             committee,
             context.getSelf(),
-            context.keys().voteSigner(),
+            context.getKeys(start.epoch()).voteSigner(),
             parameters.laneIntervalMs(),
             parameters.laneTimeoutMs(),
             parameters.roundTripMs(),

@@ -75,9 +75,11 @@ public final class Relay {
         List.of(committee.getLeader(View.FIRST), epoch.getValidators().getLeader(View.FIRST)));
   }
 
-  /** Returns the slot of {@code member} in its own committee. */
+  /**
+   * Returns the slot of {@code member} in its own committee, or 0 if it is no member of the epoch.
+   */
   static int getSlot(Epoch epoch, int member) {
-    return epoch.getCommittees().get(epoch.getLane(member)).getIndex(member);
+    return Math.max(0, epoch.getCommittees().get(epoch.getLane(member)).getIndex(member));
   }
 
   /**

@@ -7,10 +7,28 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 public final class InboundMessage {
   private final PeerMessage message;
   private final List<VerifiedBundle> bundles;
+  private final boolean isVerified;
 
   InboundMessage(PeerMessage message, List<VerifiedBundle> bundles) {
+    this(message, bundles, true);
+  }
+
+  private InboundMessage(PeerMessage message, List<VerifiedBundle> bundles, boolean isVerified) {
     this.message = message;
     this.bundles = bundles;
+    this.isVerified = isVerified;
+  }
+
+  static InboundMessage createUnverified(PeerMessage message) {
+    return new InboundMessage(message, List.of(), false);
+  }
+
+  /**
+   * Returns false for a message of an unknown epoch whose bundles fail under the latest known keys.
+   * It is dropped, but its sender may be correct.
+   */
+  public boolean isVerified() {
+    return isVerified;
   }
 
   public PeerMessage getMessage() {

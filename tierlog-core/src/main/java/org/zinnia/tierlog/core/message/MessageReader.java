@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -21,11 +22,14 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * Thread-safe.
  */
 public final class MessageReader {
-  private final Epoch epoch;
+  private final EpochChain epochs;
 
-  /** Creates a reader that takes the members' client keys from {@code epoch}. */
-  public MessageReader(Epoch epoch) {
-    this.epoch = epoch;
+  /**
+   * Creates a reader that checks a message under its own epoch, or else under the latest of {@code
+   * epochs}.
+   */
+  public MessageReader(EpochChain epochs) {
+    this.epochs = epochs;
   }
 
   /**
@@ -36,14 +40,38 @@ public final class MessageReader {
    */
   public InboundMessage readMessage(Bytes frame) {
     PeerMessage message = Decoder.decodeAll(frame, PeerMessageCodec::decode);
-    if (message instanceof PeerMessage.Scoped scoped) {
-      checkEngine(scoped);
-    } else if (message instanceof PeerMessage.Sync(SyncMessage.OrderedBatch batch)) {
-      return new InboundMessage(new PeerMessage.Sync(hashBatch(batch)), List.of());
+    return switch (message) {
+      case PeerMessage.Scoped scoped -> readScoped(scoped);
+      case PeerMessage.Sync(SyncMessage.OrderedBatch batch) ->
+          new InboundMessage(new PeerMessage.Sync(hashBatch(batch)), List.of());
+      default -> new InboundMessage(message, List.of());
+    };
+  }
+
+  /**
+   * Repeats the checks that depend on the configuration, for a message of {@code epoch} that may
+   * have been read before that was known. It verifies no signature.
+   */
+  public static boolean isValidIn(
+      Epoch epoch, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+    return hasValidLanes(epoch, message)
+        && bundles.stream().allMatch(bundle -> bundle.isAuthorized(epoch));
+  }
+
+  private InboundMessage readScoped(PeerMessage.Scoped message) {
+    Epoch latest = epochs.getLatestEpoch();
+    boolean isKnown = message.engine().epoch() <= latest.getNumber();
+    Epoch epoch = isKnown ? epochs.getEpoch(message.engine().epoch()) : latest;
+    if (!hasValidTier(message) || (isKnown && !hasValidLanes(epoch, message))) {
+      throw new DecodeException(
+          message.getClass().getSimpleName() + " is not valid for " + message.engine());
     }
     try {
-      return new InboundMessage(message, verifyBundles(message));
+      return new InboundMessage(message, verifyBundles(message, epoch));
     } catch (InvalidBundleException e) {
+      if (!isKnown) {
+        return InboundMessage.createUnverified(message);
+      }
       if (message instanceof PeerMessage.BatchDelivery delivery) {
         return new InboundMessage(summarizeInvalidBatch(delivery), List.of());
       }
@@ -89,25 +117,30 @@ public final class MessageReader {
     }
   }
 
-  private void checkEngine(PeerMessage.Scoped message) {
+  private static boolean hasValidTier(PeerMessage.Scoped message) {
     EngineId engine = message.engine();
-    boolean isValid =
-        switch (message) {
-          case PeerMessage.BlockRequest _, PeerMessage.EvidenceReport _ -> engine.isTopLayer();
-          case PeerMessage.Agreement _ -> true;
-          case PeerMessage.BlockResponse response ->
-              engine.isTopLayer()
-                  && response.blocks().stream().allMatch(block -> block.getEngine().equals(engine));
-          case PeerMessage.Status status ->
-              engine.isTopLayer() && status.lanes().size() == epoch.getLaneCount();
-          default -> !engine.isTopLayer();
-        };
-    if (!isValid || engine.lane() >= epoch.getLaneCount()) {
-      throw new DecodeException(message.getClass().getSimpleName() + " is not valid for " + engine);
-    }
+    return switch (message) {
+      case PeerMessage.BlockRequest _,
+          PeerMessage.EvidenceReport _,
+          PeerMessage.GovernanceReport _,
+          PeerMessage.Status _ ->
+          engine.isTopLayer();
+      case PeerMessage.Agreement _ -> true;
+      case PeerMessage.BlockResponse response ->
+          engine.isTopLayer()
+              && response.blocks().stream().allMatch(block -> block.getEngine().equals(engine));
+
+      default -> !engine.isTopLayer();
+    };
   }
 
-  private List<VerifiedBundle> verifyBundles(PeerMessage message) {
+  private static boolean hasValidLanes(Epoch epoch, PeerMessage.Scoped message) {
+    return message instanceof PeerMessage.Status status
+        ? status.lanes().size() == epoch.getLaneCount()
+        : message.engine().lane() < epoch.getLaneCount();
+  }
+
+  private static List<VerifiedBundle> verifyBundles(PeerMessage message, Epoch epoch) {
     return switch (message) {
       case PeerMessage.BundleForward forward ->
           List.of(VerifiedBundle.verify(forward.bundle(), epoch));

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
@@ -107,6 +108,14 @@ public sealed interface PeerMessage extends Encodable {
       return new EngineId(evidence.getEngine().epoch(), EngineId.TOP_LAYER);
     }
 
+    @Override
+    public TrafficClass getTrafficClass() {
+      return TrafficClass.BULK;
+    }
+  }
+
+  /** A governance record, to tier 2's leader. */
+  record GovernanceReport(EngineId engine, GovernanceRecord record) implements Scoped {
     @Override
     public TrafficClass getTrafficClass() {
       return TrafficClass.BULK;

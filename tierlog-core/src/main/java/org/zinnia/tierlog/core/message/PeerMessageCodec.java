@@ -26,6 +26,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -50,6 +51,7 @@ public final class PeerMessageCodec {
   private static final int REPLY_DELIVERY = 13;
   private static final int EVIDENCE_REPORT = 14;
   private static final int SYNC = 15;
+  private static final int GOVERNANCE_REPORT = 16;
 
   private PeerMessageCodec() {}
 
@@ -70,6 +72,8 @@ public final class PeerMessageCodec {
       case PeerMessage.InvalidBatchDelivery _ ->
           throw new IllegalArgumentException("an invalid batch is never sent");
       case PeerMessage.EvidenceReport m -> out.writeByte(EVIDENCE_REPORT).write(m.evidence());
+      case PeerMessage.GovernanceReport m ->
+          out.writeByte(GOVERNANCE_REPORT).write(m.engine()).write(m.record());
       case PeerMessage.Sync m -> out.writeByte(SYNC).write(m.message());
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case Subscription m -> out.writeByte(SUBSCRIPTION).write(m.engine()).writeBoolean(m.active());
@@ -124,6 +128,8 @@ public final class PeerMessageCodec {
               in.readBoolean(),
               in.readBytes(Limits.MAX_BATCH_BYTES));
       case EVIDENCE_REPORT -> new PeerMessage.EvidenceReport(LaneEvidence.decode(in));
+      case GOVERNANCE_REPORT ->
+          new PeerMessage.GovernanceReport(EngineId.decode(in), GovernanceRecord.decode(in));
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case SUBSCRIPTION -> new Subscription(EngineId.decode(in), in.readBoolean());

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
@@ -42,6 +43,7 @@ final class BlockBuilder {
   private final BlockRules rules;
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
+  private final GovernancePool governancePool;
   private final ExecutedStates executedStates;
   private final Deadline nextEmptyBlock;
 
@@ -59,6 +61,7 @@ final class BlockBuilder {
       BlockRules rules,
       StatusTable statuses,
       EvidencePool evidencePool,
+      GovernancePool governancePool,
       ExecutedStates executedStates) {
     this.context = context;
     this.epoch = epoch;
@@ -67,6 +70,7 @@ final class BlockBuilder {
     this.rules = rules;
     this.statuses = statuses;
     this.evidencePool = evidencePool;
+    this.governancePool = governancePool;
     this.executedStates = executedStates;
     this.nextEmptyBlock = context.createDeadline();
     this.announcements =
@@ -151,10 +155,11 @@ final class BlockBuilder {
       @Nullable LaneEvidence evidence) {
     Checkpoint previous = parent.checkpoint();
     long timestampMs = Math.max(previous.timestampMs(), context.clock().getWallClockMs());
+    GovernanceRecord record = governancePool.findRecord(timestampMs);
     Bytes seedSignature =
-        rules.isBoundaryDue(previous, timestampMs)
+        rules.isBoundary(previous, timestampMs, record)
             ? context
-                .keys()
+                .getKeys(epoch)
                 .voteSigner()
                 .sign(epoch.getValidators().createMessage(rules.getSeedStatement()))
             : null;
@@ -162,7 +167,7 @@ final class BlockBuilder {
     return new Block(
         cut,
         rules.createCheckpoint(
-            parent, log, timestampMs, state.getKey(), state.getValue(), seedSignature, null),
+            parent, log, timestampMs, state.getKey(), state.getValue(), seedSignature, record),
         seedSignature,
         evidence);
   }

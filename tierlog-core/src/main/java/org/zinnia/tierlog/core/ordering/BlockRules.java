@@ -101,6 +101,11 @@ final class BlockRules {
         && timestampMs / durationMs > parent.timestampMs() / durationMs;
   }
 
+  /** A governance record ends its epoch at once, whatever the schedule. */
+  boolean isBoundary(Checkpoint parent, long timestampMs, @Nullable GovernanceRecord record) {
+    return record != null || isBoundaryDue(parent, timestampMs);
+  }
+
   SeedStatement getSeedStatement() {
     return new SeedStatement(epoch.getValidators().getEngine(), epoch.getSeed());
   }
@@ -170,8 +175,9 @@ final class BlockRules {
       return "it orders batches while execution lags";
     }
     GovernanceRecord record = checkpoint.getGovernanceRecord();
-    boolean isBoundary = record != null || isBoundaryDue(previous, checkpoint.timestampMs());
-    if (isBoundary ? !isSeedSigned(proposal) : block.seedSignature() != null) {
+    if (isBoundary(previous, checkpoint.timestampMs(), record)
+        ? !isSeedSigned(proposal)
+        : block.seedSignature() != null) {
       return "its seed signature is missing, invalid or not due";
     }
     String recordFault = record == null ? null : record.findFault(epoch, checkpoint.timestampMs());

@@ -11,22 +11,25 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
  * The latest status of each replica, as tier 2's leader knows it. Statuses affect speed, never
  * safety.
  */
 final class StatusTable {
-  private final int quorum;
+  private final ValidatorSet validators;
   private final PeerMessage.@Nullable Status[] statuses;
 
   StatusTable(Epoch epoch) {
-    this.quorum = epoch.getValidators().getQuorum();
+    this.validators = epoch.getValidators();
     this.statuses = new PeerMessage.Status[epoch.getMembers().size()];
   }
 
   void update(int member, PeerMessage.Status status) {
-    statuses[member] = status;
+    if (validators.contains(member)) {
+      statuses[member] = status;
+    }
   }
 
   /** Returns the height that a quorum has executed. */
@@ -60,7 +63,7 @@ final class StatusTable {
   long getQuorumValue(long[] values) {
     long[] sorted = values.clone();
     Arrays.sort(sorted);
-    return sorted[sorted.length - quorum];
+    return sorted[sorted.length - validators.getQuorum()];
   }
 
   private long[] collect(ToLongFunction<PeerMessage.Status> function) {

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /** Hosts the engine of tier 2 for one epoch. */
@@ -42,6 +43,7 @@ public final class TopLayer extends TierHost {
   private final BlockProcessor processor;
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
+  private final GovernancePool governancePool;
   private final BlockBuilder builder;
   private final StatusReporter reporter;
   private final CensorshipWatch censorship;
@@ -51,6 +53,7 @@ public final class TopLayer extends TierHost {
   private @Nullable ProposalRef pullTarget;
   private boolean isLaneOverdue;
   private boolean isEvidenceOverdue;
+  private boolean isGovernanceOverdue;
   private boolean isTimestampStale;
 
   /** Creates tier 2 over {@code lanes}, a list that the caller may still be filling. */
@@ -71,9 +74,18 @@ public final class TopLayer extends TierHost {
     this.processor = new BlockProcessor(context, epoch, lanes, chain, inbox, rules, executedStates);
     this.statuses = new StatusTable(epoch);
     this.evidencePool = new EvidencePool(context, epoch, lanes);
+    this.governancePool = new GovernancePool(context, epoch);
     this.builder =
         new BlockBuilder(
-            context, epoch, lanes, chain, rules, statuses, evidencePool, executedStates);
+            context,
+            epoch,
+            lanes,
+            chain,
+            rules,
+            statuses,
+            evidencePool,
+            governancePool,
+            executedStates);
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.follower = new BlockFollower(context, parameters);
     this.censorship = new CensorshipWatch(context, parameters.blockTimeoutMs(), lanes);
@@ -84,7 +96,7 @@ public final class TopLayer extends TierHost {
         new EngineConfig(
             epoch.getValidators(),
             context.getSelf(),
-            context.keys().voteSigner(),
+            context.getKeys(epoch).voteSigner(),
             parameters.blockIntervalMs(),
             parameters.blockTimeoutMs(),
             parameters.roundTripMs(),
@@ -153,10 +165,16 @@ public final class TopLayer extends TierHost {
       }
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
+      case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
       case PeerMessage.Status status -> statuses.update(sender, status);
       case PeerMessage.BlockResponse response -> onBlocks(sender, response);
       default -> throw new IllegalArgumentException("not a message of tier 2: " + message);
     }
+  }
+
+  /** Takes the verified certificate that ends this epoch. The blocks up to it are then pulled. */
+  public void onBoundary(OrderCertificate boundary) {
+    inbox.addCommit(boundary.certificate());
   }
 
   private void onBlocks(int sender, PeerMessage.BlockResponse response) {
@@ -201,6 +219,8 @@ public final class TopLayer extends TierHost {
                 chain.getRoot().height(), executedStates.getExecutedHeight());
     isLaneOverdue = censorship.poll(engine.getLeader(), isExcused);
     isEvidenceOverdue = !isCatchingUp() && evidencePool.poll(engine.getLeader());
+    isGovernanceOverdue =
+        !isCatchingUp() && governancePool.poll(engine.getLeader(), getCheckpoint());
     engine.poll();
     if (!isCatchingUp()) {
       reporter.poll(engine.getLeader());
@@ -255,6 +275,9 @@ public final class TopLayer extends TierHost {
 
   @Override
   public boolean isLeaderCensoring() {
-    return isLaneOverdue || isEvidenceOverdue || (isTimestampStale && inbox.getCommitLag() == 0);
+    return isLaneOverdue
+        || isEvidenceOverdue
+        || isGovernanceOverdue
+        || (isTimestampStale && inbox.getCommitLag() == 0);
   }
 }

@@ -30,7 +30,7 @@ public final class ProofBuilder {
   /** An upper bound on the paths of one slice, for a block of 2^20 runs in a log of 2^32 blocks. */
   private static final int SLICE_OVERHEAD_BYTES = 2400;
 
-  private static final int MAX_BOUNDARIES = 256;
+  private static final int MAX_BOUNDARIES = 128;
 
   private final LogStore log;
   private final ExecutionStore executionStore;

@@ -8,7 +8,6 @@ import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.BlocksRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
 import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /**
  * Restores the blocks that damage has cut off the end of the log, and then those in the store's
@@ -20,7 +19,7 @@ public final class Backfill {
   private static final int TIMEOUTS_PER_TURN = 4;
 
   private final ReplicaContext context;
-  private final Epoch firstEpoch;
+
   private final SourceRotation sources;
   private final ByteBudget budget;
   private final DamageRefetch refetch;
@@ -30,11 +29,11 @@ public final class Backfill {
   /** Whether a batch has been stored since the last request. */
   private boolean hasProgressed;
 
-  public Backfill(ReplicaContext context, Epoch firstEpoch, SyncOptions options) {
+  public Backfill(ReplicaContext context, SyncOptions options) {
     this.context = context;
-    this.firstEpoch = firstEpoch;
-    this.sources = new SourceRotation(context, firstEpoch);
-    this.refetch = new DamageRefetch(context, firstEpoch);
+
+    this.sources = new SourceRotation(context);
+    this.refetch = new DamageRefetch(context);
     this.budget = new ByteBudget(options.backfillBytesPerSecond());
   }
 
@@ -63,7 +62,8 @@ public final class Backfill {
     if (extender.isComplete()) {
       context.clock().requestPoll();
     } else if (sources.isReady() && context.clock().isDue(budget.getAvailableAtMs())) {
-      sources.limitTurn((long) TIMEOUTS_PER_TURN * firstEpoch.getParameters().blockTimeoutMs());
+      sources.limitTurn(
+          (long) TIMEOUTS_PER_TURN * context.getLatestEpoch().getParameters().blockTimeoutMs());
       sources.sendRequest(extender.createRequest());
       hasProgressed = false;
     }
@@ -114,13 +114,12 @@ public final class Backfill {
     List<Span> spans = context.store().getSpans();
     long tipLag = context.store().getSalvage().getTipLag();
     if (tipLag > 0) {
-      return new SpanExtender(
-          context, firstEpoch, spans.getLast(), spans.getLast().endHeight() + tipLag);
+      return new SpanExtender(context, spans.getLast(), spans.getLast().endHeight() + tipLag);
     }
     for (int index = 0; index + 1 < spans.size(); index++) {
       long targetHeight = spans.get(index + 1).baseHeight();
       if (spans.get(index).endHeight() < targetHeight) {
-        return new SpanExtender(context, firstEpoch, spans.get(index), targetHeight);
+        return new SpanExtender(context, spans.get(index), targetHeight);
       }
     }
     return null;

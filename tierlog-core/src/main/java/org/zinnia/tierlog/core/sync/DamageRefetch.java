@@ -6,16 +6,15 @@ import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.DamagedBatch;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /** Asks one peer after another for a copy of the store's {@link DamagedBatch}. */
 final class DamageRefetch {
   private final ReplicaContext context;
   private final SourceRotation sources;
 
-  DamageRefetch(ReplicaContext context, Epoch epoch) {
+  DamageRefetch(ReplicaContext context) {
     this.context = context;
-    this.sources = new SourceRotation(context, epoch);
+    this.sources = new SourceRotation(context);
   }
 
   void poll() {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -13,6 +14,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -50,15 +52,14 @@ public final class SnapshotFetcher {
   /** The encoded state of a verified manifest, as far as it has arrived. */
   private record Download(SnapshotManifest manifest, Encoder bytes) {}
 
-  public SnapshotFetcher(
-      ReplicaContext context, Epoch epoch, StateTransfer states, SyncOptions options) {
+  public SnapshotFetcher(ReplicaContext context, StateTransfer states, SyncOptions options) {
 
     this.store = context.store();
     this.states = states;
     this.options = options;
-    this.sources = new SourceRotation(context, epoch);
+    this.sources = new SourceRotation(context);
     this.laterEpochExpiry = context.createDeadline();
-    this.verifiedEpoch = epoch;
+    this.verifiedEpoch = context.epochs().getEpoch(0);
   }
 
   /** Reports a sign of a later epoch. It proves nothing, and only makes this replica ask. */
@@ -160,7 +161,10 @@ public final class SnapshotFetcher {
   }
 
   private void startDownload(SnapshotManifest manifest) {
-    long maxBytes = Math.min(states.getMaxStateBytes(), CertifiedSnapshot.MAX_STATE_BYTES);
+    long maxBytes =
+        Math.min(
+            states.getMaxStateBytes(verifiedEpoch.getConfiguration()),
+            CertifiedSnapshot.MAX_STATE_BYTES);
     String fault =
         manifest.byteCount() == 0 || manifest.byteCount() > maxBytes
             ? "it has " + manifest.byteCount() + " bytes, expected 1 to " + maxBytes
@@ -181,7 +185,7 @@ public final class SnapshotFetcher {
             in ->
                 in.readList(
                     StateTransfer.MAX_CHUNKS, chunk -> chunk.readBytes(encoding.getLength())));
-    StateTransfer.VerifiedState state = states.verifyState(manifest.summary(), chunks);
+
     // Replay may have passed some boundaries, and the certificate's epoch may follow the block's.
     List<OrderCertificate> skipped =
         boundaries.stream()
@@ -190,6 +194,13 @@ public final class SnapshotFetcher {
                     boundary.checkpoint().height() > store.getCommittedHeight()
                         && boundary.checkpoint().height() <= manifest.getHeight())
             .toList();
+    Configuration configuration =
+        Configuration.createFirst(verifiedEpoch.getGenesis())
+            .advanceTo(
+                manifest.getHeight(),
+                Stream.concat(store.getBoundaries().stream(), skipped.stream()).toList());
+    StateTransfer.VerifiedState state =
+        states.verifyState(manifest.summary(), chunks, configuration);
     return new CertifiedSnapshot(
         manifest.block(),
         skipped,

@@ -108,7 +108,9 @@ final class SnapshotSource {
 
   private @Nullable Pin pinState(SnapshotRequest request) {
     CertifiedState latest = states.getCertifiedState();
-    if (latest == null || states.getMaxStateBytes() > CertifiedSnapshot.MAX_STATE_BYTES) {
+    if (latest == null
+        || states.getMaxStateBytes(context.getLatestEpoch().getConfiguration())
+            > CertifiedSnapshot.MAX_STATE_BYTES) {
       return null;
     }
     Pin fresh = new Pin(latest);

@@ -8,8 +8,7 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 
 /**
  * The one peer that a transfer is asking, and its one outstanding request. Sources take turns in a
@@ -21,21 +20,21 @@ final class SourceRotation {
   private static final int MAX_DOUBLINGS = 3;
 
   private final ReplicaContext context;
-  private final Parameters parameters;
-  private final List<Integer> peers;
+
+  private final List<Integer> peers = new ArrayList<>();
   private final Deadline deadline;
   private SyncMessage.@Nullable Request request;
   private int sourceIndex;
   private int timeoutCount;
   private long turnStartMs;
-  private boolean isShuffled;
 
-  SourceRotation(ReplicaContext context, Epoch epoch) {
+  /** The configuration that {@link #peers} are from; -1 before the first request. */
+  private long configurationNumber = -1;
+
+  SourceRotation(ReplicaContext context) {
     this.context = context;
-    this.parameters = epoch.getParameters();
-    this.peers = new ArrayList<>(epoch.getValidators().getMembers());
+
     this.deadline = context.createDeadline();
-    peers.remove(Integer.valueOf(context.getSelf()));
   }
 
   /** Returns whether the next request may be sent. */
@@ -44,21 +43,26 @@ final class SourceRotation {
   }
 
   void sendRequest(SyncMessage.Request next) {
-    if (!isShuffled) {
-      isShuffled = true;
+    Configuration configuration = context.getLatestEpoch().getConfiguration();
+    if (configuration.number() != configurationNumber) {
+      configurationNumber = configuration.number();
+      peers.clear();
+      peers.addAll(configuration.listActiveMembers());
+      peers.remove(Integer.valueOf(context.getSelf()));
+      sourceIndex = 0;
       Collections.shuffle(peers, context.random());
       turnStartMs = context.getNowMs();
     }
     request = next;
     deadline.restart(
-        (2L * parameters.blockTimeoutMs())
+        (2L * configuration.parameters().blockTimeoutMs())
             << Math.min(MAX_DOUBLINGS, timeoutCount / TIMEOUTS_PER_DOUBLING));
     context.outbox().send(getSource(), new PeerMessage.Sync(next));
   }
 
   /** Returns the request that {@code sender} has yet to answer, if any. */
   SyncMessage.@Nullable Request getRequestTo(int sender) {
-    return sender == getSource() ? request : null;
+    return request != null && sender == getSource() ? request : null;
   }
 
   /** Replaces a source whose answer is overdue, and returns whether it did. */
@@ -80,7 +84,7 @@ final class SourceRotation {
 
   /** Replaces a source that lacks the data. The pause limits the rate while all sources do. */
   void skipSource() {
-    startNextTurn(parameters.roundTripMs());
+    startNextTurn(context.getLatestEpoch().getParameters().roundTripMs());
   }
 
   /** Reports and replaces a source whose answer no correct replica sends. */
@@ -97,12 +101,12 @@ final class SourceRotation {
   }
 
   private int getSource() {
-    return peers.get(sourceIndex);
+    return peers.get(Math.floorMod(sourceIndex, peers.size()));
   }
 
   private void startNextTurn(int delayMs) {
     request = null;
-    sourceIndex = (sourceIndex + 1) % peers.size();
+    sourceIndex++;
     turnStartMs = context.getNowMs();
     deadline.restart(delayMs);
   }

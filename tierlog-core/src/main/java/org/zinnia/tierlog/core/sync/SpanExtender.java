@@ -67,15 +67,14 @@ final class SpanExtender {
   private boolean isSalvageDue = true;
 
   /** Resumes {@code span}, which must reach {@code targetHeight}. */
-  SpanExtender(ReplicaContext context, Epoch firstEpoch, Span span, long targetHeight) {
+  SpanExtender(ReplicaContext context, Span span, long targetHeight) {
     this.context = context;
     this.store = context.store();
     this.targetHeight = targetHeight;
     LogTip tip = store.readTip(span.baseHeight());
     this.counters = new StreamCounters(tip.nextSequences());
     this.end =
-        EpochStart.createAtTip(
-            firstEpoch.advanceTo(span.endHeight(), store.getBoundaries()), tip, List.of());
+        EpochStart.createAtTip(context.epochs().getEpochAfter(span.endHeight()), tip, List.of());
   }
 
   boolean isComplete() {

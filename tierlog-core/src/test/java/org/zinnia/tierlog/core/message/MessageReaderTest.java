@@ -27,6 +27,7 @@ import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -53,7 +54,7 @@ class MessageReaderTest {
   private static final EngineId TOP_LAYER = new EngineId(0, EngineId.TOP_LAYER);
 
   private final SigningCluster cluster = new SigningCluster(8, 2);
-  private final MessageReader reader = new MessageReader(cluster.getEpoch());
+  private final MessageReader reader = new MessageReader(new EpochChain(cluster.getEpoch()));
   private final VerifiedBundle bundle = cluster.createBundle(STREAM, 7, 3, 5);
   private final Bundle unauthorisedBundle = cluster.signBundle(2, STREAM, 0, List.of(Bytes.EMPTY));
   private final BatchBody body = BatchBody.concatenate(List.of(bundle, bundle));

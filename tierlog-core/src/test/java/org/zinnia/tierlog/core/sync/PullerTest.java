@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 
 class PullerTest {
@@ -25,6 +26,7 @@ class PullerTest {
     ReplicaContext context =
         new ReplicaContext(
             new ReplicaKeys(0, null, null),
+            new EpochChain(epoch),
             clock,
             new SplittableRandom(1),
             null,

@@ -147,7 +147,7 @@ final class ScriptedLog {
   private void executeBlock(Proposal block, List<BatchBody> bodies) {
     Iterator<StoredRun> runs = log.runs().iterator();
     execution.executeBlock(
-        log.logSize(),
+        block.getBlock().checkpoint(),
         visitor ->
             bodies.stream()
                 .flatMap(body -> body.getBundles().stream())

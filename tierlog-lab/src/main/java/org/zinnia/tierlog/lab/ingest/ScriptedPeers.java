@@ -18,6 +18,7 @@ import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -143,7 +144,9 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
       TransportSettings settings =
           TransportSettings.derive(
               epoch.getParameters().roundTripMs(), Runtime.getRuntime().maxMemory());
-      transport = new Transport(epoch, member, identity, settings, loops, this, ServerHooks.NONE);
+      transport =
+          new Transport(
+              new EpochChain(epoch), member, identity, settings, loops, this, ServerHooks.NONE);
       transport.listen(description.peerAddress());
       transportsByMember.put(member, transport);
     }

@@ -50,7 +50,7 @@ final class LiarContext {
     this.clock = clock;
     this.epoch = replica.getEpoch();
     this.status = replica.getStatus();
-    this.reader = new MessageReader(epoch);
+    this.reader = new MessageReader(replica.getEpochs());
     this.honestMembers = listHonestMembers(epoch.getValidators());
   }
 

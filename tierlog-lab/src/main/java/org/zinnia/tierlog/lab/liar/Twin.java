@@ -19,6 +19,7 @@ import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -62,7 +63,7 @@ final class Twin extends Behavior implements ReplicaListener {
             genesis, store, store, () -> new SettlementLedger(genesis), this::onExecuted);
     this.second =
         new Replica(
-            firstEpoch,
+            new EpochChain(firstEpoch),
             context.getKeys(self),
             store,
             (members, message) -> sendToSide(true, members, message),

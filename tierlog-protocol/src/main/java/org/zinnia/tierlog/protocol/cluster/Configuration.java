@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.governance.MemberChange;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
  * What governance can change: the genesis with every record so far applied to it.
@@ -48,6 +49,19 @@ public record Configuration(
   public Configuration applyCheckpoint(Checkpoint checkpoint) {
     GovernanceRecord record = checkpoint.getGovernanceRecord();
     return record == null ? this : applyProposal(record.proposal());
+  }
+
+  /**
+   * Returns the configuration after the block at {@code height}, given that this is the first one.
+   */
+  public Configuration advanceTo(long height, List<OrderCertificate> boundaries) {
+    Configuration configuration = this;
+    for (OrderCertificate boundary : boundaries) {
+      if (boundary.checkpoint().height() <= height) {
+        configuration = configuration.applyCheckpoint(boundary.checkpoint());
+      }
+    }
+    return configuration;
   }
 
   /**

@@ -18,7 +18,6 @@ import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.NextEpoch;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /** A period with one configuration and one committee assignment. Immutable and thread-safe. */
 public final class Epoch {
@@ -88,22 +87,6 @@ public final class Epoch {
   /** Returns an equal epoch that does not retain this one's committees and parsed keys. */
   Epoch copyWithoutAssignment() {
     return new Epoch(genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers);
-  }
-
-  /**
-   * Returns the epoch of the block that follows {@code height}, which is this one or a later one.
-   *
-   * @param boundaries verified certificates, indexed by the epoch that each one ends
-   */
-  public Epoch advanceTo(long height, List<OrderCertificate> boundaries) {
-    Epoch epoch = this;
-    for (OrderCertificate boundary :
-        boundaries.subList(Math.toIntExact(number), boundaries.size())) {
-      if (boundary.checkpoint().height() <= height) {
-        epoch = epoch.createNext(boundary.checkpoint());
-      }
-    }
-    return epoch;
   }
 
   private Assignment getAssignment() {

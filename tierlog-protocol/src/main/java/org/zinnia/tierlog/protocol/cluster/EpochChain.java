@@ -4,10 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** The epochs that boundary certificates have led to from the genesis. Thread-safe. */
 public final class EpochChain {
@@ -53,6 +58,25 @@ public final class EpochChain {
     return age < SHARED_EPOCHS ? epoch : epoch.copyWithoutAssignment();
   }
 
+  /** Returns the epoch of the block that follows {@code height}, as far as the chain shows. */
+  public Epoch getEpochAfter(long height) {
+    return getEpoch(
+        state.boundaries().stream()
+            .filter(boundary -> boundary.checkpoint().height() <= height)
+            .count());
+  }
+
+  /** Returns the boundary that has applied {@code proposal}, or null. */
+  public @Nullable Checkpoint findGovernanceBoundary(GovernanceProposal proposal) {
+    for (OrderCertificate boundary : state.boundaries()) {
+      GovernanceRecord record = boundary.checkpoint().getGovernanceRecord();
+      if (record != null && record.proposal().equals(proposal)) {
+        return boundary.checkpoint();
+      }
+    }
+    return null;
+  }
+
   /**
    * Has {@code listener} called with the latest configuration after each change, on the thread that
    * extends the chain. It must not block.
@@ -84,6 +108,13 @@ public final class EpochChain {
         "the boundary certificate of epoch %d is not signed by a quorum",
         number);
     addVerifiedBoundaries(List.of(boundary));
+  }
+
+  /** Calls {@link #addBoundary} for each certificate of a replica's answer. */
+  public void addBoundaries(GetBoundariesResponse response) {
+    response
+        .getOrderCertificatesList()
+        .forEach(field -> addBoundary(WireBytes.decodeField(field, OrderCertificate::decode)));
   }
 
   /**

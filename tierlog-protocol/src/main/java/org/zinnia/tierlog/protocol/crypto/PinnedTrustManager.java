@@ -3,29 +3,29 @@ package org.zinnia.tierlog.protocol.crypto;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Set;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Trusts exactly some certificates of the genesis. It compares their bytes, so names and dates play
- * no part; TLS itself proves that the peer holds the key.
+ * Trusts the certificates that a predicate accepts. It compares their bytes, so names and dates
+ * play no part; TLS itself proves that the peer holds the key.
  */
 public final class PinnedTrustManager extends X509ExtendedTrustManager {
-  private final Set<Bytes> certificates;
+  private final Predicate<Bytes> isPinned;
 
-  public PinnedTrustManager(Set<Bytes> certificates) {
-    this.certificates = Set.copyOf(certificates);
+  public PinnedTrustManager(Predicate<Bytes> isPinned) {
+    this.isPinned = isPinned;
   }
 
   private void checkPinned(X509Certificate[] chain) throws CertificateException {
     Bytes encoded = Bytes.wrap(chain[0].getEncoded());
-    if (!certificates.contains(encoded)) {
+    if (!isPinned.test(encoded)) {
       throw new CertificateException(
           "the TLS certificate with SHA-256 "
               + Hash.compute(encoded)
-              + " is not the peer's in the genesis");
+              + " is not a current member's");
     }
   }
 

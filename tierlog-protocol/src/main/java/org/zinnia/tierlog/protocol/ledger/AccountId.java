@@ -7,7 +7,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
-/** One of a member's accounts. The genesis fixes how many each member has; indexes count from 0. */
+/** One of a member's accounts. A member joins with a fixed number of them; indexes count from 0. */
 public record AccountId(int member, int index) implements Encodable {
   private static final Pattern TEXT_FORM = Pattern.compile("[0-9]{1,9}:[0-9]{1,9}");
 

@@ -13,7 +13,7 @@ public enum Outcome {
   MALFORMED(1),
   /** The member that signed the instruction does not own the payer's account. */
   NOT_PAYER_MEMBER(2),
-  /** The genesis has no such payer or payee. */
+  /** The payer or payee does not exist, or its member has been removed. */
   UNKNOWN_ACCOUNT(3),
   INSUFFICIENT_FUNDS(4),
   /** The payee's balance would exceed {@link Long#MAX_VALUE}. */

@@ -1,15 +1,20 @@
 package org.zinnia.tierlog.protocol.log;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A bundle that a client key of its member signed. */
 public final class VerifiedBundle {
   private final Bundle bundle;
   private final BundleSummary summary;
+  private final Bytes clientKey;
 
-  private VerifiedBundle(Bundle bundle, BundleSummary summary) {
+  private VerifiedBundle(Bundle bundle, BundleSummary summary, Bytes clientKey) {
     this.bundle = bundle;
     this.summary = summary;
+    this.clientKey = clientKey;
   }
 
   /**
@@ -24,7 +29,22 @@ public final class VerifiedBundle {
     if (fault != null) {
       throw new InvalidBundleException(fault);
     }
-    return new VerifiedBundle(bundle, summary);
+    return new VerifiedBundle(
+        bundle, summary, Objects.requireNonNull(findClientKey(summary, epoch)));
+  }
+
+  /**
+   * Returns whether the key that verified the bundle is valid in {@code epoch} too. It checks no
+   * signature.
+   */
+  public boolean isAuthorized(Epoch epoch) {
+    return clientKey.equals(findClientKey(summary, epoch));
+  }
+
+  private static @Nullable Bytes findClientKey(BundleSummary summary, Epoch epoch) {
+    return epoch
+        .getConfiguration()
+        .findClientKey(summary.header().stream().member(), summary.keyIndex());
   }
 
   public Bundle getBundle() {

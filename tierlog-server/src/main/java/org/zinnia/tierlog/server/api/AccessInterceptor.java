@@ -9,36 +9,45 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
-/** Admits a call if its token is valid, the replica is active, and the member has quota left. */
+/**
+ * Admits a call if its token is valid, the replica is active, and the member has quota left.
+ * GetBoundaries needs neither of the first two: every receipt shows the same certificates.
+ */
 final class AccessInterceptor implements ServerInterceptor {
   private static final Context.Key<MemberQuota> CALLER = Context.key("tierlog-caller");
 
-  private final Epoch epoch;
+  private static final Context.Key<BooleanSupplier> AUTHORIZATION =
+      Context.key("tierlog-authorization");
+
+  /** The member id under which all calls without a valid token share one quota. */
+  private static final int ANONYMOUS = -1;
+
+  private final EpochChain epochs;
   private final int ownMember;
   private final BooleanSupplier isActive;
-  private final List<MemberQuota> quotas;
+  private final ApiLimits limits;
+  private final Map<Integer, MemberQuota> quotas = new ConcurrentHashMap<>();
 
-  AccessInterceptor(Epoch epoch, int ownMember, BooleanSupplier isActive, ApiLimits limits) {
-    this.epoch = epoch;
+  AccessInterceptor(EpochChain epochs, int ownMember, BooleanSupplier isActive, ApiLimits limits) {
+    this.epochs = epochs;
     this.ownMember = ownMember;
     this.isActive = isActive;
-    this.quotas =
-        IntStream.range(0, epoch.getMembers().size())
-            .mapToObj(member -> MemberQuota.create(member, limits))
-            .toList();
+    this.limits = limits;
   }
 
   /** Returns the quota of the member whose call the current thread is handling. */
@@ -46,19 +55,31 @@ final class AccessInterceptor implements ServerInterceptor {
     return Objects.requireNonNull(CALLER.get(), "the call has not passed the interceptor");
   }
 
+  /** Returns a test of whether the key that opened the current thread's call is still valid. */
+  static BooleanSupplier getAuthorization() {
+    return Objects.requireNonNull(AUTHORIZATION.get(), "the call has not passed the interceptor");
+  }
+
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    MemberQuota quota;
-    try {
-      quota = quotas.get(authenticateMember(headers));
-    } catch (DecodeException | InvalidProofException e) {
-      return refuseCall(call, Status.UNAUTHENTICATED, "invalid client token: " + e.getMessage());
-    }
     MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+    boolean isPublic =
+        method.getFullMethodName().equals(LogGrpc.getGetBoundariesMethod().getFullMethodName());
+    Caller caller;
+    try {
+      caller = authenticateCaller(headers);
+    } catch (DecodeException | InvalidProofException e) {
+      if (!isPublic) {
+        return refuseCall(call, Status.UNAUTHENTICATED, "invalid client token: " + e.getMessage());
+      }
+      caller = new Caller(ANONYMOUS, () -> false);
+    }
+    MemberQuota quota =
+        quotas.computeIfAbsent(caller.member(), member -> MemberQuota.create(member, limits));
     boolean isStatus =
         method.getFullMethodName().equals(LogGrpc.getGetStatusMethod().getFullMethodName());
-    if (!isStatus && !isActive.getAsBoolean()) {
+    if (!isStatus && !isPublic && !isActive.getAsBoolean()) {
       return refuseCall(call, Status.UNAVAILABLE, "replica " + ownMember + " is not active");
     }
     boolean isUnary = method.getType() == MethodDescriptor.MethodType.UNARY;
@@ -70,7 +91,8 @@ final class AccessInterceptor implements ServerInterceptor {
           "member %d has too many %s calls in progress on replica %d"
               .formatted(quota.member(), isUnary ? "unary" : "streaming", ownMember));
     }
-    Context context = Context.current().withValue(CALLER, quota);
+    Context context =
+        Context.current().withValues(CALLER, quota, AUTHORIZATION, caller.isAuthorized());
     // gRPC ends each call with exactly one of these two events, once its responses have left.
     return new SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(context, call, headers, next)) {
@@ -88,15 +110,24 @@ final class AccessInterceptor implements ServerInterceptor {
     };
   }
 
-  private int authenticateMember(Metadata headers) {
+  private record Caller(int member, BooleanSupplier isAuthorized) {}
+
+  private Caller authenticateCaller(Metadata headers) {
     byte[] encoding = headers.get(ClientToken.METADATA_KEY);
     if (encoding == null) {
       throw new InvalidProofException(
           "the call has no " + ClientToken.METADATA_KEY.name() + " metadata");
     }
     ClientToken token = Decoder.decodeAll(Bytes.wrap(encoding), ClientToken::decode);
+    Epoch epoch = epochs.getLatestEpoch();
     token.verify(epoch, ownMember, System.currentTimeMillis());
-    return token.member();
+    Bytes key = findKey(epoch, token);
+    return new Caller(
+        token.member(), () -> Objects.equals(key, findKey(epochs.getLatestEpoch(), token)));
+  }
+
+  private static @Nullable Bytes findKey(Epoch epoch, ClientToken token) {
+    return epoch.getConfiguration().findClientKey(token.member(), token.keyIndex());
   }
 
   private static <Q> ServerCall.Listener<Q> refuseCall(

@@ -1,10 +1,13 @@
 package org.zinnia.tierlog.server.api;
 
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
@@ -21,8 +24,13 @@ import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
+import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
+import org.zinnia.tierlog.protocol.api.SubmitGovernanceResponse;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /**
@@ -35,6 +43,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
         throws InterruptedException, StatusException;
   }
 
+  private final EpochChain epochs;
   private final int ownMember;
   private final ReplicaHandle replica;
   private final SubmitHandler submitHandler;
@@ -42,11 +51,13 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   private final ReadScheduler reads;
 
   LogEndpoints(
+      EpochChain epochs,
       int ownMember,
       ReplicaHandle replica,
       SubmitHandler submitHandler,
       ReadHandlers handlers,
       ReadScheduler reads) {
+    this.epochs = epochs;
     this.ownMember = ownMember;
     this.replica = replica;
     this.submitHandler = submitHandler;
@@ -82,7 +93,10 @@ final class LogEndpoints implements LogGrpc.AsyncService {
         (ServerCallStreamObserver<RangeResponse>) observer;
     Semaphore readySignals = new Semaphore(0);
     responses.setOnReadyHandler(readySignals::release);
-    startRead(responses, scope -> handlers.followLog(request, scope, responses, readySignals));
+    BooleanSupplier isAuthorized = AccessInterceptor.getAuthorization();
+    startRead(
+        responses,
+        scope -> handlers.followLog(request, scope, responses, readySignals, isAuthorized));
   }
 
   @Override
@@ -99,6 +113,39 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   public void getBoundaries(
       GetBoundariesRequest request, StreamObserver<GetBoundariesResponse> response) {
     startUnaryRead(handlers::getBoundaries, request, response);
+  }
+
+  @Override
+  public void submitGovernance(
+      SubmitGovernanceRequest request, StreamObserver<SubmitGovernanceResponse> response) {
+    startUnaryRead(this::admitRecord, request, response);
+  }
+
+  /**
+   * Verifies a record in the member's turn on the read executor, so that a bad one costs the
+   * protocol thread nothing.
+   */
+  private SubmitGovernanceResponse admitRecord(
+      SubmitGovernanceRequest request, ReadScheduler.Scope scope)
+      throws InterruptedException, StatusException {
+    GovernanceRecord record;
+    try {
+      record = WireBytes.decodeField(request.getRecord(), GovernanceRecord::decode);
+    } catch (DecodeException e) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("malformed record: " + e.getMessage())
+          .asException();
+    }
+    Optional<String> fault =
+        scope.readStore(
+            () ->
+                Optional.ofNullable(
+                    record.findFault(epochs.getLatestEpoch(), System.currentTimeMillis())));
+    if (fault.isPresent()) {
+      throw Status.FAILED_PRECONDITION.withDescription(fault.get()).asException();
+    }
+    replica.submitGovernance(record);
+    return SubmitGovernanceResponse.getDefaultInstance();
   }
 
   @Override

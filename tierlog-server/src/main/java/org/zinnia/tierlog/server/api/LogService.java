@@ -18,7 +18,7 @@ import org.zinnia.tierlog.core.query.BlockCache;
 import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
@@ -63,17 +63,17 @@ public final class LogService implements BindableService, AutoCloseable {
    * @param readExecutor runs the reads of the stores; it may reject a task when it is full
    */
   public LogService(
-      Epoch firstEpoch,
+      EpochChain epochs,
       int member,
       ReplicaHandle replica,
       LogStore log,
       ExecutionStore executionStore,
       Executor readExecutor) {
-    this(firstEpoch, member, replica, log, executionStore, readExecutor, ApiLimits.DEFAULT);
+    this(epochs, member, replica, log, executionStore, readExecutor, ApiLimits.DEFAULT);
   }
 
   LogService(
-      Epoch firstEpoch,
+      EpochChain epochs,
       int member,
       ReplicaHandle replica,
       LogStore log,
@@ -87,12 +87,13 @@ public final class LogService implements BindableService, AutoCloseable {
     reads = new ReadScheduler(replica, readExecutor, limits.maxWaitMs());
     ProofBuilder proofs = new ProofBuilder(log, executionStore, blocks);
     SubmitHandler submitHandler =
-        new SubmitHandler(firstEpoch, replica, this::runOnSubmitThread, tracker, reads, proofs);
-    ReadHandlers handlers = new ReadHandlers(firstEpoch.getMembers(), proofs);
+        new SubmitHandler(epochs, replica, this::runOnSubmitThread, tracker, reads, proofs);
+    ReadHandlers handlers = new ReadHandlers(epochs, proofs);
     definition =
         ServerInterceptors.intercept(
-            LogGrpc.bindService(new LogEndpoints(member, replica, submitHandler, handlers, reads)),
-            new AccessInterceptor(firstEpoch, member, this::isServing, limits));
+            LogGrpc.bindService(
+                new LogEndpoints(epochs, member, replica, submitHandler, handlers, reads)),
+            new AccessInterceptor(epochs, member, this::isServing, limits));
     var _ =
         submitThread.scheduleWithFixedDelay(
             guardTask(this::renewReplyRequest),

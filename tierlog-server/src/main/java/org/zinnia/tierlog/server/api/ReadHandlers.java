@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.query.LocatedRun;
@@ -29,6 +30,8 @@ import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -45,11 +48,11 @@ import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
  * The reads of the API, as log.proto specifies them. Each blocks its {@link ReadScheduler} thread.
  */
 final class ReadHandlers {
-  private final List<Member> members;
+  private final EpochChain epochs;
   private final ProofBuilder proofs;
 
-  ReadHandlers(List<Member> members, ProofBuilder proofs) {
-    this.members = members;
+  ReadHandlers(EpochChain epochs, ProofBuilder proofs) {
+    this.epochs = epochs;
     this.proofs = proofs;
   }
 
@@ -131,7 +134,8 @@ final class ReadHandlers {
       FollowRequest request,
       Scope scope,
       ServerCallStreamObserver<RangeResponse> responses,
-      Semaphore readySignals)
+      Semaphore readySignals,
+      BooleanSupplier isAuthorized)
       throws InterruptedException, StatusException {
     long nextIndex = checkCounter("first_index", request.getFirstIndex());
     long minIndex = checkCounter("min_index", request.getMinIndex());
@@ -140,6 +144,11 @@ final class ReadHandlers {
       readySignals.drainPermits();
       while (!responses.isReady()) {
         readySignals.acquire();
+      }
+      if (!isAuthorized.getAsBoolean()) {
+        throw Status.UNAUTHENTICATED
+            .withDescription("the call's client key has been revoked")
+            .asException();
       }
       scope.restartDeadline();
       OrderCertificate order = scope.awaitCertificate(minHeight, minIndex);
@@ -175,9 +184,8 @@ final class ReadHandlers {
 
   StateResponse getBalance(GetBalanceRequest request, Scope scope)
       throws InterruptedException, StatusException {
-    checkField("member", request.getMember(), 0, members.size() - 1);
-    checkField(
-        "account", request.getAccount(), 0, members.get(request.getMember()).accountCount() - 1);
+    int accountCount = findMember(request.getMember()).accountCount();
+    checkField("account", request.getAccount(), 0, accountCount - 1);
     long minIndex = checkCounter("min_index", request.getMinIndex());
     CertifiedState state = scope.awaitState(minIndex, minIndex);
     AccountId account = new AccountId(request.getMember(), request.getAccount());
@@ -202,8 +210,14 @@ final class ReadHandlers {
     return response.build();
   }
 
+  private Member findMember(int member) throws StatusException {
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    checkField("member", member, 0, configuration.memberships().size() - 1);
+    return configuration.getMember(member);
+  }
+
   private StreamId parseStream(int member, int stream) throws StatusException {
-    checkField("member", member, 0, members.size() - 1);
+    findMember(member);
     checkField("stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
     return new StreamId(member, stream);
   }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.api;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** The client API's access to the protocol thread. Any thread may call it, and no call blocks. */
@@ -12,6 +13,9 @@ public interface ReplicaHandle {
    * thread; if the queue is full, it completes with a refusal.
    */
   CompletableFuture<Admission> submit(VerifiedBundle bundle);
+
+  /** Queues a call of the replica's {@code submitGovernance}. */
+  void submitGovernance(GovernanceRecord record);
 
   /** Queues a call of the replica's {@code requestReplies}. */
   void requestReplies();

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.api.SubmitResult;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -30,7 +30,7 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
  * bundle which was ordered earlier is a read of the store, and stays off the submit thread.
  */
 final class SubmitHandler {
-  private final Epoch epoch;
+  private final EpochChain epochs;
   private final ReplicaHandle replica;
   private final Executor submitThread;
   private final ReceiptTracker tracker;
@@ -38,13 +38,13 @@ final class SubmitHandler {
   private final ProofBuilder proofs;
 
   SubmitHandler(
-      Epoch epoch,
+      EpochChain epochs,
       ReplicaHandle replica,
       Executor submitThread,
       ReceiptTracker tracker,
       ReadScheduler reads,
       ProofBuilder proofs) {
-    this.epoch = epoch;
+    this.epochs = epochs;
     this.replica = replica;
     this.submitThread = submitThread;
     this.tracker = tracker;
@@ -98,7 +98,9 @@ final class SubmitHandler {
   private VerifiedBundle verifyBundle(SubmitCall call, ByteString encoding) throws StatusException {
     VerifiedBundle bundle;
     try {
-      bundle = VerifiedBundle.verify(WireBytes.decodeField(encoding, Bundle::decode), epoch);
+      bundle =
+          VerifiedBundle.verify(
+              WireBytes.decodeField(encoding, Bundle::decode), epochs.getLatestEpoch());
     } catch (DecodeException e) {
       throw createInvalid("malformed bundle: " + e.getMessage());
     } catch (InvalidBundleException e) {
@@ -207,6 +209,6 @@ final class SubmitHandler {
   }
 
   private int getRetryAfterMs() {
-    return epoch.getParameters().roundTripMs();
+    return epochs.getLatestEpoch().getParameters().roundTripMs();
   }
 }

@@ -2,21 +2,21 @@ package org.zinnia.tierlog.server.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 
 /**
  * The links that one event loop owns, all of one traffic class. They share one flush task and one
- * timer, so the loop wakes once for all of them. Thread-safe once every link has been added.
+ * timer, so the loop wakes once for all of them. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks end with their loop.
 final class LinkGroup {
   private final EventLoop loop;
   private final MessageReceiver receiver;
-  private final Map<Integer, PeerLink> linksByPeer = new HashMap<>();
+  private final Map<Integer, PeerLink> linksByPeer = new ConcurrentHashMap<>();
   private final BitSet pendingPeers = new BitSet();
   private final CoalescingTask flushTask;
   private final CoalescingTask resumeTask;
@@ -45,6 +45,12 @@ final class LinkGroup {
   void startTimer(int tickMs) {
     loop.scheduleWithFixedDelay(
         () -> runGuarded(this::tickLinks), tickMs, tickMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Closes the connections that the peer's link has after {@code delayMs}. */
+  void disconnectLater(int peer, int delayMs) {
+    loop.schedule(
+        () -> runGuarded(getLink(peer)::closeConnections), delayMs, TimeUnit.MILLISECONDS);
   }
 
   /** Includes the peer's link in the next flush. */

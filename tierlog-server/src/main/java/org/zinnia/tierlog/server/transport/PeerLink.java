@@ -8,10 +8,13 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -33,7 +36,7 @@ final class PeerLink {
   private final LinkGroup group;
   private final SendQueues queues;
   private final int peer;
-  private final Address address;
+  private final Supplier<Address> currentAddress;
   private final TrafficClass trafficClass;
 
   private @Nullable Connection dialed;
@@ -50,13 +53,13 @@ final class PeerLink {
       LinkGroup group,
       SendQueues queues,
       int peer,
-      Address address,
+      Supplier<Address> currentAddress,
       TrafficClass trafficClass) {
     this.context = context;
     this.group = group;
     this.queues = queues;
     this.peer = peer;
-    this.address = address;
+    this.currentAddress = currentAddress;
     this.trafficClass = trafficClass;
   }
 
@@ -119,6 +122,12 @@ final class PeerLink {
     return connection;
   }
 
+  void closeConnections() {
+    Stream.of(dialed, accepted)
+        .filter(Objects::nonNull)
+        .forEach(connection -> connection.close(null));
+  }
+
   void onDialOpened() {
     sending = dialed;
     flushQueue();
@@ -156,6 +165,7 @@ final class PeerLink {
   }
 
   private void resolveAddress() {
+    Address address = currentAddress.get();
     String host = address.host();
     boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     Executor resolver = isLiteral ? Runnable::run : context.resolver();
@@ -201,7 +211,8 @@ final class PeerLink {
     if (getLoop().isShuttingDown()) {
       return;
     }
-    String name = trafficClass + " connection to member " + peer + " (" + address + ")";
+    String name =
+        trafficClass + " connection to member " + peer + " (" + currentAddress.get() + ")";
     context.log().reportClosed(name, cause, redialDelayMs > MIN_REDIAL_DELAY_MS);
     if (!isDialDeferred) {
       isDialDeferred = true;

@@ -6,13 +6,11 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateException;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
-import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 
@@ -21,44 +19,66 @@ import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
  * Thread-safe.
  */
 final class PeerTls {
-  private final Map<Bytes, Integer> peersByCertificate = new HashMap<>();
-  private final SslContext serverContext;
-  private final SslContext clientContext;
+  private final int self;
+  private volatile Map<Bytes, Integer> peersByCertificate = Map.of();
+  private volatile Contexts contexts;
 
-  PeerTls(TlsIdentity identity, List<Member> members, int self) throws SSLException {
-    for (int member = 0; member < members.size(); member++) {
-      if (member != self) {
-        peersByCertificate.put(members.get(member).tlsCertificate(), member);
-      }
-    }
-    PinnedTrustManager certificates = new PinnedTrustManager(peersByCertificate.keySet());
-    serverContext =
+  private record Contexts(SslContext server, SslContext client) {}
+
+  /** Trusts no peer until {@link #setPeers}. */
+  PeerTls(TlsIdentity identity, int self) throws SSLException {
+    this.self = self;
+    this.contexts = createContexts(identity);
+  }
+
+  /** Pins the certificates of the other members of {@code configuration}, for later handshakes. */
+  void setPeers(Configuration configuration) {
+    peersByCertificate =
+        configuration.listActiveMembers().stream()
+            .filter(member -> member != self)
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    member -> configuration.getMember(member).tlsCertificate(), member -> member));
+  }
+
+  /** Presents {@code identity} in later handshakes. */
+  void setIdentity(TlsIdentity identity) throws SSLException {
+    contexts = createContexts(identity);
+  }
+
+  private Contexts createContexts(TlsIdentity identity) throws SSLException {
+    PinnedTrustManager certificates =
+        new PinnedTrustManager(certificate -> peersByCertificate.containsKey(certificate));
+    return new Contexts(
         identity
             .createServerBuilder()
             .trustManager(certificates)
             .clientAuth(ClientAuth.REQUIRE)
-            .build();
-    clientContext =
+            .build(),
         identity
             .createClientBuilder()
             .trustManager(certificates)
             .endpointIdentificationAlgorithm(null)
-            .build();
+            .build());
   }
 
   SslHandler createServerHandler(Channel channel) {
-    return createHandler(serverContext, channel);
+    return createHandler(contexts.server(), channel);
   }
 
   SslHandler createClientHandler(Channel channel) {
-    return createHandler(clientContext, channel);
+    return createHandler(contexts.client(), channel);
   }
 
   /** Returns the member at the other end of a channel whose TLS handshake has succeeded. */
   int identifyPeer(Channel channel) throws CertificateException, SSLException {
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     Bytes certificate = Bytes.wrap(session.getPeerCertificates()[0].getEncoded());
-    return Objects.requireNonNull(peersByCertificate.get(certificate));
+    Integer peer = peersByCertificate.get(certificate);
+    if (peer == null) {
+      throw new CertificateException("the peer's TLS certificate has been revoked");
+    }
+    return peer;
   }
 
   /**

@@ -3,11 +3,11 @@ package org.zinnia.tierlog.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
 import org.zinnia.tierlog.server.transport.TransportSettings.QueueBounds;
@@ -25,7 +25,7 @@ final class SendQueues {
 
   private final QueueBounds bounds;
   private final TrafficCounters counters;
-  private final List<PeerQueue> queues;
+  private final List<PeerQueue> queues = new ArrayList<>();
   private long totalBytes;
 
   private static final class Entry {
@@ -60,7 +60,14 @@ final class SendQueues {
   SendQueues(int memberCount, QueueBounds bounds, TrafficCounters counters) {
     this.bounds = bounds;
     this.counters = counters;
-    this.queues = Stream.generate(PeerQueue::new).limit(memberCount).toList();
+    extendTo(memberCount);
+  }
+
+  /** Adds the queues of new member ids. */
+  synchronized void extendTo(int memberCount) {
+    while (queues.size() < memberCount) {
+      queues.add(new PeerQueue());
+    }
   }
 
   synchronized void enqueueFrame(Frame frame, Collection<Integer> peers) {

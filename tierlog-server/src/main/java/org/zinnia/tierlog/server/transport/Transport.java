@@ -2,20 +2,25 @@ package org.zinnia.tierlog.server.transport;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.EventLoops;
 
@@ -25,13 +30,16 @@ public final class Transport implements Network {
   private static final int RESOLVER_IDLE_S = 5;
 
   private final int self;
-  private final int memberCount;
+
   private final EventLoops loops;
   private final TrafficCounters counters = new TrafficCounters();
   private final TransportContext context;
   private final Links controlLinks;
   private final Links bulkLinks;
   private final CoalescingTask flushAfterPoll;
+
+  /** Replaced only once each of its members has links. */
+  private volatile Configuration configuration;
 
   /** The links of one traffic class, spread over its event loops by member id. */
   private record Links(SendQueues queues, List<LinkGroup> groups) {
@@ -44,9 +52,12 @@ public final class Transport implements Network {
     }
   }
 
-  /** Creates a transport that can send at once, and accepts connections after {@link #listen}. */
+  /**
+   * Creates a transport that can send at once, and accepts connections after {@link #listen}. Its
+   * peers are the members of the latest of {@code epochs}.
+   */
   public Transport(
-      Epoch epoch,
+      EpochChain epochs,
       int self,
       TlsIdentity identity,
       TransportSettings settings,
@@ -54,18 +65,19 @@ public final class Transport implements Network {
       MessageReceiver receiver,
       ConnectionHooks hooks)
       throws IOException {
-    List<Member> members = epoch.getMembers();
+    Epoch epoch = epochs.getLatestEpoch();
     EventLoop controlLoop = loops.getControlLoop();
     this.self = self;
-    this.memberCount = members.size();
+
+    this.configuration = epoch.getConfiguration();
     this.loops = loops;
     this.context =
         new TransportContext(
             epoch.getClusterId(),
             settings,
-            new PeerTls(identity, members, self),
+            new PeerTls(identity, self),
             new InboundDispatcher(
-                new MessageReader(epoch),
+                new MessageReader(epochs),
                 receiver,
                 counters,
                 controlLoop,
@@ -73,8 +85,8 @@ public final class Transport implements Network {
             hooks,
             new ConnectionLog(receiver),
             createResolver());
-    this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), members, receiver);
-    this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), members, receiver);
+    this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), receiver);
+    this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), receiver);
     this.flushAfterPoll =
         new CoalescingTask(
             controlLoop,
@@ -82,15 +94,45 @@ public final class Transport implements Network {
               bulkLinks.requestFlush();
               controlLinks.requestFlush();
             });
+    addLinks(configuration, 0);
+    context.tls().setPeers(configuration);
+    epochs.addListener(this::applyConfiguration);
+  }
+
+  /** Presents {@code identity} on new connections. Peers close the old ones. */
+  public void setIdentity(TlsIdentity identity) throws SSLException {
+    context.tls().setIdentity(identity);
+  }
+
+  /**
+   * A connection under a revoked certificate stays for two round trips, in which its peer learns of
+   * the boundary.
+   */
+  private void applyConfiguration(Configuration next) {
+    Configuration previous = configuration;
+    addLinks(next, previous.memberships().size());
+    configuration = next;
+    context.tls().setPeers(next);
+    for (int peer : previous.listActiveMembers()) {
+      if (!next.hasSameReplica(peer, previous)) {
+        int delayMs = 2 * next.parameters().roundTripMs();
+        controlLinks.getGroup(peer).disconnectLater(peer, delayMs);
+        bulkLinks.getGroup(peer).disconnectLater(peer, delayMs);
+      }
+    }
   }
 
   public void listen(Address address) throws IOException {
-    new PeerListener(context, this::getLink, memberCount).bind(address, loops.getBulkGroup());
+    new PeerListener(context, this::getLink, configuration.memberships().size())
+        .bind(address, loops.getBulkGroup());
   }
 
   /** What the control loop sends leaves after its current task, in one flush per link. */
   @Override
-  public void multicast(Collection<Integer> members, PeerMessage message) {
+  public void multicast(Collection<Integer> receivers, PeerMessage message) {
+    List<Integer> members = new ArrayList<>(receivers);
+    Configuration current = configuration;
+    members.removeIf(member -> !current.isActive(member));
     if (members.isEmpty()) {
       return;
     }
@@ -130,21 +172,29 @@ public final class Transport implements Network {
   }
 
   private Links createLinks(
-      TrafficClass trafficClass,
-      List<EventLoop> eventLoops,
-      List<Member> members,
-      MessageReceiver receiver) {
+      TrafficClass trafficClass, List<EventLoop> eventLoops, MessageReceiver receiver) {
     Links links =
         new Links(
-            new SendQueues(memberCount, context.settings().getBounds(trafficClass), counters),
+            new SendQueues(
+                configuration.memberships().size(),
+                context.settings().getBounds(trafficClass),
+                counters),
             eventLoops.stream().map(loop -> new LinkGroup(loop, receiver)).toList());
-    for (int peer = 0; peer < memberCount; peer++) {
-      LinkGroup group = links.getGroup(peer);
-      Address address = members.get(peer).peerAddress();
-      group.addLink(new PeerLink(context, group, links.queues(), peer, address, trafficClass));
-    }
+
     links.groups().forEach(group -> group.startTimer(context.settings().tickMs()));
     return links;
+  }
+
+  private void addLinks(Configuration next, int firstPeer) {
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      Links links = getLinks(trafficClass);
+      links.queues().extendTo(next.memberships().size());
+      for (int peer : IntStream.range(firstPeer, next.memberships().size()).toArray()) {
+        LinkGroup group = links.getGroup(peer);
+        Supplier<Address> address = () -> configuration.getMember(peer).peerAddress();
+        group.addLink(new PeerLink(context, group, links.queues(), peer, address, trafficClass));
+      }
+    }
   }
 
   /** Its threads exist only while there are look-ups. Each link queues at most one. */

@@ -38,8 +38,10 @@ import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -91,7 +93,9 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     Genesis genesis = CLUSTER.getGenesis();
     executor =
         new BlockExecutor(genesis, 0, store, store, new SettlementLedger(genesis), summaries::add);
-    service = new LogService(CLUSTER.getEpoch(), 0, this, store, store, this::executeRead, limits);
+    service =
+        new LogService(
+            new EpochChain(CLUSTER.getEpoch()), 0, this, store, store, this::executeRead, limits);
     InetAddress loopback = InetAddress.getLoopbackAddress();
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
@@ -193,6 +197,11 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     Admission answer = admission;
     admittedBundles.add(bundle);
     return CompletableFuture.completedFuture(answer);
+  }
+
+  @Override
+  public void submitGovernance(GovernanceRecord record) {
+    throw new AssertionError("the API has admitted " + record);
   }
 
   @Override

@@ -133,7 +133,13 @@ class GeneratedFilesTest {
     Files.writeString(getKeyFile(0, kind), Files.readString(getKeyFile(1, kind)));
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ReplicaCredentials.load(cluster.getConfig(0), cluster.getEpoch()))
+        .isThrownBy(
+            () ->
+                ReplicaCredentials.load(
+                    cluster.getConfig(0).keyDirectory(),
+                    0,
+                    cluster.getEpoch().getMember(0),
+                    TestCluster.CRYPTO))
         .withMessageContainingAll(getKeyFile(0, kind).toString(), "does not match");
   }
 

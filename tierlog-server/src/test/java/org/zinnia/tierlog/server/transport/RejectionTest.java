@@ -49,7 +49,7 @@ class RejectionTest extends TransportFixture {
                 ScriptedPeer.createContext(createOtherCluster(), 1, cluster), getAddress(0)))
         .waitUntilClosed();
 
-    assertRejected("is not the peer's in the genesis");
+    assertRejected("is not a current member's");
   }
 
   @Test
@@ -61,7 +61,7 @@ class RejectionTest extends TransportFixture {
     node.transport.send(1, createControlMessage(1));
 
     assertThatThrownBy(() -> acceptPeer(listener)).isInstanceOf(IOException.class);
-    assertRejected("is not the peer's in the genesis");
+    assertRejected("is not a current member's");
   }
 
   @Test

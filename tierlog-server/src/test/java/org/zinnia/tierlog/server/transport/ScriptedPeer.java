@@ -47,8 +47,9 @@ final class ScriptedPeer implements AutoCloseable {
                 .trustManager(
                     new PinnedTrustManager(
                         trusted.getEpoch().getMembers().stream()
-                            .map(Member::tlsCertificate)
-                            .collect(Collectors.toSet())))
+                                .map(Member::tlsCertificate)
+                                .collect(Collectors.toSet())
+                            ::contains))
                 .build())
         .context();
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.server.Conditions;
@@ -36,7 +37,9 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
     Member self = cluster.getEpoch().getMember(member);
     TlsIdentity identity =
         new TlsIdentity(cluster.readKey(member, KeyFile.Kind.TLS), self.tlsCertificate());
-    transport = new Transport(cluster.getEpoch(), member, identity, settings, loops, this, this);
+    transport =
+        new Transport(
+            new EpochChain(cluster.getEpoch()), member, identity, settings, loops, this, this);
     transport.listen(self.peerAddress());
   }
 

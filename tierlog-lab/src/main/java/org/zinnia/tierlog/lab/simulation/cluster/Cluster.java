@@ -5,11 +5,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
@@ -26,7 +29,7 @@ public final class Cluster {
   private final SplittableRandom random;
   private final Scheduler scheduler = new Scheduler();
   private final ObserverList observers = new ObserverList();
-  private final List<Epoch> epochs = new ArrayList<>();
+  private final EpochChain epochs;
   private final List<Machine> machines = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<EngineId, Boolean> corruptedEngines = new HashMap<>();
@@ -37,7 +40,9 @@ public final class Cluster {
   public Cluster(ClusterSpec spec, long seed) {
     this.spec = spec;
     this.random = new SplittableRandom(seed);
-    epochs.add(Epoch.createFirst(SimulatedKeys.createGenesis(spec, seed), SimulatedKeys.CRYPTO));
+    epochs =
+        new EpochChain(
+            Epoch.createFirst(SimulatedKeys.createGenesis(spec, seed), SimulatedKeys.CRYPTO));
     for (ClusterSpec.MachineSpec machine : spec.machines()) {
       machines.add(
           new Machine(
@@ -99,11 +104,15 @@ public final class Cluster {
 
   /** Returns an epoch that some replica has entered. */
   public Epoch getEpoch(long number) {
-    return epochs.get(Math.toIntExact(number));
+    return epochs.getEpoch(number);
   }
 
   public Epoch getLatestEpoch() {
-    return epochs.getLast();
+    return epochs.getLatestEpoch();
+  }
+
+  EpochChain getEpochs() {
+    return epochs;
   }
 
   public ValidatorSet getValidators(EngineId engine) {
@@ -122,10 +131,11 @@ public final class Cluster {
         });
   }
 
-  void onCommitted(Checkpoint checkpoint) {
+  void onCommitted(CommittedBlock block) {
+    Checkpoint checkpoint = block.getCheckpoint();
     committedHeight = Math.max(committedHeight, checkpoint.height());
-    if (checkpoint.isBoundary() && checkpoint.epoch() == getLatestEpoch().getNumber()) {
-      epochs.add(getLatestEpoch().createNext(checkpoint));
+    if (checkpoint.isBoundary()) {
+      epochs.addVerifiedBoundaries(List.of(Objects.requireNonNull(block.getOrderCertificate())));
     }
   }
 

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -70,7 +71,7 @@ final class ReplicaProcess implements ReplicaListener {
             this::onExecuted);
     this.replica =
         new Replica(
-            firstEpoch,
+            new EpochChain(firstEpoch),
             SimulatedKeys.createReplicaKeys(machine.getMember()),
             new ObservedStore(store, machine),
             machine
@@ -152,7 +153,7 @@ final class ReplicaProcess implements ReplicaListener {
 
   @Override
   public void onCommitted(CommittedBlock block) {
-    cluster.onCommitted(block.getCheckpoint());
+    cluster.onCommitted(block);
     observer.onCommitted(machine, new BlockContents(store, block));
     requestExecution();
   }

@@ -53,7 +53,7 @@ public final class SimulatedNetwork {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.random = cluster.getRandom();
-    this.reader = new MessageReader(cluster.getEpoch(0));
+    this.reader = new MessageReader(cluster.getEpochs());
     this.machineCount = machines.size();
     this.machinesByMember = machines.stream().collect(Collectors.groupingBy(Machine::getMember));
     this.delaysMs = new int[machineCount * machineCount];

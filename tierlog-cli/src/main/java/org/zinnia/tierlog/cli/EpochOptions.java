@@ -1,0 +1,43 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import picocli.CommandLine.Option;
+
+/** A mixin for a command that needs the cluster's current configuration. */
+final class EpochOptions {
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT",
+      description = "A replica's client address, needed once no address in the genesis answers.")
+  @Nullable String bootstrapAddress;
+
+  /** Extends {@code epochs} from the bootstrap address, if there is one. */
+  void bootstrapEpochs(EpochChain epochs) throws IOException {
+    if (bootstrapAddress != null
+        && !BoundaryFetcher.fetchBoundaries(epochs, Address.parse(bootstrapAddress))) {
+      throw new IOException(
+          "no replica of this cluster answers on --bootstrap " + bootstrapAddress);
+    }
+  }
+
+  /** Extends {@code epochs} from several replicas, and returns its latest epoch. */
+  Epoch fetchLatestEpoch(EpochChain epochs) throws IOException {
+    bootstrapEpochs(epochs);
+    if (!BoundaryFetcher.fetchLatest(epochs)) {
+      throw new IOException(
+          "no replica answers; if all have moved since the genesis, pass --bootstrap");
+    }
+    return epochs.getLatestEpoch();
+  }
+
+  Epoch fetchLatestEpoch(Genesis genesis) throws IOException {
+    return fetchLatestEpoch(new EpochChain(Epoch.createFirst(genesis, Crypto.createNative())));
+  }
+}

@@ -1,0 +1,118 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tierlog governance propose}. */
+@Command(
+    name = "propose",
+    sortOptions = false,
+    description = "Write a proposal that changes the current configuration.")
+final class GovernanceProposeCommand implements Callable<Integer> {
+  @Mixin GenesisOptions cluster = new GenesisOptions();
+  @Mixin EpochOptions epochOptions = new EpochOptions();
+  @Mixin Output output = new Output();
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "The proposal file to create.")
+  Path proposalFile = Path.of("");
+
+  @Option(
+      names = "--add-member",
+      paramLabel = "DESCRIPTOR",
+      description = "Add a member under the next unused id. Repeatable.")
+  List<Path> addedFiles = new ArrayList<>();
+
+  @Option(
+      names = "--update-member",
+      paramLabel = "M=DESCRIPTOR",
+      description = "Replace a member's keys, addresses, name or region. Repeatable.")
+  Map<Integer, Path> updatedFiles = new TreeMap<>();
+
+  @Option(names = "--remove-member", paramLabel = "M", description = "Remove a member. Repeatable.")
+  Set<Integer> removedMembers = new TreeSet<>();
+
+  @Option(
+      names = "--committees",
+      paramLabel = "K",
+      description =
+          "The number of committees (default: unchanged, or the most that have 4 members each).")
+  @Nullable Integer committeeCount;
+
+  @Option(
+      names = "--parameter",
+      paramLabel = "NAME=VALUE",
+      description = "Set a parameter, named as in the genesis file. Repeatable.")
+  Map<String, Long> parameters = new LinkedHashMap<>();
+
+  @Option(
+      names = "--valid-hours",
+      paramLabel = "H",
+      description = "For how long the proposal can be submitted (default: ${DEFAULT-VALUE}).")
+  int validHours = 7 * 24;
+
+  @Override
+  public Integer call() throws IOException {
+    Checks.checkRange("--valid-hours", validHours, 1, 366 * 24);
+    Epoch epoch = epochOptions.fetchLatestEpoch(cluster.readGenesis());
+    Configuration current = epoch.getConfiguration();
+    int memberCount =
+        current.listActiveMembers().size() + addedFiles.size() - removedMembers.size();
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            current.number() + 1,
+            System.currentTimeMillis() + Duration.ofHours(validHours).toMillis(),
+            readChanges(epoch),
+            removedMembers.stream().sorted().toList(),
+            Objects.requireNonNullElse(
+                committeeCount,
+                Math.min(current.committeeCount(), memberCount / Limits.MIN_MEMBERS)),
+            ParameterNames.replaceValues(current.parameters(), parameters));
+    ProposalFile content = new ProposalFile(epoch.getClusterId(), proposal);
+    ProposalSummary summary = ProposalSummary.create(content, epoch);
+    ProposalFile.FORMAT.write(proposalFile, content);
+    output.printResult(summary, summary::formatText);
+    return ExitCodes.SUCCESS;
+  }
+
+  private List<MemberChange> readChanges(Epoch epoch) throws IOException {
+    updatedFiles.keySet().forEach(epoch.getConfiguration()::checkActive);
+    Map<Integer, Path> files = new TreeMap<>(updatedFiles);
+    for (int index = 0; index < addedFiles.size(); index++) {
+      files.put(epoch.getMembers().size() + index, addedFiles.get(index));
+    }
+    List<MemberChange> changes = new ArrayList<>();
+    for (Map.Entry<Integer, Path> file : files.entrySet()) {
+      changes.add(
+          new MemberChange(
+              file.getKey(),
+              MemberDescriptorFile.read(file.getValue(), epoch.getCrypto().bls()).member()));
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,117 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tierlog governance show}. */
+@Command(
+    name = "show",
+    sortOptions = false,
+    description =
+        "Print the current configuration, verified from the genesis, or what a proposal would change.")
+final class GovernanceShowCommand implements Callable<Integer> {
+  /**
+   * One member id. {@code state} is {@code active}, {@code barred} from leading, or {@code
+   * removed}.
+   */
+  record MemberRow(
+      int member,
+      String state,
+      String name,
+      String peerAddress,
+      String clientAddress,
+      List<Integer> clientKeyIndexes,
+      String fingerprint) {}
+
+  record Result(
+      long epoch,
+      long configurationNumber,
+      int quorum,
+      int committeeCount,
+      Map<String, Long> parameters,
+      List<MemberRow> members) {}
+
+  @Mixin GenesisOptions cluster = new GenesisOptions();
+  @Mixin EpochOptions epochOptions = new EpochOptions();
+  @Mixin Output output = new Output();
+
+  @Parameters(arity = "0..1", paramLabel = "PROPOSAL", description = "A proposal file.")
+  @Nullable Path proposalFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Epoch epoch = epochOptions.fetchLatestEpoch(cluster.readGenesis());
+    if (proposalFile != null) {
+      ProposalSummary summary =
+          ProposalSummary.create(GovernanceCommand.readProposal(proposalFile, epoch), epoch);
+      output.printResult(summary, summary::formatText);
+      return ExitCodes.SUCCESS;
+    }
+    Result result =
+        new Result(
+            epoch.getNumber(),
+            epoch.getConfiguration().number(),
+            epoch.getValidators().getQuorum(),
+            epoch.getLaneCount(),
+            ParameterNames.toMap(epoch.getParameters()),
+            IntStream.range(0, epoch.getMembers().size())
+                .mapToObj(id -> createRow(epoch, id))
+                .toList());
+    output.printResult(result, () -> formatResult(result));
+    return ExitCodes.SUCCESS;
+  }
+
+  private static MemberRow createRow(Epoch epoch, int id) {
+    Configuration configuration = epoch.getConfiguration();
+    Member member = configuration.getMember(id);
+    String state = epoch.getBarredMembers().contains(id) ? "barred" : "active";
+    return new MemberRow(
+        id,
+        configuration.isActive(id) ? state : "removed",
+        member.name(),
+        member.peerAddress().toString(),
+        member.clientAddress().toString(),
+        IntStream.range(0, Limits.MAX_CLIENT_KEYS)
+            .filter(index -> configuration.findClientKey(id, index) != null)
+            .boxed()
+            .toList(),
+        MemberDescriptor.computeFingerprint(member).toHex());
+  }
+
+  private static String formatResult(Result result) {
+    return "configuration %d in epoch %d: quorum %d, %d committees%n%s%n"
+            .formatted(
+                result.configurationNumber(),
+                result.epoch(),
+                result.quorum(),
+                result.committeeCount(),
+                result.parameters())
+        + result.members().stream()
+            .map(
+                row ->
+                    "%4d  %-7s  %s  %s  peers %s  clients %s  client keys %s"
+                        .formatted(
+                            row.member(),
+                            row.state(),
+                            row.fingerprint().substring(0, 16),
+                            row.name(),
+                            row.peerAddress(),
+                            row.clientAddress(),
+                            row.clientKeyIndexes()))
+            .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,106 @@
+package org.zinnia.tierlog.cli;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
+
+/**
+ * What a proposal does, for the people who sign it.
+ *
+ * @param quorum how many signatures it needs
+ */
+record ProposalSummary(
+    String digest, long configurationNumber, String expiresAt, int quorum, List<String> changes) {
+  /**
+   * Describes a proposal for the configuration of {@code epoch}.
+   *
+   * @throws IllegalArgumentException if that epoch cannot adopt it
+   */
+  static ProposalSummary create(ProposalFile file, Epoch epoch) {
+    GovernanceProposal proposal = file.proposal();
+    proposal.verify(epoch);
+    Configuration current = epoch.getConfiguration();
+    List<String> changes = new ArrayList<>();
+    for (MemberChange change : proposal.changedMembers()) {
+      boolean isNew = change.id() >= current.memberships().size();
+      changes.add(
+          "%s member %d, with fingerprint %s"
+              .formatted(
+                  isNew ? "add" : "update",
+                  change.id(),
+                  MemberDescriptor.computeFingerprint(change.member()).toHex()));
+      listDifferences(
+          "  ",
+          isNew ? Map.of() : describeMember(current.getMember(change.id())),
+          describeMember(change.member()),
+          changes);
+    }
+    for (int id : proposal.removedMembers()) {
+      changes.add(
+          "remove member %d, %s".formatted(id, Json.formatDocument(current.getMember(id).name())));
+    }
+    listDifferences(
+        "",
+        Map.of("committee_count", current.committeeCount()),
+        Map.of("committee_count", proposal.committeeCount()),
+        changes);
+    listDifferences(
+        "",
+        ParameterNames.toMap(current.parameters()),
+        ParameterNames.toMap(proposal.parameters()),
+        changes);
+    return new ProposalSummary(
+        file.computeDigest().toHex(),
+        proposal.configurationNumber(),
+        Instant.ofEpochMilli(proposal.expiresAtMs()).toString(),
+        epoch.getValidators().getQuorum(),
+        changes);
+  }
+
+  String formatText() {
+    return "proposal %s%ncreates configuration %d, needs %d signatures and expires at %s%n%s"
+        .formatted(digest, configurationNumber, quorum, expiresAt, String.join("\n", changes));
+  }
+
+  /** Text that a proposer chooses is quoted, so that it cannot imitate other lines. */
+  private static Map<String, Object> describeMember(Member member) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", Json.formatDocument(member.name()));
+    fields.put("region", Json.formatDocument(member.region()));
+    fields.put("peer_address", Json.formatDocument(member.peerAddress().toString()));
+    fields.put("client_address", Json.formatDocument(member.clientAddress().toString()));
+    fields.put(
+        "replica keys",
+        Hash.compute(
+                new Encoder().writeList(member.listReplicaKeys(), Encoder::writeBytes).toBytes())
+            .toHex());
+    fields.put("client_keys", member.clientKeys().stream().map(Bytes::toHex).toList());
+    fields.put("account_count", member.accountCount());
+    fields.put("opening_balance", member.openingBalance());
+    return fields;
+  }
+
+  private static void listDifferences(
+      String indent, Map<String, ?> before, Map<String, ?> after, List<String> lines) {
+    after.forEach(
+        (name, value) -> {
+          Object previous = before.get(name);
+          if (!value.equals(previous)) {
+            lines.add(indent + name + ": " + (previous == null ? "" : previous + " -> ") + value);
+          }
+        });
+  }
+}

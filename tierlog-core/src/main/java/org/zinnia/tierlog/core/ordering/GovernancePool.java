@@ -1,0 +1,66 @@
+package org.zinnia.tierlog.core.ordering;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+
+/**
+ * Holds the first valid governance record that this replica has received in the epoch. One is
+ * enough: whichever record a block takes ends the epoch, and makes all others of its number void.
+ */
+final class GovernancePool {
+  private final ReplicaContext context;
+  private final Epoch epoch;
+  private final InclusionWatch watch;
+  private final BitSet faultySenders = new BitSet();
+  private @Nullable GovernanceRecord pending;
+
+  GovernancePool(ReplicaContext context, Epoch epoch) {
+    this.context = context;
+    this.epoch = epoch;
+    this.watch = new InclusionWatch(context, epoch);
+  }
+
+  /**
+   * Takes a record from a peer, or from this replica's client API, which has verified it in some
+   * epoch.
+   */
+  void onReport(int sender, GovernanceRecord record) {
+    // A sender with a slower clock is not at fault for a record that has expired here.
+    long nowMs = context.clock().getWallClockMs();
+    if (pending != null || faultySenders.get(sender) || record.proposal().expiresAtMs() < nowMs) {
+      return;
+    }
+    String fault = record.findFault(epoch, nowMs);
+    if (fault == null) {
+      pending = record;
+    } else if (sender != context.getSelf()) {
+      faultySenders.set(sender);
+      context.listener().onMisbehavior(sender, "invalid governance record: " + fault);
+    }
+  }
+
+  /** Returns the record that a block with the timestamp {@code timestampMs} may take, or null. */
+  @Nullable GovernanceRecord findRecord(long timestampMs) {
+    return pending != null && timestampMs <= pending.proposal().expiresAtMs() ? pending : null;
+  }
+
+  /**
+   * Returns whether the leader has had a record for two timeouts. {@code committed} is the last
+   * checkpoint.
+   */
+  boolean poll(int leader, Checkpoint committed) {
+    pending = findRecord(Math.max(committed.timestampMs(), context.clock().getWallClockMs()));
+    return watch.poll(
+        leader,
+        pending == null
+            ? List.of()
+            : List.of(
+                new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), pending)));
+  }
+}

@@ -1,0 +1,103 @@
+package org.zinnia.tierlog.server.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.zinnia.tierlog.core.Keyring;
+import org.zinnia.tierlog.core.ReplicaKeys;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+
+/**
+ * A replica's credentials in each configuration. It reads them when a configuration first names
+ * them: from the key directory, or else from the {@link #resolveNextDirectory next one}. A rotation
+ * therefore needs no restart. Thread-safe.
+ */
+public final class ReplicaKeyring implements Keyring {
+  private final int member;
+  private final Path keyDirectory;
+  private final Crypto crypto;
+
+  /** By {@link Member#listReplicaKeys}, in the order of loading. */
+  private final SequencedMap<List<Bytes>, ReplicaCredentials> loaded = new LinkedHashMap<>();
+
+  private final Map<Long, ReplicaKeys> keysByConfiguration = new ConcurrentHashMap<>();
+
+  public ReplicaKeyring(int member, Path keyDirectory, Crypto crypto) {
+    this.member = member;
+    this.keyDirectory = keyDirectory;
+    this.crypto = crypto;
+  }
+
+  /** Returns where the keys that are to replace those in {@code keyDirectory} are kept. */
+  public static Path resolveNextDirectory(Path keyDirectory) {
+    Path normalized = keyDirectory.toAbsolutePath().normalize();
+    return normalized.resolveSibling(normalized.getFileName() + ".next");
+  }
+
+  @Override
+  public int member() {
+    return member;
+  }
+
+  /** A call of {@link #loadCredentials} must have succeeded before. */
+  @Override
+  public ReplicaKeys selectKeys(Configuration configuration) {
+    return keysByConfiguration.computeIfAbsent(
+        configuration.number(),
+        _ -> findCredentials(configuration).orElseGet(this::getLastLoaded).keys());
+  }
+
+  /**
+   * Returns the credentials that {@code configuration} lists, or empty if {@link #loadCredentials}
+   * fails.
+   */
+  public Optional<ReplicaCredentials> findCredentials(Configuration configuration) {
+    try {
+      return Optional.of(loadCredentials(configuration));
+    } catch (IOException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the credentials that {@code configuration} lists.
+   *
+   * @throws IllegalArgumentException if it does not have the member, or lists other keys
+   */
+  public synchronized ReplicaCredentials loadCredentials(Configuration configuration)
+      throws IOException {
+    configuration.checkActive(member);
+    Member description = configuration.getMember(member);
+    ReplicaCredentials credentials = loaded.get(description.listReplicaKeys());
+    if (credentials == null) {
+      credentials = readCredentials(description);
+      loaded.put(description.listReplicaKeys(), credentials);
+    }
+    return credentials;
+  }
+
+  private ReplicaCredentials readCredentials(Member description) throws IOException {
+    try {
+      return ReplicaCredentials.load(keyDirectory, member, description, crypto);
+    } catch (IOException | IllegalArgumentException e) {
+      Path next = resolveNextDirectory(keyDirectory);
+      if (!Files.isDirectory(next)) {
+        throw e;
+      }
+      return ReplicaCredentials.load(next, member, description, crypto);
+    }
+  }
+
+  private synchronized ReplicaCredentials getLastLoaded() {
+    return loaded.lastEntry().getValue();
+  }
+}
