@@ -11,7 +11,6 @@ import org.zinnia.tierlog.client.Balance;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
-import org.zinnia.tierlog.gateway.payment.EncodedPayment;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -65,9 +64,9 @@ public final class GatewayService {
           member);
     }
     long deadlineNs = createDeadlineNs();
-    List<EncodedPayment> encoded = writer.encodePayments(payments);
+    PaymentWriter.PreparedPayments prepared = writer.preparePayments(payments);
     List<CompletableFuture<SubmitResult>> results =
-        askWriter(() -> writer.trySubmit(encoded), deadlineNs)
+        askWriter(() -> writer.trySubmit(prepared), deadlineNs)
             .orElseThrow(() -> new ApiException(Kind.OVERLOADED, "too many payments are pending"));
     // The last payment usually completes last, so waiting backwards wakes this thread only once.
     return results.reversed().stream()

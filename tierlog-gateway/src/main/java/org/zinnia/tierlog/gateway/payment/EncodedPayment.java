@@ -3,7 +3,7 @@ package org.zinnia.tierlog.gateway.payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A payment that is ready to be signed. Request threads create it, to spare the writer thread. */
-public record EncodedPayment(String key, long timestampMs, Bytes instruction, Bytes digest) {
+record EncodedPayment(String key, long timestampMs, Bytes instruction, Bytes digest) {
   static EncodedPayment encode(Payment payment, long timestampMs) {
     return new EncodedPayment(
         payment.idempotencyKey(),

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.Checks;
@@ -32,6 +33,17 @@ public final class PaymentWriter {
 
   /** This much is sent at once, without waiting for the end of the linger period. */
   private static final int SEND_THRESHOLD_BYTES = 256 << 10;
+
+  /** The result of {@link #preparePayments}. */
+  public static final class PreparedPayments {
+    private final List<EncodedPayment> payments;
+    private final KeyLookUps.LookUp lookUp;
+
+    private PreparedPayments(List<EncodedPayment> payments, KeyLookUps.LookUp lookUp) {
+      this.payments = payments;
+      this.lookUp = lookUp;
+    }
+  }
 
   private record PendingPayment(EncodedPayment payment, CompletableFuture<SavedPayment> saved) {
     int getChargedBytes() {
@@ -64,6 +76,7 @@ public final class PaymentWriter {
   private final LogAccess log;
   private final StreamSet streams;
   private final KeyTable table;
+  private final KeyLookUps lookUps;
   private final Duration retention;
   private final Executor executor;
   private final List<StreamState> streamStates = new ArrayList<>();
@@ -79,6 +92,7 @@ public final class PaymentWriter {
     this.log = log;
     this.streams = streams;
     this.table = table;
+    this.lookUps = new KeyLookUps(table);
     this.retention = retention;
     this.executor = executor;
   }
@@ -102,21 +116,25 @@ public final class PaymentWriter {
     return termination;
   }
 
-  /** Prepares payments for {@link #trySubmit}. The caller may be any thread. */
-  public List<EncodedPayment> encodePayments(List<Payment> payments) {
+  /** Does the part of {@link #trySubmit} that any thread may do, in parallel. */
+  public PreparedPayments preparePayments(List<Payment> payments) {
     long timestampMs = log.estimateTimeMs();
-    return payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList();
+    List<String> keys = payments.stream().map(Payment::idempotencyKey).toList();
+    return new PreparedPayments(
+        payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList(),
+        readTable(() -> lookUps.startLookUp(keys)));
   }
 
-  /** Accepts all of {@code payments}, or returns empty and accepts none if too many are pending. */
-  public Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<EncodedPayment> payments) {
+  /** Accepts all of the payments, or returns empty and accepts none if too many are pending. */
+  public Optional<List<CompletableFuture<SubmitResult>>> trySubmit(PreparedPayments prepared) {
     checkRunning();
     if (pendingBytes >= MAX_PENDING_BYTES) {
       return Optional.empty();
     }
+    Map<String, SavedPayment> tableRows = readTable(() -> lookUps.completeLookUp(prepared.lookUp));
     boolean wasIdle = pendingPayments.isEmpty();
     List<CompletableFuture<SubmitResult>> results =
-        payments.stream().map(this::submitPayment).toList();
+        prepared.payments.stream().map(payment -> submitPayment(payment, tableRows)).toList();
     if (wasIdle || unsentBytes >= SEND_THRESHOLD_BYTES) {
       sendPayments();
     }
@@ -126,16 +144,7 @@ public final class PaymentWriter {
   /** Returns empty for an unknown key. The future is incomplete while the payment is pending. */
   public Optional<CompletableFuture<SavedPayment>> findPayment(String key) {
     checkRunning();
-    PendingPayment pending = pendingPayments.get(key);
-    if (pending != null) {
-      return Optional.of(pending.saved());
-    }
-    try {
-      return Optional.ofNullable(table.findPayment(key)).map(CompletableFuture::completedFuture);
-    } catch (KeyTableException e) {
-      fail(e);
-      throw e;
-    }
+    return findPaymentIn(key, readTable(() -> table.findPayments(List.of(key))));
   }
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
@@ -180,14 +189,32 @@ public final class PaymentWriter {
     Checks.checkState(!isStopping && !termination.isDone(), "the gateway is stopping");
   }
 
+  private <T> T readTable(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (KeyTableException e) {
+      executor.execute(() -> fail(e));
+      throw e;
+    }
+  }
+
+  private Optional<CompletableFuture<SavedPayment>> findPaymentIn(
+      String key, Map<String, SavedPayment> tableRows) {
+    PendingPayment pending = pendingPayments.get(key);
+    return pending != null
+        ? Optional.of(pending.saved())
+        : Optional.ofNullable(tableRows.get(key)).map(CompletableFuture::completedFuture);
+  }
+
   private long getCutoffMs() {
     return log.getCertifiedTimeMs() - retention.toMillis();
   }
 
-  private CompletableFuture<SubmitResult> submitPayment(EncodedPayment payment) {
+  private CompletableFuture<SubmitResult> submitPayment(
+      EncodedPayment payment, Map<String, SavedPayment> tableRows) {
     String key = payment.key();
     Bytes digest = payment.digest();
-    Optional<CompletableFuture<SavedPayment>> earlier = findPayment(key);
+    Optional<CompletableFuture<SavedPayment>> earlier = findPaymentIn(key, tableRows);
     Status statusIfEqual = earlier.isPresent() ? Status.REPLAYED : Status.SAVED;
     // A conflict also waits for the earlier payment, which a crash could still discard.
     return earlier
@@ -268,7 +295,7 @@ public final class PaymentWriter {
       pending.saved().complete(rows.get(i).saved());
     }
     // The callers need not wait for this: a table that lacks the rows is completed from the log.
-    table.addRows(rows, Map.of(state.stream, state.verifiedSequence));
+    lookUps.addRows(rows, Map.of(state.stream, state.verifiedSequence));
   }
 
   private void checkOwnership(List<Long> nextSequences) {

@@ -10,9 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -27,7 +31,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
- * A {@link KeyTable} in RocksDB, with fixed memory and without syncs.
+ * A {@link KeyTable} in RocksDB, without syncs.
  *
  * <p>Rows are in <em>generations</em>: one column family for each quarter of the retention, named
  * by the time at which it ends. Expiry drops a whole generation, so it writes nothing. The default
@@ -50,7 +54,10 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   private final RocksDB database;
 
   /** By the first timestamp that they do not hold. */
-  private final TreeMap<Long, ColumnFamilyHandle> generations = new TreeMap<>();
+  private final NavigableMap<Long, ColumnFamilyHandle> generations = new ConcurrentSkipListMap<>();
+
+  /** Keeps a native handle from being freed while another thread reads through it. */
+  private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
   private RocksKeyTable(Path directory, int member, Duration retention, RocksSettings settings)
       throws RocksDBException {
@@ -112,18 +119,22 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   }
 
   @Override
-  public @Nullable SavedPayment findPayment(String key) {
-    byte[] keyBytes = key.getBytes(US_ASCII);
+  public Map<String, SavedPayment> findPayments(List<String> keys) {
+    Map<String, SavedPayment> payments = new HashMap<>();
+    handleLock.readLock().lock();
     try {
-      for (ColumnFamilyHandle generation : generations.descendingMap().values()) {
-        byte[] value = database.get(generation, keyBytes);
+      Checks.checkState(database.isOwningHandle(), "the key table is closed");
+      for (String key : keys) {
+        byte[] value = findRow(key.getBytes(US_ASCII));
         if (value != null) {
-          return decodeRow(value);
+          payments.put(key, decodeRow(value));
         }
       }
-      return null;
+      return payments;
     } catch (RocksDBException e) {
       throw reportFailure(e);
+    } finally {
+      handleLock.readLock().unlock();
     }
   }
 
@@ -156,18 +167,37 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   @Override
   public void removeExpiredRows(long cutoffMs) {
     while (!generations.isEmpty() && generations.firstKey() <= cutoffMs) {
+      handleLock.writeLock().lock();
       try (ColumnFamilyHandle generation = generations.pollFirstEntry().getValue()) {
         database.dropColumnFamily(generation);
       } catch (RocksDBException e) {
         throw reportFailure(e);
+      } finally {
+        handleLock.writeLock().unlock();
       }
     }
   }
 
   @Override
   public void close() {
-    database.close();
-    settings.close();
+    handleLock.writeLock().lock();
+    try {
+      database.close();
+      settings.close();
+    } finally {
+      handleLock.writeLock().unlock();
+    }
+  }
+
+  /** Does not use {@code multiGetAsList}, which reports a damaged row as an absent one. */
+  private byte @Nullable [] findRow(byte[] key) throws RocksDBException {
+    for (ColumnFamilyHandle generation : generations.descendingMap().values()) {
+      byte[] value = database.get(generation, key);
+      if (value != null) {
+        return value;
+      }
+    }
+    return null;
   }
 
   private List<ColumnFamilyDescriptor> listFamilies() throws RocksDBException {

@@ -14,19 +14,19 @@ import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /**
- * The native option objects of a {@link RocksKeyTable}. Write buffers, indexes and filters are all
- * charged to one cache, so the table's memory does not grow with the number of keys.
+ * The native option objects of a {@link RocksKeyTable}. Write buffers and indexes share one cache
+ * of fixed size. Bloom filters stay outside it, at two bytes for each retained key: nearly every
+ * look-up is of a new key and probes every level of every generation, so filters must never be
+ * evicted.
  */
 final class RocksSettings implements AutoCloseable {
-  private static final long CACHE_BYTES = 512 << 20;
+  private static final long CACHE_BYTES = 256 << 20;
 
   /** Random keys make an insertion into a larger skip list mostly cache misses. */
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
 
   /** Most look-ups are of new keys, and each false positive reads a block. */
-  private static final int FILTER_BITS_PER_KEY = 12;
-
-  private static final int MAX_OPEN_FILES = 4096;
+  private static final int FILTER_BITS_PER_KEY = 16;
 
   static {
     RocksDB.loadLibrary();
@@ -44,7 +44,6 @@ final class RocksSettings implements AutoCloseable {
           .setAtomicFlush(true)
           .setWriteBufferManager(writeBuffers)
           .setMaxTotalWalSize(4 * WRITE_BUFFER_BYTES)
-          .setMaxOpenFiles(MAX_OPEN_FILES)
           .setMaxLogFileSize(1 << 20)
           .setKeepLogFileNum(4);
   private final ColumnFamilyOptions familyOptions =
@@ -57,9 +56,7 @@ final class RocksSettings implements AutoCloseable {
               new BlockBasedTableConfig()
                   .setBlockCache(cache)
                   .setFilterPolicy(filter)
-                  .setIndexType(IndexType.kTwoLevelIndexSearch)
-                  .setPartitionFilters(true)
-                  .setCacheIndexAndFilterBlocks(true));
+                  .setIndexType(IndexType.kTwoLevelIndexSearch));
 
   DBOptions getDatabaseOptions() {
     return databaseOptions;

@@ -167,9 +167,12 @@ class ExactlyOnceTest {
       return createPayment("key-" + keyNumber, random.nextInt(10) == 0 ? 2 : 1);
     }
 
+    /** Results arrive between the request thread's look-up and the writer's turn. */
     private void submitPayments(ModelProcess process, List<Payment> payments) {
+      PaymentWriter.PreparedPayments prepared = process.writer.preparePayments(payments);
+      process.deliverResults(0.3);
       try {
-        var results = process.trySubmit(payments).orElseThrow();
+        var results = process.writer.trySubmit(prepared).orElseThrow();
         for (int i = 0; i < payments.size(); i++) {
           requests.add(new Request(payments.get(i), results.get(i)));
         }

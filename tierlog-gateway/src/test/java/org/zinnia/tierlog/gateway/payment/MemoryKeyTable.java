@@ -24,9 +24,12 @@ final class MemoryKeyTable implements KeyTable {
   }
 
   @Override
-  public SavedPayment findPayment(String key) {
-    Row row = rowsByKey.get(key);
-    return row == null ? null : row.saved();
+  public Map<String, SavedPayment> findPayments(List<String> keys) {
+    Map<String, SavedPayment> payments = new HashMap<>();
+    keys.stream()
+        .filter(rowsByKey::containsKey)
+        .forEach(key -> payments.put(key, rowsByKey.get(key).saved()));
+    return payments;
   }
 
   @Override

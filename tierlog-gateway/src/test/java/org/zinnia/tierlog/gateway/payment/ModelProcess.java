@@ -46,7 +46,7 @@ final class ModelProcess implements LogAccess {
   }
 
   Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {
-    return writer.trySubmit(writer.encodePayments(payments));
+    return writer.trySubmit(writer.preparePayments(payments));
   }
 
   /** Delivers each decided bundle's result with the given probability, so in any order. */

@@ -10,6 +10,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -37,6 +39,20 @@ class PaymentWriterTest {
         .extracting(result -> result.join().status())
         .containsExactly(Status.SAVED, Status.REPLAYED, Status.CONFLICT);
     assertThat(results).extracting(result -> result.join().index()).containsOnly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, KeyLookUps.MAX_RECENT_WRITES - 1, KeyLookUps.MAX_RECENT_WRITES})
+  void findsAKeyThatWasSavedAfterItsLookUp(int laterWriteCount) {
+    List<Payment> payment = List.of(createPayment("a", 1));
+    PaymentWriter.PreparedPayments retry = first.writer.preparePayments(payment);
+    savePayments(first, payment);
+    for (int i = 0; i < laterWriteCount; i++) {
+      savePayments(first, List.of(createPayment("k" + i, 1)));
+    }
+
+    assertThat(first.writer.trySubmit(retry).orElseThrow().getFirst())
+        .isCompletedWithValueMatching(result -> result.status() == Status.REPLAYED);
   }
 
   @Test

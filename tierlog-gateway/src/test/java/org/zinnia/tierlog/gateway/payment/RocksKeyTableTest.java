@@ -35,10 +35,10 @@ class RocksKeyTableTest {
       assertThat(table.getNextSequence(STREAM)).isEqualTo(3);
       assertThat(table.getNextSequence(STREAM + 1)).isZero();
       table.removeExpiredRows(1999);
-      assertThat(table.findPayment(older.key())).isEqualTo(older.saved());
+      assertThat(findRow(table, older)).isEqualTo(older.saved());
       table.removeExpiredRows(2000);
-      assertThat(table.findPayment(older.key())).isNull();
-      assertThat(table.findPayment(younger.key())).isEqualTo(younger.saved());
+      assertThat(findRow(table, older)).isNull();
+      assertThat(findRow(table, younger)).isEqualTo(younger.saved());
     }
   }
 
@@ -64,8 +64,7 @@ class RocksKeyTableTest {
     }
 
     try (RocksKeyTable table = openTable(STREAMS)) {
-      assertThatThrownBy(
-              () -> rows.forEach(row -> assertThat(table.findPayment(row.key())).isNotNull()))
+      assertThatThrownBy(() -> rows.forEach(row -> assertThat(findRow(table, row)).isNotNull()))
           .isInstanceOf(KeyTableException.class);
     }
     assertTableIsEmpty();
@@ -87,6 +86,10 @@ class RocksKeyTableTest {
     }
     openTable(STREAMS).close();
     return rows;
+  }
+
+  private static SavedPayment findRow(KeyTable table, KeyTable.Row row) {
+    return table.findPayments(List.of("unknown", row.key())).get(row.key());
   }
 
   private void assertTableIsEmpty() throws IOException {
