@@ -94,6 +94,13 @@ final class GenesisCommand implements Callable<Integer> {
       description = "Seconds between reshuffles of the committees (default: one day).")
   @Nullable Integer epochS;
 
+  @Option(
+      names = "--leader-region",
+      paramLabel = "REGION",
+      description =
+          "The region with the shortest round trip to two thirds of the members. Each epoch's first leaders come from it (default: any region).")
+  String leaderRegion = "";
+
   @Override
   public Integer call() throws IOException {
     int memberCount = descriptorFiles.size();
@@ -115,6 +122,11 @@ final class GenesisCommand implements Callable<Integer> {
     }
     Genesis genesis =
         GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls);
+    Checks.checkArgument(
+        leaderRegion.isEmpty()
+            || genesis.members().stream().anyMatch(member -> member.region().equals(leaderRegion)),
+        "--leader-region is \"%s\", but no founder has that region",
+        leaderRegion);
     GenesisFile.write(genesisFile, genesis);
 
     List<Founder> founders = new ArrayList<>();
@@ -139,7 +151,8 @@ final class GenesisCommand implements Callable<Integer> {
         coresPerReplica >= 0.001,
         "--cores-per-replica is %s, expected at least 0.001",
         coresPerReplica);
-    Parameters parameters = Parameters.derive(roundTripMs, coresPerReplica, laneCount);
+    Parameters parameters =
+        Parameters.derive(roundTripMs, coresPerReplica, laneCount).withLeaderRegion(leaderRegion);
     if (epochS == null) {
       return parameters;
     }

@@ -82,7 +82,7 @@ public final class FakeCluster implements AutoCloseable {
       members.add(createMember(id, servers.getLast().getPort()));
     }
     Parameters parameters =
-        new Parameters(10, 10, 10, 100, 100, resendTimeoutMs, 20, 8 << 20, 1000);
+        new Parameters(10, 10, 10, 100, 100, resendTimeoutMs, 20, 8 << 20, 1000, "");
     genesis = new Genesis("test", createHash("seed"), 2, parameters, members);
     Epoch epoch = Epoch.createFirst(genesis, CRYPTO);
     log = new FakeLog(epoch);

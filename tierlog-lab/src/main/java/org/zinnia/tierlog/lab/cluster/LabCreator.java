@@ -92,7 +92,10 @@ public final class LabCreator {
 
     Parameters derived =
         Parameters.derive(
-            settings.network().computeMaxRoundTripMs(memberCount), coresPerReplica, committeeCount);
+                settings.network().computeMaxRoundTripMs(memberCount),
+                coresPerReplica,
+                committeeCount)
+            .withLeaderRegion(settings.network().findLeaderRegion(memberCount));
     Integer epochS = options.epochS();
     if (epochS != null) {
       Checks.checkRange("--epoch-s", epochS, 1, Integer.MAX_VALUE);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /**
  * The content of a network file: where the members are, and the links between those regions.
@@ -121,6 +123,26 @@ public record NetworkProfile(
       }
     }
     return (int) Math.ceil(maxMs);
+  }
+
+  /**
+   * Returns the region with the shortest round trip to a quorum of the first {@code memberCount}
+   * members.
+   */
+  public String findLeaderRegion(int memberCount) {
+    return getRegion(
+        IntStream.range(0, Math.min(memberCount, memberRegions.size()))
+            .boxed()
+            .min(
+                Comparator.comparingDouble(member -> computeQuorumRoundTripMs(member, memberCount)))
+            .orElseThrow());
+  }
+
+  private double computeQuorumRoundTripMs(int leader, int memberCount) {
+    return IntStream.range(0, memberCount)
+        .mapToDouble(member -> getRoundTripMs(leader, member))
+        .sorted()
+        .toArray()[Quorums.getQuorum(memberCount) - 1];
   }
 
   private static List<String> normalizeNames(List<String> names) {

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param bundleLingerMs how long a client collects instructions for one bundle
  * @param laneWindowBytes how far a lane may run ahead of its ordered tip
  * @param epochDurationMs how long an epoch lasts, by block timestamps
+ * @param leaderRegion the region that each epoch's first leaders are drawn from, or empty for all
  */
 public record Parameters(
     int roundTripMs,
@@ -28,7 +29,8 @@ public record Parameters(
     int resendTimeoutMs,
     int bundleLingerMs,
     int laneWindowBytes,
-    long epochDurationMs)
+    long epochDurationMs,
+    String leaderRegion)
     implements Encodable {
   /** An interval of this divided by the cores per replica leaves half of them for instructions. */
   private static final int ROUND_COST_CORE_MS = 96;
@@ -82,7 +84,8 @@ public record Parameters(
             TOTAL_WINDOW_BYTES / committeeCount,
             2 * Limits.MAX_BATCH_BYTES,
             TOTAL_WINDOW_BYTES / 4),
-        DEFAULT_EPOCH_DURATION_MS);
+        DEFAULT_EPOCH_DURATION_MS,
+        "");
   }
 
   public static Parameters decode(Decoder in) {
@@ -95,10 +98,19 @@ public record Parameters(
         in.readInt(),
         in.readInt(),
         in.readInt(),
-        in.readLong());
+        in.readLong(),
+        in.readString(Limits.MAX_MESSAGE_BYTES));
   }
 
   public Parameters withEpochDurationMs(long durationMs) {
+    return withSchedule(durationMs, leaderRegion);
+  }
+
+  public Parameters withLeaderRegion(String region) {
+    return withSchedule(epochDurationMs, region);
+  }
+
+  private Parameters withSchedule(long durationMs, String region) {
     return new Parameters(
         roundTripMs,
         laneIntervalMs,
@@ -108,7 +120,8 @@ public record Parameters(
         resendTimeoutMs,
         bundleLingerMs,
         laneWindowBytes,
-        durationMs);
+        durationMs,
+        region);
   }
 
   @Override
@@ -122,6 +135,7 @@ public record Parameters(
         .writeInt(resendTimeoutMs)
         .writeInt(bundleLingerMs)
         .writeInt(laneWindowBytes)
-        .writeLong(epochDurationMs);
+        .writeLong(epochDurationMs)
+        .writeString(leaderRegion);
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class ValidatorSet {
   /** The members that may lead: those that are not barred, or all if every one is. */
   private final List<Integer> eligibleLeaders;
 
+  /** The candidates of round 0. */
+  private final List<Integer> firstCandidates;
+
   private final int[] indexByMember;
   private final BlsScheme bls;
   private final BlsScheme.KeySet keys;
@@ -45,6 +49,7 @@ public final class ValidatorSet {
     List<Integer> unbarred =
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleLeaders = unbarred.isEmpty() ? members : unbarred;
+    this.firstCandidates = orderFirstCandidates(epoch);
     this.indexByMember = new int[epoch.getMembers().size()];
     Arrays.fill(indexByMember, -1);
     for (int index = 0; index < members.size(); index++) {
@@ -56,6 +61,26 @@ public final class ValidatorSet {
     this.genesisCertificate =
         new QuorumCertificate(
             new VoteStatement(engine, View.FIRST, genesis, null), AggregateSignature.NONE);
+  }
+
+  /**
+   * An epoch's first leaders normally stay, so they come from the region that is nearest to a
+   * quorum, and tier 2's leads no lane. Later rounds are uniform, so that no region can hold the
+   * leadership.
+   */
+  private List<Integer> orderFirstCandidates(Epoch epoch) {
+    String region = epoch.getParameters().leaderRegion();
+    int topLayerLeader = engine.isTopLayer() ? -1 : epoch.getValidators().getLeader(View.FIRST);
+    return shuffleCandidates(0).stream()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(member -> member == topLayerLeader)
+                .thenComparing(
+                    member -> !epoch.getConfiguration().getMember(member).region().equals(region)))
+        .toList();
+  }
+
+  private List<Integer> shuffleCandidates(long round) {
+    return Shuffle.shuffleMembers(eligibleLeaders, seed, out -> out.write(engine).writeLong(round));
   }
 
   public EngineId getEngine() {
@@ -91,13 +116,12 @@ public final class ValidatorSet {
 
   /** Returns the members that may lead {@code round}, in the order of their candidacy. */
   public List<Integer> getCandidates(long round) {
+    if (round == 0) {
+      return firstCandidates;
+    }
     Schedule cached = schedule;
     if (cached.round() != round) {
-      cached =
-          new Schedule(
-              round,
-              Shuffle.shuffleMembers(
-                  eligibleLeaders, seed, out -> out.write(engine).writeLong(round)));
+      cached = new Schedule(round, shuffleCandidates(round));
       schedule = cached;
     }
     return cached.candidates();
