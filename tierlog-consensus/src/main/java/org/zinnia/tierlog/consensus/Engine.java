@@ -109,6 +109,10 @@ public final class Engine {
     return recovery.getStage();
   }
 
+  public QuorumCertificate getHighestCertificate() {
+    return highest;
+  }
+
   public @Nullable QuorumCertificate getHighestCommit() {
     return highestCommit;
   }

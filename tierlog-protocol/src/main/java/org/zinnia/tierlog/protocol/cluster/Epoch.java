@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Domain;
@@ -98,26 +99,28 @@ public final class Epoch {
     Assignment known = assignment;
     if (known == null) {
       Map<Integer, Integer> lanesByMember = new HashMap<>();
+      ValidatorSet validators =
+          createValidatorSet(
+              EngineId.TOP_LAYER, configuration.listActiveMembers(), startCheckpoint.height(), -1);
+      int topLayerLeader = validators.getLeader(View.FIRST);
       List<ValidatorSet> committees = new ArrayList<>();
       for (List<Integer> members : CommitteeAssignment.assignCommittees(configuration, seed)) {
         members.forEach(member -> lanesByMember.put(member, committees.size()));
-        committees.add(createValidatorSet(committees.size(), members, 0));
+        committees.add(createValidatorSet(committees.size(), members, 0, topLayerLeader));
       }
-      ValidatorSet validators =
-          createValidatorSet(
-              EngineId.TOP_LAYER, configuration.listActiveMembers(), startCheckpoint.height());
       known = new Assignment(validators, List.copyOf(committees), lanesByMember);
       assignment = known;
     }
     return known;
   }
 
-  private ValidatorSet createValidatorSet(int lane, List<Integer> members, long startHeight) {
+  private ValidatorSet createValidatorSet(
+      int lane, List<Integer> members, long startHeight, int busyMember) {
     EngineId engine = new EngineId(number, lane);
     Hash hash =
         Domain.EPOCH_GENESIS.computeHash(
             out -> out.write(clusterId).write(engine).write(startCheckpoint));
-    return new ValidatorSet(this, engine, members, new ProposalRef(startHeight, hash));
+    return new ValidatorSet(this, engine, members, new ProposalRef(startHeight, hash), busyMember);
   }
 
   public Genesis getGenesis() {

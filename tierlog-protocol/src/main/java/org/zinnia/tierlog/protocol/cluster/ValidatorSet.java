@@ -41,7 +41,9 @@ public final class ValidatorSet {
 
   private record Schedule(long round, List<Integer> candidates) {}
 
-  ValidatorSet(Epoch epoch, EngineId engine, List<Integer> members, ProposalRef genesis) {
+  /** Creates a set whose first leader is not {@code busyMember}, which leads tier 2, or is -1. */
+  ValidatorSet(
+      Epoch epoch, EngineId engine, List<Integer> members, ProposalRef genesis, int busyMember) {
     this.engine = engine;
     this.clusterId = epoch.getClusterId();
     this.seed = epoch.getSeed();
@@ -49,7 +51,7 @@ public final class ValidatorSet {
     List<Integer> unbarred =
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleLeaders = unbarred.isEmpty() ? members : unbarred;
-    this.firstCandidates = orderFirstCandidates(epoch);
+    this.firstCandidates = orderFirstCandidates(epoch, busyMember);
     this.indexByMember = new int[epoch.getMembers().size()];
     Arrays.fill(indexByMember, -1);
     for (int index = 0; index < members.size(); index++) {
@@ -65,15 +67,14 @@ public final class ValidatorSet {
 
   /**
    * An epoch's first leaders normally stay, so they come from the region that is nearest to a
-   * quorum, and tier 2's leads no lane. Later rounds are uniform, so that no region can hold the
-   * leadership.
+   * quorum. Later rounds are uniform, so that no region can hold the leadership.
    */
-  private List<Integer> orderFirstCandidates(Epoch epoch) {
+  private List<Integer> orderFirstCandidates(Epoch epoch, int busyMember) {
     String region = epoch.getParameters().leaderRegion();
-    int topLayerLeader = engine.isTopLayer() ? -1 : epoch.getValidators().getLeader(View.FIRST);
+
     return shuffleCandidates(0).stream()
         .sorted(
-            Comparator.<Integer, Boolean>comparing(member -> member == topLayerLeader)
+            Comparator.<Integer, Boolean>comparing(member -> member == busyMember)
                 .thenComparing(
                     member -> !epoch.getConfiguration().getMember(member).region().equals(region)))
         .toList();
