@@ -2,14 +2,17 @@ package org.zinnia.tierlog.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneWindow;
+import org.zinnia.tierlog.core.lane.RelayExemptions;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -20,6 +23,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 final class EpochRuntime {
   private final Epoch epoch;
   private final TopLayer topLayer;
+  private final RelayExemptions exemptions;
   private final List<Lane> lanes = new ArrayList<>();
 
   EpochRuntime(
@@ -29,6 +33,8 @@ final class EpochRuntime {
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
     this.topLayer = new TopLayer(context, start, lanes, counters, executedStates);
+    this.exemptions =
+        new RelayExemptions(epoch.getValidators().getSize(), topLayer.getEngine()::getLeader);
     List<LaneWindow> windows = LaneWindow.createAll(epoch.getParameters(), epoch.getLaneCount());
     for (int lane = 0; lane < epoch.getLaneCount(); lane++) {
       lanes.add(
@@ -39,6 +45,7 @@ final class EpochRuntime {
               windows.get(lane),
               counters,
               topLayer.getEngine()::getLeader,
+              exemptions,
               topLayer::isCatchingUp));
     }
   }
@@ -67,6 +74,17 @@ final class EpochRuntime {
     } else {
       lanes.get(message.engine().lane()).onMessage(sender, message, bundles);
     }
+  }
+
+  /**
+   * Appends the next committed block to the log and returns it, or returns null if none is ready.
+   */
+  @Nullable CommittedBlock commitNextBlock() {
+    CommittedBlock block = topLayer.commitNextBlock();
+    if (block != null) {
+      exemptions.onCommitted(block);
+    }
+    return block;
   }
 
   /** Polls tier 2 first, so that each lane knows what tier 2 requires of it. */

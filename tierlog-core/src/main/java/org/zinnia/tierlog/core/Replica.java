@@ -322,7 +322,7 @@ public final class Replica {
 
   private void commitBlocks() {
     for (int count = 0; count < MAX_COMMITS_PER_PASS; count++) {
-      CommittedBlock block = runtime.getTopLayer().commitNextBlock();
+      CommittedBlock block = runtime.commitNextBlock();
       if (block == null) {
         return;
       }

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneWindow;
+import org.zinnia.tierlog.core.lane.RelayExemptions;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -55,7 +56,16 @@ public final class LaneFixture {
     List<LaneWindow> windows =
         LaneWindow.createAll(start.epoch().getParameters(), start.epoch().getLaneCount());
     for (int lane = 0; lane < cluster.getEpoch().getLaneCount(); lane++) {
-      lanes.add(new Lane(context, start, lane, windows.get(lane), counters, () -> 0, () -> false));
+      lanes.add(
+          new Lane(
+              context,
+              start,
+              lane,
+              windows.get(lane),
+              counters,
+              () -> 0,
+              new RelayExemptions(1, () -> 0),
+              () -> false));
     }
   }
 

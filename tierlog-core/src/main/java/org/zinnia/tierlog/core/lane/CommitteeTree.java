@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -44,7 +43,7 @@ final class CommitteeTree {
 
   private final ReplicaContext context;
   private final ValidatorSet committee;
-  private final IntSupplier topLayerLeader;
+  private final RelayExemptions exemptions;
   private final Map<Integer, Integer> hubs;
   private final List<Integer> ownGroup;
   private final Set<Integer> subscribers = new HashSet<>();
@@ -56,10 +55,10 @@ final class CommitteeTree {
   private int missingTimelyCount;
 
   CommitteeTree(
-      ReplicaContext context, Epoch epoch, ValidatorSet committee, IntSupplier topLayerLeader) {
+      ReplicaContext context, Epoch epoch, ValidatorSet committee, RelayExemptions exemptions) {
     this.context = context;
     this.committee = committee;
-    this.topLayerLeader = topLayerLeader;
+    this.exemptions = exemptions;
     this.hubs = assignHubs(epoch, committee.getMembers());
     this.ownGroup =
         committee.getMembers().stream()
@@ -166,9 +165,8 @@ final class CommitteeTree {
     return hub == member || !isForwarding(hub, context.getSelf()) || subscribers.contains(member);
   }
 
-  /** The leaders of both tiers have enough to upload. */
   private boolean isForwarding(int hub, int proposer) {
-    return hub != proposer && hub != topLayerLeader.getAsInt();
+    return hub != proposer && !exemptions.isExempt(hub);
   }
 
   private boolean isLarge(Proposal proposal) {

@@ -77,6 +77,7 @@ public final class Lane {
       LaneWindow window,
       StreamCounters counters,
       IntSupplier topLayerLeader,
+      RelayExemptions exemptions,
       BooleanSupplier isCatchingUp) {
     this.context = context;
     this.epoch = start.epoch();
@@ -87,7 +88,7 @@ public final class Lane {
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
     this.window = window;
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
-    this.relay = new Relay(context, epoch, committee, topLayerLeader);
+    this.relay = new Relay(context, epoch, committee, exemptions);
     int firstPeerIndex =
         Relay.getSlot(epoch, context.getSelf()) + 1 + epoch.getLane(context.getSelf());
     this.puller = new Puller(context, epoch, committee.getMembers(), firstPeerIndex);
@@ -96,7 +97,8 @@ public final class Lane {
     this.lastSeenLeader = committee.getLeader(View.FIRST);
     this.validator =
         committee.contains(context.getSelf())
-            ? new LaneValidator(context, start, committee, this, counters, topLayerLeader)
+            ? new LaneValidator(
+                context, start, committee, this, counters, topLayerLeader, exemptions)
             : null;
     if (start.lastBlock() != null) {
       relay.renewSubscription();
@@ -364,6 +366,7 @@ public final class Lane {
     if (delivery.pulled()) {
       isExpected = puller.wasAsked(sender);
       if (isExpected) {
+        puller.onAnswerPart(delivery.body().getLength());
         pullDelay.onPulled(
             proposal.getHeight() <= pushedHeight && chain.hasReached(proposal.getRef()));
       }

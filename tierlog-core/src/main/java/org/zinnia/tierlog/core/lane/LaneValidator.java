@@ -32,6 +32,7 @@ final class LaneValidator extends TierHost {
   private final BundleWatch watch;
   private final CommitteeTree tree;
   private final BatchPacer pacer;
+  private final VoteWindow voteWindow;
   private final Engine engine;
 
   /**
@@ -49,7 +50,8 @@ final class LaneValidator extends TierHost {
       ValidatorSet committee,
       Lane lane,
       StreamCounters counters,
-      IntSupplier topLayerLeader) {
+      IntSupplier topLayerLeader,
+      RelayExemptions exemptions) {
     super(context, committee.getEngine());
     Parameters parameters = start.epoch().getParameters();
     this.context = context;
@@ -58,10 +60,11 @@ final class LaneValidator extends TierHost {
     this.windowBytes = parameters.laneWindowBytes();
     this.topLayerLeader = topLayerLeader;
     this.intake = new LaneIntake(context, parameters, committee.getEngine(), counters);
+    this.voteWindow = new VoteWindow(parameters);
     this.pacer = new BatchPacer(lane.getWindow(), context.clock(), parameters.laneIntervalMs());
     this.watch =
         new BundleWatch(context, parameters.laneTimeoutMs(), committee.getEngine(), counters);
-    this.tree = new CommitteeTree(context, start.epoch(), committee, topLayerLeader);
+    this.tree = new CommitteeTree(context, start.epoch(), committee, exemptions);
     EngineConfig config =
         new EngineConfig(
             committee,
@@ -105,6 +108,7 @@ final class LaneValidator extends TierHost {
       reportCommitted(commit.getCommitted());
     }
     intake.setView(engine.getView(), engine.getLeader());
+    updateVoteWindow();
     tree.setLeader(engine.getLeader());
     isBundleOverdue = watch.poll(engine.getLeader(), lane.isCongested(), chain.getRoot().height());
     engine.poll();
@@ -129,13 +133,24 @@ final class LaneValidator extends TierHost {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    long credit = intake.isEmpty() ? 0 : pacer.updateCredit(chain.getWeight(parent));
+    updateVoteWindow();
+    long credit =
+        intake.isEmpty()
+            ? 0
+            : Math.min(pacer.updateCredit(chain.getWeight(parent)), voteWindow.getRoom());
     if (credit <= 0) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
     proposedBody = intake.takeBatch(credit);
-    pacer.spendCredit(proposedBody.getBatch().byteCount());
+    int byteCount = proposedBody.getBatch().byteCount();
+    pacer.spendCredit(byteCount);
+    voteWindow.onProposed(parent.height() + 1, byteCount, context.getNowMs());
     return proposedBody.getBatch();
+  }
+
+  private void updateVoteWindow() {
+    voteWindow.update(
+        engine.getView(), engine.getHighestCertificate().getRank(), context.getNowMs());
   }
 
   /**

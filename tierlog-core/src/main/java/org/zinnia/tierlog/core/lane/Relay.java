@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.IntSupplier;
+import java.util.function.IntPredicate;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -30,7 +30,7 @@ public final class Relay {
   private final ReplicaContext context;
   private final Epoch epoch;
   private final ValidatorSet committee;
-  private final IntSupplier topLayerLeader;
+  private final RelayExemptions exemptions;
   private final SequencedSet<Integer> subscribers = new LinkedHashSet<>();
   private final Deadline supplierSilence;
   private final Deadline nextMove;
@@ -43,9 +43,9 @@ public final class Relay {
   private int score;
   private boolean isPaused;
 
-  Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee, IntSupplier topLayerLeader) {
+  Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee, RelayExemptions exemptions) {
     this.context = context;
-    this.topLayerLeader = topLayerLeader;
+    this.exemptions = exemptions;
     this.epoch = epoch;
     this.committee = committee;
     this.supplierSilence = context.createDeadline();
@@ -72,7 +72,8 @@ public final class Relay {
         epoch,
         committee,
         member,
-        List.of(committee.getLeader(View.FIRST), epoch.getValidators().getLeader(View.FIRST)));
+        List.of(committee.getLeader(View.FIRST), epoch.getValidators().getLeader(View.FIRST))
+            ::contains);
   }
 
   /**
@@ -83,24 +84,26 @@ public final class Relay {
   }
 
   /**
-   * The {@code leaders} of the lane and of tier 2 have enough to upload, so the subscribers of
-   * their slots are spread over the other slots, in their own region if that has enough.
+   * The subscribers of an exempt slot are spread over the other slots, in their own region if that
+   * has enough.
    */
   private static int getDefaultSupplier(
-      Epoch epoch, ValidatorSet committee, int member, List<Integer> leaders) {
+      Epoch epoch, ValidatorSet committee, int member, IntPredicate isExempt) {
     int supplier = committee.getMembers().get(getSlot(epoch, member) % committee.getSize());
-    if (!leaders.contains(supplier)) {
+    if (!isExempt.test(supplier)) {
       return supplier;
     }
     String region = epoch.getConfiguration().getMember(member).region();
     List<Integer> others =
-        committee.getMembers().stream().filter(other -> !leaders.contains(other)).toList();
+        committee.getMembers().stream().filter(other -> !isExempt.test(other)).toList();
     List<Integer> near =
         others.stream()
             .filter(other -> epoch.getConfiguration().getMember(other).region().equals(region))
             .toList();
     List<Integer> substitutes = near.size() >= MIN_REGIONAL_SUBSTITUTES ? near : others;
-    return substitutes.get(epoch.getLane(member) % substitutes.size());
+    return substitutes.isEmpty()
+        ? supplier
+        : substitutes.get(epoch.getLane(member) % substitutes.size());
   }
 
   /**
@@ -177,9 +180,9 @@ public final class Relay {
     Parameters parameters = epoch.getParameters();
     supplierSilence.restart(2L * parameters.roundTripMs() + parameters.laneIntervalMs());
     score = Math.max(0, score - 1);
-    List<Integer> leaders = List.of(leader, topLayerLeader.getAsInt());
-    if (leaders.contains(supplier)) {
-      moveTo(getDefaultSupplier(epoch, committee, context.getSelf(), leaders));
+    IntPredicate isExempt = member -> member == leader || exemptions.isExempt(member);
+    if (isExempt.test(supplier)) {
+      moveTo(getDefaultSupplier(epoch, committee, context.getSelf(), isExempt));
     }
   }
 

@@ -21,11 +21,17 @@ public final class Puller {
   private static final int MAX_WIDTH = 4;
   private static final int MAX_QUICK_RETRIES = 4;
 
+  /** An answer that is slower than this does not postpone the next request. */
+  private static final int MIN_ANSWER_BYTES_PER_MS = 200;
+
   /** A peer that answers but trickles can hold up the transfer for this many requests. */
   private static final int MAX_REQUESTS_PER_PEER = 8;
 
   /** Answers from this many of the peers asked last are accepted, however late. */
   private static final int RECENT_PEER_COUNT = 4 * MAX_WIDTH;
+
+  /** Answers that keep arriving postpone the next request by this many base timeouts at most. */
+  private static final int MAX_ANSWER_TIMEOUTS = 3;
 
   private final ReplicaContext context;
   private final Parameters parameters;
@@ -38,6 +44,11 @@ public final class Puller {
    * one random member is therefore asked too in each timeout.
    */
   private final Deadline nextRandomPeer;
+
+  /** Pending while answers are arriving. Asking more peers then would only slow them down. */
+  private final Deadline answerSilence;
+
+  private final Deadline answerLimit;
 
   private final Set<Integer> awaitedPeers = new HashSet<>();
   private final SequencedSet<Integer> recentPeers = new LinkedHashSet<>();
@@ -55,14 +66,17 @@ public final class Puller {
     this.members = epoch.getValidators().getMembers();
     this.retry = context.createDeadline();
     this.nextRandomPeer = context.createDeadline();
+    this.answerSilence = context.createDeadline();
+    this.answerLimit = context.createDeadline();
     this.groupIndex = firstIndex;
   }
 
   /** Sends a request unless one is outstanding. Called in each poll while something is missing. */
   public void pull(int leader, Supplier<PeerMessage> request) {
-    if (!retry.hasExpired()) {
+    if (!retry.hasExpired() || (!answerSilence.hasExpired() && !answerLimit.hasExpired())) {
       return;
     }
+    answerLimit.restart((long) MAX_ANSWER_TIMEOUTS * parameters.blockTimeoutMs());
     awaitedPeers.clear();
     helpfulPeers.clear();
     boolean keepsPeer =
@@ -103,6 +117,13 @@ public final class Puller {
   }
 
   /**
+   * Reports a part of an answer, new or not. More may be on its way, and the larger, the longer.
+   */
+  public void onAnswerPart(int byteCount) {
+    answerSilence.extend(byteCount / MIN_ANSWER_BYTES_PER_MS, parameters.blockTimeoutMs());
+  }
+
+  /**
    * Reports that a peer has delivered something new. The rest of its answer gets a full timeout.
    */
   public void onProgress(int peer) {
@@ -120,6 +141,7 @@ public final class Puller {
       preferredPeer = peer;
       attemptCount = 0;
       retry.expire();
+      answerSilence.expire();
     } else if (wasAwaited && awaitedPeers.isEmpty() && attemptCount < MAX_QUICK_RETRIES) {
       retry.expire();
     }
