@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import picocli.CommandLine.Command;
@@ -41,7 +40,7 @@ final class StatusCommand implements Callable<Integer> {
     ClusterStatus status;
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).createStatusClient();
-      Epoch epoch = Epoch.createFirst(context.getGenesis(), Crypto.createNative());
+      Epoch epoch = clientOptions.epochOptions.fetchLatestEpoch(context.getEpochs());
       status =
           ClusterStatus.create(epoch, fetchAnswers(client, epoch.getValidators().getMembers()));
     }

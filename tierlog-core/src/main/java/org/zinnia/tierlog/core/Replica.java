@@ -246,6 +246,7 @@ public final class Replica {
             .filter(lane -> lanes.get(lane).isSuspended())
             .boxed()
             .toList(),
+        entry.listStalledLanes(),
         runtime.getTopLayer().getCheckpoint(),
         executedStates.getExecutedHeight(),
         context.store().getMissingBlockCount() + getTipLag());

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.log.Checkpoint;
  * @param isActive whether it has recovered in tier 2, so that it votes and may serve clients
  * @param isLaneActive whether it has recovered in its committee's lane
  * @param laneLeaders by lane; for other committees' lanes it follows the relayed batches
+ * @param stalledLanes lanes that were given bundles, and whose ordered tip has not moved since
  * @param checkpoint the last committed one
  * @param missingBlockCount how many blocks below a snapshot it has yet to backfill
  */
@@ -25,6 +26,7 @@ public record ReplicaStatus(
     List<Integer> laneLeaders,
     List<Long> laneOrderedBytes,
     List<Integer> suspendedLanes,
+    List<Integer> stalledLanes,
     Checkpoint checkpoint,
     long executedHeight,
     long missingBlockCount) {}

@@ -165,6 +165,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .addAllLaneLeaders(status.laneLeaders())
             .addAllLaneOrderedBytes(status.laneOrderedBytes())
             .addAllSuspendedLanes(status.suspendedLanes())
+            .addAllStalledLanes(status.stalledLanes())
             .setCheckpoint(WireBytes.encodeField(status.checkpoint()))
             .setExecutedHeight(status.executedHeight())
             .build());

@@ -128,6 +128,10 @@ final class ReplicaMetrics {
         "Bytes of the lane that were ordered in this epoch.",
         (status, lane) -> status.laneOrderedBytes().get(lane).doubleValue());
     addLaneMetric(
+        "lane_stalled",
+        "1 if the lane has been given bundles and its ordered tip does not move.",
+        (status, lane) -> toNumber(status.stalledLanes().contains(lane)));
+    addLaneMetric(
         "lane_suspended",
         "1 if a committed block records evidence against the lane.",
         (status, lane) -> toNumber(status.suspendedLanes().contains(lane)));

@@ -222,6 +222,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(1),
         List.of(77L),
         List.of(),
+        List.of(),
         Checkpoint.GENESIS,
         0,
         0);

@@ -1,0 +1,66 @@
+# Prometheus alert rules. docs/monitoring.md says what to do about each alert.
+groups:
+  - name: tierlog
+    rules:
+      - alert: TierlogReplicaDown
+        expr: up{job="tierlog"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+
+      - alert: TierlogReplicaNotReady
+        expr: tierlog_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; /readyz gives the cause"
+
+      - alert: TierlogNoCommits
+        expr: time() - tierlog_last_commit_timestamp_seconds > 60 and changes(tierlog_committed_height[1m]) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has committed no block for a minute"
+
+      - alert: TierlogLaneStalled
+        expr: max by (job, lane) (tierlog_lane_stalled) == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} orders nothing; its streams have moved to other lanes"
+
+      - alert: TierlogLaneSuspended
+        expr: max by (job, lane) (tierlog_lane_suspended) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The committee of lane {{ $labels.lane }} certified a fork or an invalid batch"
+
+      - alert: TierlogFrequentViewChanges
+        expr: changes(tierlog_top_layer_round[10m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} saw over 10 view changes of tier 2 in 10 minutes"
+
+      - alert: TierlogExecutionLag
+        expr: tierlog_committed_height - tierlog_executed_height > 64
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} committed blocks left to execute"
+
+      - alert: TierlogPeerMisbehavior
+        expr: increase(tierlog_peer_misbehavior_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting peer input; its log names the sender"
+
+      - alert: TierlogDiskFilling
+        expr: >-
+          tierlog_disk_available_bytes < 0.1 * tierlog_disk_size_bytes
+          or predict_linear(tierlog_disk_available_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 90% full, or will be full in 6 hours"

@@ -1,0 +1,12 @@
+# A minimal Prometheus configuration. The alert rules expect the job to be named tierlog.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: tierlog
+    static_configs:
+      - targets: ["127.0.0.1:7002"]

@@ -1,0 +1,50 @@
+# Unit tests of deploy/alerts.yml, for `promtool test rules`.
+rule_files:
+  - ../deploy/alerts.yml
+
+tests:
+  - name: a healthy replica raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tierlog"}', values: 1x30}
+      - {series: tierlog_ready, values: 1x30}
+      - {series: tierlog_last_commit_timestamp_seconds, values: 0+60x30}
+      - {series: tierlog_committed_height, values: 600+600x30}
+      - {series: tierlog_executed_height, values: 598+600x30}
+      - {series: 'tierlog_lane_stalled{lane="0"}', values: 0x30}
+      - {series: 'tierlog_lane_suspended{lane="0"}', values: 0x30}
+      - {series: tierlog_top_layer_round, values: 0x25 1x5}
+      - {series: tierlog_peer_misbehavior_total, values: 0x25 1x5}
+      - {series: tierlog_disk_available_bytes, values: 900-1x30}
+      - {series: tierlog_disk_size_bytes, values: 1000x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
+
+  - name: each alert fires for its condition
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tierlog"}', values: 0x60}
+      - {series: tierlog_ready, values: 0x60}
+      - {series: tierlog_last_commit_timestamp_seconds, values: 0x60}
+      - {series: tierlog_committed_height, values: 600x60}
+      - {series: tierlog_executed_height, values: 500x60}
+      - {series: 'tierlog_lane_stalled{lane="0"}', values: 1x60}
+      - {series: 'tierlog_lane_suspended{lane="0"}', values: 1x60}
+      - {series: tierlog_top_layer_round, values: 0+1x60}
+      - {series: tierlog_peer_misbehavior_total, values: 0+1x60}
+      - {series: tierlog_disk_available_bytes, values: 900-5x60}
+      - {series: tierlog_disk_size_bytes, values: 1000x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TierlogReplicaDown"}', value: 1}
+          - {labels: '{alertname="TierlogReplicaNotReady"}', value: 1}
+          - {labels: '{alertname="TierlogNoCommits"}', value: 1}
+          - {labels: '{alertname="TierlogLaneStalled"}', value: 1}
+          - {labels: '{alertname="TierlogLaneSuspended"}', value: 1}
+          - {labels: '{alertname="TierlogFrequentViewChanges"}', value: 1}
+          - {labels: '{alertname="TierlogExecutionLag"}', value: 1}
+          - {labels: '{alertname="TierlogPeerMisbehavior"}', value: 1}
+          - {labels: '{alertname="TierlogDiskFilling"}', value: 1}

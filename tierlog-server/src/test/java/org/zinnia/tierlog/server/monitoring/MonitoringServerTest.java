@@ -1,0 +1,112 @@
+package org.zinnia.tierlog.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.server.Conditions;
+import org.zinnia.tierlog.server.ReplicaServer;
+import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.server.TestCluster;
+import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
+
+class MonitoringServerTest {
+  private static final Pattern METRIC_NAME = Pattern.compile("tierlog_[a-z_]+");
+
+  @TempDir Path directory;
+  private Address address;
+  private MonitoringServer monitoring;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    address = TestCluster.findFreeAddresses(1).getFirst();
+    monitoring = new MonitoringServer(address, 2, directory);
+  }
+
+  @AfterEach
+  void stopServer() {
+    monitoring.close();
+  }
+
+  @Test
+  void aProcessWithoutAnOpenStoreIsLiveButNotReady() {
+    assertThat(fetchPage("/livez")).isEqualTo("200 ok\n");
+    assertThat(fetchPage("/readyz")).isEqualTo("503 the store is not open\n");
+    assertThat(fetchPage("/metrics"))
+        .contains("tierlog_ready 0.0", "member=\"2\"")
+        .doesNotContain("tierlog_committed_height");
+    assertThat(fetchPage("/other")).startsWith("404");
+  }
+
+  @Test
+  void checksAndMetricsFollowAReplica() throws Exception {
+    TestCluster cluster = new TestCluster(directory);
+    try (ReplicaServer replica = startReplica(cluster, 2)) {
+      monitoring.setReplica(replica);
+      assertThat(fetchPage("/livez")).startsWith("200");
+      assertThat(fetchPage("/readyz")).startsWith("503 recovering in tier 2");
+
+      try (ReplicaServer _ = startReplica(cluster, 0);
+          ReplicaServer _ = startReplica(cluster, 1)) {
+        Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
+        String metrics = fetchPage("/metrics");
+        assertThat(metrics)
+            .contains("tierlog_ready 1.0", "tierlog_lane_stalled{lane=\"0\"} 0.0")
+            .containsPattern("tierlog_committed_height [1-9]");
+        assertThat(findMetricNames(metrics))
+            .isEqualTo(readMetricNames("docs/monitoring.md"))
+            .containsAll(readMetricNames("deploy/alerts.yml"))
+            .containsAll(readMetricNames("deploy/grafana-dashboard.json"));
+      }
+      assertThat(
+              HealthChecks.checkReadiness(
+                  replica, System.currentTimeMillis() + 2 * HealthChecks.MAX_COMMIT_AGE_MS))
+          .get()
+          .asString()
+          .contains("the last committed block is");
+    }
+    assertThat(fetchPage("/livez")).startsWith("503 the protocol thread has not responded");
+  }
+
+  private static ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
+    ReplicaConfig config = cluster.getConfig(member);
+    DataDirectory.format(config.dataDirectory(), cluster.getEpoch().getGenesis(), member);
+    return ReplicaServer.start(config, ServerHooks.NONE);
+  }
+
+  private static Set<String> readMetricNames(String file) throws IOException {
+    return findMetricNames(Files.readString(Path.of("..", file)));
+  }
+
+  private static Set<String> findMetricNames(String text) {
+    return METRIC_NAME.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet());
+  }
+
+  /** Returns the status code, a space and the body. */
+  private String fetchPage(String path) {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpResponse<String> response =
+          client
+              .sendAsync(
+                  HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),
+                  HttpResponse.BodyHandlers.ofString())
+              .join();
+      return response.statusCode() + " " + response.body();
+    }
+  }
+}
