@@ -32,11 +32,13 @@ import picocli.CommandLine.Parameters;
       "   or: tierlog bench merge FILE... [--json]",
       "   or: tierlog bench stages --lab DIR [--json]",
       "   or: tierlog bench operations --lab DIR [OPTIONS]",
+      "   or: tierlog bench report FILE... --output-directory DIR",
       "   or: tierlog bench ingest [OPTIONS]"
     },
     sortOptions = false,
     subcommands = {
       BenchCommand.Merge.class,
+      BenchReportCommand.class,
       BenchIngestCommand.class,
       BenchOperationsCommand.class,
       BenchStagesCommand.class
