@@ -71,6 +71,12 @@ final class BenchIngestCommand implements Callable<Integer> {
   Path directory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(
+      names = "--archive-dir",
+      paramLabel = "DIR",
+      description = "Archive all but 4 segments to this existing directory, which is not deleted.")
+  @Nullable Path archiveDirectory;
+
+  @Option(
       names = "--jvm-option",
       paramLabel = "OPTION",
       description = "Repeatable; overrides the lab's options for the replica's JVM.")
@@ -83,6 +89,7 @@ final class BenchIngestCommand implements Callable<Integer> {
     IngestOptions options =
         new IngestOptions(
             directory,
+            archiveDirectory,
             coreCount,
             ratePerS,
             warmUpS,

@@ -1,9 +1,11 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.server.config.ConfigValidator;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import picocli.CommandLine.Command;
@@ -31,6 +33,7 @@ final class ConfigCommand {
       ReplicaConfig config = configOption.readConfig();
       Genesis genesis = GenesisFile.read(config.genesisFile());
       ConfigValidator.validateKeys(config, genesis);
+      Optional.ofNullable(config.archive()).ifPresent(ArchiveConfig::checkDirectory);
       Result result = new Result(config.member(), genesis.computeClusterId().toHex());
       output.printResult(
           result,

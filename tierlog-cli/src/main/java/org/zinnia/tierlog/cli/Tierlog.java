@@ -53,6 +53,7 @@ public final class Tierlog {
     root.addSubcommand(new SubmitCommand());
     root.addSubcommand(new ReadCommand());
     root.addSubcommand(new VerifyCommand());
+    root.addSubcommand(new AuditCommand());
     root.addSubcommand(new GatewayCommand());
     root.addSubcommand(new GovernanceCommand());
     root.addSubcommand(new PlanCommand());

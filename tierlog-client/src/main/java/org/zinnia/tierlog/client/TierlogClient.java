@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
+import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
+import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -252,6 +255,17 @@ public final class TierlogClient implements AutoCloseable {
   public CompletableFuture<GetStatusResponse> fetchReplicaStatus(int replica, long timeoutMs) {
     checkMember("replica", replica);
     return runOnLoop(() -> cluster.fetchStatus(replica, timeoutMs));
+  }
+
+  /** Asks one replica, once, for whole blocks. The answer is not verified; an audit does that. */
+  public CompletableFuture<ReadBlocksResponse> fetchReplicaBlocks(
+      int replica, ReadBlocksRequest request, long timeoutMs) {
+    checkMember("replica", replica);
+    return runOnLoop(
+        () ->
+            cluster
+                .getConnections()
+                .callUnary(replica, LogGrpc.getReadBlocksMethod(), request, timeoutMs));
   }
 
   /** Fails every incomplete future and closes the connections, without waiting for either. */

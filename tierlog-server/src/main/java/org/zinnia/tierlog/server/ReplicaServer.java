@@ -8,7 +8,9 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.port.Network;
@@ -21,6 +23,7 @@ import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
+import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
@@ -31,9 +34,12 @@ import org.zinnia.tierlog.server.transport.TlsIdentity;
 import org.zinnia.tierlog.server.transport.TrafficCounters;
 import org.zinnia.tierlog.server.transport.Transport;
 import org.zinnia.tierlog.server.transport.TransportSettings;
+import org.zinnia.tierlog.storage.Archiver;
+import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
+import org.zinnia.tierlog.storage.TieredDisk;
 
 /**
  * A running replica: the core, wired to its store, its peers and its clients. After a failure it
@@ -51,6 +57,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
 
   private final ProtocolThread protocol;
   private final ReplicaWorkers workers;
+  private final @Nullable Archiver archiver;
   private final Transport transport;
 
   /**
@@ -75,7 +82,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto());
     ReplicaEndpoints endpoints;
     try {
-      SegmentStore store = addResource(openStore(config, firstEpoch, hooks));
+      TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
+      SegmentStore store = addResource(openStore(disk, firstEpoch, config.member()));
       epochs.addVerifiedBoundaries(store.getBoundaries());
       // The disk of a new member, or a replaced one, lacks the record that names its keys.
       BoundaryFetcher.fetchUntil(
@@ -120,6 +128,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
 
       workers.requestExecution();
       addResource(new ScrubThread(store, lifecycle));
+      ArchiveConfig archive = config.archive();
+      archiver =
+          archive == null ? null : addResource(new ArchiveThread(disk, archive)).getArchiver();
       ServerServiceDefinition api = hooks.decorateService(service.bindService());
       endpoints =
           addResource(
@@ -165,6 +176,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   @Override
   public TrafficCounters getTrafficCounters() {
     return transport.getCounters();
+  }
+
+  @Override
+  public Optional<Archiver> getArchiver() {
+    return Optional.ofNullable(archiver);
   }
 
   @Override
@@ -215,13 +231,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     return resource;
   }
 
-  private static SegmentStore openStore(ReplicaConfig config, Epoch epoch, ServerHooks hooks) {
+  private static SegmentStore openStore(Disk disk, Epoch epoch, int member) {
     SegmentStore store =
-        SegmentStore.open(
-            hooks.decorateDisk(new FileDisk(config.dataDirectory())),
-            epoch.getClusterId(),
-            config.member(),
-            StoreOptions.DEFAULT);
+        SegmentStore.open(disk, epoch.getClusterId(), member, StoreOptions.DEFAULT);
     store.getRepairReport().ifPresent(report -> LOGGER.log(Level.WARNING, report));
     return store;
   }

@@ -53,6 +53,8 @@ public final class FileDisk implements Disk {
    */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
+  private static final long ARCHIVE_RING_BYTES = 8 << 20;
+
   private final Path directory;
   private final AppendRing ring;
 
@@ -64,6 +66,14 @@ public final class FileDisk implements Disk {
   FileDisk(Path directory, long ringBytes) {
     this.directory = directory.toAbsolutePath();
     this.ring = new AppendRing(ringBytes);
+  }
+
+  /**
+   * Returns a disk that writes segments under a draft's name, so that reading them back reaches the
+   * medium.
+   */
+  public static FileDisk createForArchive(Path directory) {
+    return new FileDisk(directory, ARCHIVE_RING_BYTES);
   }
 
   @Override
@@ -143,7 +153,7 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile openFile(String name) {
     Path path = directory.resolve(name);
-    return Positions.isSegmentName(name) && !IS_BUFFERED
+    return Positions.isSegmentName(name.replace(Archiver.DRAFT_SUFFIX, "")) && !IS_BUFFERED
         ? new DirectFile(this, path, ring)
         : new BufferedFile(path);
   }

@@ -32,7 +32,7 @@ final class LogRepair {
     }
     LogIndex index = scan.getState().getIndex();
     index.getFiles().forEach(EntryFile::truncateFile);
-    scan.replayRecords(/* isLocked= */ true, () -> index.writeBuffers(indexBufferBytes));
+    scan.replayRecords(() -> index.writeBuffers(indexBufferBytes));
     describeDamage();
     rewriteUnsyncedRecords();
     deleteLostSpans(index);
@@ -49,13 +49,13 @@ final class LogRepair {
     if (disk.hasFile(checkpoint.name())) {
       findings.add("rebuilt the indexes from the whole log");
       // The checkpoint may be the only evidence of the synced position.
-      if (scan.getWatermarkPosition() < scan.getSyncedPosition()) {
+      RecordStamp watermark = scan.getBounds().watermark();
+      long syncedPosition = scan.getBounds().syncedPosition();
+      if (watermark == null || watermark.syncedPosition() < syncedPosition) {
         SyncWatermark.writeStampDurably(
             disk,
             new RecordStamp(
-                scan.getEndStamp().secret(),
-                scan.getSyncedPosition(),
-                RecordStamp.UNKNOWN_VERSION));
+                scan.getEndStamp().secret(), syncedPosition, RecordStamp.UNKNOWN_VERSION));
       }
       checkpoint.deleteDurably();
     }
@@ -97,7 +97,7 @@ final class LogRepair {
    * sync, the page cache holds them as clean pages, which a sync alone would skip.
    */
   private void rewriteUnsyncedRecords() {
-    long start = scan.getSyncedPosition();
+    long start = scan.getBounds().syncedPosition();
     if (start >= scan.getPosition()) {
       return;
     }

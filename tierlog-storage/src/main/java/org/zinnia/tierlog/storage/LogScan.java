@@ -3,7 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -18,51 +18,35 @@ final class LogScan {
   private final Disk disk;
   private final SegmentReader reader;
   private final SegmentHeader owner;
-  private final List<Long> segmentStarts;
+  private final LogBounds bounds;
   private final DerivedState state;
   private final boolean isFromCheckpoint;
   private final TailSize tailSize = new TailSize();
-  private final long syncedPosition;
-  private final @Nullable RecordStamp watermark;
+
   private final long secret;
-  private final boolean isSecretLost;
+
   private final List<Long> holeStarts = new ArrayList<>();
   private boolean isSafetyLost;
   private boolean isEndLost;
   private long position;
 
-  /**
-   * Collects the evidence of what was synced before it reads any record, as a writer may be live.
-   */
   LogScan(DamageReporter reporter, SegmentHeader owner) {
     this.disk = reporter.disk();
     this.reader = new SegmentReader(disk);
     this.owner = owner;
-    segmentStarts = Positions.listSegmentStarts(disk);
-    long lastSegmentStart = segmentStarts.isEmpty() ? 0 : segmentStarts.getLast();
+    bounds = LogBounds.readBounds(disk);
     readOwnRecord(0);
-    readOwnRecord(lastSegmentStart);
-    IndexCheckpoint checkpoint = IndexCheckpoint.read(disk);
-    long checkpointPosition = checkpoint == null ? 0 : checkpoint.position();
-    watermark = SyncWatermark.readStamp(disk);
-    syncedPosition =
-        Math.max(getWatermarkPosition(), Math.max(checkpointPosition, lastSegmentStart));
-    RecordStamp anyStamp = watermark == null ? findAnyStamp() : watermark;
-    secret = anyStamp == null ? disk.drawSecret() : anyStamp.secret();
-    isSecretLost = anyStamp == null && disk.getSize(Positions.getFileName(0)) > 0;
+    readOwnRecord(Positions.getSegmentStart(bounds.syncedPosition()));
+    secret = Objects.requireNonNullElseGet(bounds.secret(), disk::drawSecret);
+    IndexCheckpoint checkpoint = bounds.checkpoint();
     DerivedState restored = checkpoint == null ? null : restoreState(checkpoint, reporter);
     isFromCheckpoint = restored != null;
     state = restored == null ? new DerivedState(reporter) : restored;
-    position = restored == null ? 0 : checkpointPosition;
+    position = checkpoint == null || restored == null ? 0 : checkpoint.position();
   }
 
-  /**
-   * Applies all intact records up to the end of the log or its torn tail.
-   *
-   * @param isLocked false if a writer may be live, whose later records say nothing about one that
-   *     it had not yet written when this scan read it
-   */
-  void replayRecords(boolean isLocked, Runnable afterEachRecord) {
+  /** Applies all intact records up to the end of the log or its torn tail. */
+  void replayRecords(Runnable afterEachRecord) {
     while (!isEndLost) {
       SegmentReader.Result next = readOwnRecord(position);
       if (next != null) {
@@ -71,7 +55,7 @@ final class LogScan {
         tailSize.addRecord(position, next.nextPosition());
         position = next.nextPosition();
         afterEachRecord.run();
-      } else if (position < syncedPosition || (isLocked && hasLaterProofOfSync())) {
+      } else if (bounds.isDamage(position)) {
         skipHole();
       } else {
         return;
@@ -104,13 +88,8 @@ final class LogScan {
     return isEndLost;
   }
 
-  long getWatermarkPosition() {
-    return watermark == null ? 0 : watermark.syncedPosition();
-  }
-
-  /** Returns a position that the log is known to have been synced to. */
-  long getSyncedPosition() {
-    return syncedPosition;
+  LogBounds getBounds() {
+    return bounds;
   }
 
   DerivedState getState() {
@@ -125,56 +104,17 @@ final class LogScan {
     return isFromCheckpoint;
   }
 
-  /** Without the secret nothing can be searched, so nothing may be cut. */
-  private boolean hasLaterProofOfSync() {
-    return isSecretLost
-        || reader
-            .findFrames(position, secret)
-            .map(reader::readStamp)
-            .anyMatch(stamp -> stamp != null && stamp.syncedPosition() > position);
-  }
-
   private void skipHole() {
     long start = position;
     holeStarts.add(start);
-    for (long segmentStart : segmentStarts) {
-      if (segmentStart >= Positions.getSegmentStart(start)) {
-        for (long frame :
-            (Iterable<Long>) reader.findFrames(Math.max(start, segmentStart), secret)::iterator) {
-          SegmentReader.Result next = reader.readRecord(frame);
-          if (next != null) {
-            position = frame;
-            isSafetyLost |= state.applyHole(start, position, next.stamp().safetyVersion());
-            return;
-          }
-        }
-      }
-    }
-    isEndLost = true;
-    position = Positions.getNextSegmentStart(Math.max(start, syncedPosition));
-    isSafetyLost |= state.applyHole(start, position, findLastSafetyVersion());
-  }
-
-  /** The watermark has the last version only if nothing was written after it. */
-  private long findLastSafetyVersion() {
-    return watermark != null
-            && watermark.syncedPosition() == syncedPosition
-            && disk.getSize(Positions.getFileName(syncedPosition))
-                == Positions.getOffset(syncedPosition)
-        ? watermark.safetyVersion()
-        : RecordStamp.UNKNOWN_VERSION;
-  }
-
-  /** The first two frames of a segment are at fixed offsets. */
-  private @Nullable RecordStamp findAnyStamp() {
-    long secondOffset =
-        Frame.getHeaderBytes(RecordStamp.BYTES) + Frame.countBytes(RecordCodec.encodeRecord(owner));
-    return segmentStarts.stream()
-        .flatMap(start -> Stream.of(start, start + secondOffset))
-        .map(reader::readStamp)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    OptionalLong next = bounds.findIntactRecord(start);
+    isEndLost = next.isEmpty();
+    position = next.orElse(Positions.getNextSegmentStart(Math.max(start, bounds.syncedPosition())));
+    long safetyVersion =
+        isEndLost
+            ? bounds.findLastSafetyVersion()
+            : Objects.requireNonNull(reader.readStamp(position)).safetyVersion();
+    isSafetyLost |= state.applyHole(start, position, safetyVersion);
   }
 
   private @Nullable DerivedState restoreState(IndexCheckpoint checkpoint, DamageReporter reporter) {

@@ -33,11 +33,15 @@ final class Positions {
     return SEGMENT_NAME.matcher(name).matches();
   }
 
+  static long parseSegmentStart(String name) {
+    return HexFormat.fromHexDigitsToLong(name, 0, 8) << 32;
+  }
+
   /** Returns the start of each segment on the disk, in ascending order. */
   static List<Long> listSegmentStarts(Disk disk) {
     return disk.listFiles().stream()
         .filter(Positions::isSegmentName)
-        .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 8) << 32)
+        .map(Positions::parseSegmentStart)
         .toList();
   }
 }

@@ -45,7 +45,8 @@ public final class Scrub {
     try {
       checkItems(maxBytes);
     } catch (HistoryUnavailableException _) {
-      // The replica is fetching a copy of this batch. The next call checks it again.
+      // The replica is fetching a copy of this batch, or the archive is down. The next call
+      // retries.
     }
     return !parts.isEmpty();
   }

@@ -40,6 +40,17 @@ record SegmentReader(Disk disk) {
     return frame == null ? null : decodeStamp(frame);
   }
 
+  /** Returns a record's fields without checking them, or none if the frame's header is damaged. */
+  Bytes readUncheckedFields(long position) {
+    Frame frame = readFrame(position);
+    return frame == null
+        ? Bytes.EMPTY
+        : disk.read(
+            Positions.getFileName(position),
+            Positions.getOffset(frame.getEndAddress()) - frame.payloadLength() + 1,
+            frame.payloadLength() - 1);
+  }
+
   /** Returns the positions of a segment's intact frame headers, from {@code position} on. Lazy. */
   Stream<Long> findFrames(long position, long secret) {
     return Stream.iterate(

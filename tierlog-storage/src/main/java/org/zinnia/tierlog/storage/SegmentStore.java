@@ -146,7 +146,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public static LogStore openReadOnly(Disk disk, Hash clusterId, int member) {
     DamageReporter reporter = new DamageReporter(disk, /* isReadOnly= */ true);
     LogScan scan = new LogScan(reporter, new SegmentHeader(clusterId, member));
-    scan.replayRecords(/* isLocked= */ false, () -> {});
+    scan.replayRecords(() -> {});
     if (scan.isEndLost() || scan.getState().getTipLag() > 0) {
       long start = scan.getState().queryDamage(DamageMap::getFirstHoleStart);
       throw reporter.reportDamage(Positions.getFileName(start), Positions.getOffset(start));

@@ -48,11 +48,6 @@ final class ModelReplica {
   static final List<StreamId> STREAMS =
       List.of(new StreamId(0, 0), new StreamId(0, 1), new StreamId(3, 7));
 
-  private static final long SEGMENT_HEADER_BYTES =
-      Frame.getHeaderBytes(RecordStamp.BYTES)
-          + Frame.countBytes(
-              RecordCodec.encodeRecord(new LogRecord.SegmentHeader(CLUSTER_ID, MEMBER)));
-
   /** A batch of the history. The other appended values stand for themselves. */
   record AppendedBatch(BatchRecord record, StoredBatch stored, Bundle bundle) {}
 
@@ -279,7 +274,7 @@ final class ModelReplica {
     append.run();
     long end = store.getAppendedPosition();
     if (Positions.getSegmentStart(end) > start || start == 0) {
-      start = Positions.getSegmentStart(end) + SEGMENT_HEADER_BYTES;
+      start = Positions.getSegmentStart(end) + LogBounds.SEGMENT_HEADER_BYTES;
     }
     history.add(new Append(value, start, end));
   }

@@ -1,14 +1,22 @@
 package org.zinnia.tierlog.core.port;
 
 /**
- * A read needs history that lies in a gap between two {@link Span}s, or is a {@link DamagedBatch}.
- * The data exists, and another replica can serve it.
+ * A read needs history that lies in a gap between two {@link Span}s, or is a {@link DamagedBatch},
+ * or is in an archive that cannot be read. The data exists, and another replica can serve it.
  */
 public final class HistoryUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /** Names the missing data by {@code description}, such as "block 7". */
   public HistoryUnavailableException(String description) {
-    super("this replica has not backfilled " + description + " yet");
+    this("this replica has not backfilled ", description + " yet");
+  }
+
+  private HistoryUnavailableException(String subject, String detail) {
+    super(subject + detail);
+  }
+
+  public static HistoryUnavailableException createForArchive(String cause) {
+    return new HistoryUnavailableException("this replica cannot read its archive: ", cause);
   }
 }

@@ -245,18 +245,10 @@ final class SpanExtender {
 
   private void commitBlock(CommittedBlock pending) {
     Checkpoint checkpoint = pending.getCheckpoint();
-    LogState parent =
-        new LogState(
-            end.getCut(),
-            end.getCheckpoint().logSize(),
-            end.logAccumulator(),
-            Map.of(),
-            List.of(),
-            List.of());
     LogState log =
         Sequencer.sequenceBatches(
             pending.getHeight(),
-            parent,
+            end.createLogState(),
             counters::getNextSequence,
             pending.proposal().getBlock().cut(),
             lane -> List.copyOf(getBatches(lane)));

@@ -13,7 +13,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /** Reads a replica's committed log from its own disk, whether or not the replica is running. */
@@ -93,6 +93,6 @@ public final class LogReader {
         member,
         lab.getRoot());
     return SegmentStore.openReadOnly(
-        new FileDisk(replica.findDataDirectory()), lab.getClusterId(), member);
+        ReplicaConfig.read(replica.getConfigFile()).openDisk(), lab.getClusterId(), member);
   }
 }

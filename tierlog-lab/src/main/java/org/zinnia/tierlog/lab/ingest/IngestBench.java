@@ -85,7 +85,11 @@ public final class IngestBench {
       MeasuredProcess replica =
           new MeasuredProcess(
               SingleReplicaLauncher.startReplica(
-                  lab, member, options.coreCount(), options.jvmOptions()));
+                  lab,
+                  member,
+                  options.coreCount(),
+                  options.jvmOptions(),
+                  options.archiveDirectory()));
       int scriptCpuCount = cpus.size() - options.coreCount();
       replica.pinThreads(cpus.subList(scriptCpuCount, cpus.size()));
       script.pinThreads(scriptCpuCount == 0 ? cpus : cpus.subList(0, scriptCpuCount));

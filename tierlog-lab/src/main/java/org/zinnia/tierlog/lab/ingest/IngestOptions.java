@@ -12,11 +12,13 @@ import org.zinnia.tierlog.protocol.log.Bundle;
  * The options of {@code bench ingest}.
  *
  * @param directory the parent of the temporary lab
+ * @param archiveDirectory null for no archive
  * @param ratePerS null to send as fast as the replica votes
  * @param jvmOptions they follow the lab's own options for the replica's JVM
  */
 public record IngestOptions(
     Path directory,
+    @Nullable Path archiveDirectory,
     int coreCount,
     @Nullable Integer ratePerS,
     double warmUpS,

@@ -21,7 +21,7 @@ import org.zinnia.tierlog.storage.SegmentStore;
 
 /** Damages the disks of all replicas at once, under load and across epochs. */
 class DamagedDisksTest {
-  private static final int FRAME_HEADER_BYTES = 36;
+  static final int FRAME_HEADER_BYTES = 36;
   private static final int BATCH_KIND = 3;
   private static final int COMMIT_KIND = 5;
   private static final int SAFETY_KIND = 6;

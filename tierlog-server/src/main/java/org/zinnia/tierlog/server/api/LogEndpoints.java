@@ -22,6 +22,8 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
+import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
+import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
@@ -107,6 +109,11 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   @Override
   public void getBalance(GetBalanceRequest request, StreamObserver<StateResponse> response) {
     startUnaryRead(handlers::getBalance, request, response);
+  }
+
+  @Override
+  public void readBlocks(ReadBlocksRequest request, StreamObserver<ReadBlocksResponse> response) {
+    startUnaryRead(handlers::readBlocks, request, response);
   }
 
   @Override

@@ -88,7 +88,7 @@ public final class LogService implements BindableService, AutoCloseable {
     ProofBuilder proofs = new ProofBuilder(log, executionStore, blocks);
     SubmitHandler submitHandler =
         new SubmitHandler(epochs, replica, this::runOnSubmitThread, tracker, reads, proofs);
-    ReadHandlers handlers = new ReadHandlers(epochs, proofs);
+    ReadHandlers handlers = new ReadHandlers(epochs, proofs, new BlockPages(log));
     definition =
         ServerInterceptors.intercept(
             LogGrpc.bindService(

@@ -28,6 +28,8 @@ import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
+import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
+import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -50,10 +52,12 @@ import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
 final class ReadHandlers {
   private final EpochChain epochs;
   private final ProofBuilder proofs;
+  private final BlockPages pages;
 
-  ReadHandlers(EpochChain epochs, ProofBuilder proofs) {
+  ReadHandlers(EpochChain epochs, ProofBuilder proofs, BlockPages pages) {
     this.epochs = epochs;
     this.proofs = proofs;
+    this.pages = pages;
   }
 
   LookUpResponse lookUpInstruction(LookUpRequest request, Scope scope)
@@ -198,6 +202,15 @@ final class ReadHandlers {
         .setStateSummary(encodeField(state.summary()))
         .setProof(UnsafeByteOperations.unsafeWrap(proof.asByteBuffer()))
         .build();
+  }
+
+  ReadBlocksResponse readBlocks(ReadBlocksRequest request, Scope scope)
+      throws InterruptedException, StatusException {
+    long firstHeight = checkField("first_height", request.getFirstHeight(), 1, Limits.MAX_COUNTER);
+    checkCounter("skipped_batch_count", request.getSkippedBatchCount());
+    long lastHeight = scope.awaitCertificate(0, 0).checkpoint().height();
+    return scope.readStore(
+        () -> pages.readPage(firstHeight, request.getSkippedBatchCount(), lastHeight));
   }
 
   GetBoundariesResponse getBoundaries(GetBoundariesRequest request, Scope scope)

@@ -13,6 +13,9 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.runtime.LogFormat;
+import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.TieredDisk;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -26,6 +29,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param peerListenAddress null to listen on the member's peer address in the genesis
  * @param clientListenAddress null to listen on the member's client address in the genesis
  * @param monitoringListenAddress null to serve no metrics and no health checks
+ * @param archive null to keep the whole log in the data directory
  */
 public record ReplicaConfig(
     int member,
@@ -35,7 +39,8 @@ public record ReplicaConfig(
     @Nullable Address peerListenAddress,
     @Nullable Address clientListenAddress,
     @Nullable Address monitoringListenAddress,
-    LogFormat logFormat) {
+    LogFormat logFormat,
+    @Nullable ArchiveConfig archive) {
   private static final String MEMBER = "member";
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
@@ -53,7 +58,9 @@ public record ReplicaConfig(
           PEER_LISTEN_ADDRESS,
           CLIENT_LISTEN_ADDRESS,
           MONITORING_LISTEN_ADDRESS,
-          LOG_FORMAT);
+          LOG_FORMAT,
+          ArchiveConfig.DIRECTORY_KEY,
+          ArchiveConfig.LOCAL_SEGMENTS_KEY);
   private static final int MAX_FILE_BYTES = 64 << 10;
   private static final TomlMapper MAPPER = new TomlMapper();
 
@@ -63,13 +70,47 @@ public record ReplicaConfig(
 
   /** Creates a config that listens on the member's addresses in the genesis. */
   public ReplicaConfig(int member, Path genesisFile, Path keyDirectory, Path dataDirectory) {
-    this(member, genesisFile, keyDirectory, dataDirectory, null, null, null, LogFormat.TEXT);
+    this(member, genesisFile, keyDirectory, dataDirectory, null, null, null, LogFormat.TEXT, null);
   }
 
   public ReplicaConfig withListenAddresses(
       @Nullable Address peer, @Nullable Address client, @Nullable Address monitoring) {
     return new ReplicaConfig(
-        member, genesisFile, keyDirectory, dataDirectory, peer, client, monitoring, logFormat);
+        member,
+        genesisFile,
+        keyDirectory,
+        dataDirectory,
+        peer,
+        client,
+        monitoring,
+        logFormat,
+        archive);
+  }
+
+  public ReplicaConfig withArchive(ArchiveConfig newArchive) {
+    return new ReplicaConfig(
+        member,
+        genesisFile,
+        keyDirectory,
+        dataDirectory,
+        peerListenAddress,
+        clientListenAddress,
+        monitoringListenAddress,
+        logFormat,
+        newArchive);
+  }
+
+  /** Returns the data directory together with its archive. */
+  public TieredDisk openDisk() {
+    return openDisk(new FileDisk(dataDirectory));
+  }
+
+  /** Returns {@code dataDisk} together with its archive. */
+  public TieredDisk openDisk(Disk dataDisk) {
+    if (archive != null) {
+      archive.checkDirectory();
+    }
+    return TieredDisk.open(dataDisk, archive == null ? null : archive.directory());
   }
 
   /**
@@ -106,6 +147,11 @@ public record ReplicaConfig(
     putOptional(table, PEER_LISTEN_ADDRESS, peerListenAddress);
     putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
+    if (archive != null) {
+      table
+          .put(ArchiveConfig.DIRECTORY_KEY, archive.directory().toString())
+          .put(ArchiveConfig.LOCAL_SEGMENTS_KEY, archive.localSegmentCount());
+    }
     Files.writeString(file, MAPPER.writeValueAsString(table));
   }
 
@@ -126,17 +172,34 @@ public record ReplicaConfig(
     for (String key : table.propertyNames()) {
       Checks.checkArgument(KEYS.contains(key), "unknown key %s, expected one of %s", key, KEYS);
     }
-    JsonNode member = getValue(table, MEMBER);
-    Checks.checkArgument(member.isInt(), "%s is %s, expected an integer", MEMBER, member);
     return new ReplicaConfig(
-        member.intValue(),
+        getInteger(table, MEMBER),
         file.resolveSibling(getString(table, GENESIS_FILE)),
         file.resolveSibling(getString(table, KEY_DIRECTORY)),
         file.resolveSibling(getString(table, DATA_DIRECTORY)),
         findValue(table, PEER_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, CLIENT_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, MONITORING_LISTEN_ADDRESS, Address::parse).orElse(null),
-        findValue(table, LOG_FORMAT, LogFormat::parse).orElse(LogFormat.TEXT));
+        findValue(table, LOG_FORMAT, LogFormat::parse).orElse(LogFormat.TEXT),
+        parseArchive(table, file));
+  }
+
+  private static @Nullable ArchiveConfig parseArchive(JsonNode table, Path file) {
+    boolean hasCount = table.has(ArchiveConfig.LOCAL_SEGMENTS_KEY);
+    if (!hasCount && !table.has(ArchiveConfig.DIRECTORY_KEY)) {
+      return null;
+    }
+    return new ArchiveConfig(
+        file.resolveSibling(getString(table, ArchiveConfig.DIRECTORY_KEY)),
+        hasCount
+            ? getInteger(table, ArchiveConfig.LOCAL_SEGMENTS_KEY)
+            : ArchiveConfig.DEFAULT_LOCAL_SEGMENTS);
+  }
+
+  private static int getInteger(JsonNode table, String key) {
+    JsonNode value = getValue(table, key);
+    Checks.checkArgument(value.isInt(), "%s is %s, expected an integer", key, value);
+    return value.intValue();
   }
 
   private static JsonNode getValue(JsonNode table, String key) {

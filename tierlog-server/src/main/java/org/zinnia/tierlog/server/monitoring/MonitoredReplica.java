@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.server.monitoring;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.server.transport.TrafficCounters;
+import org.zinnia.tierlog.storage.Archiver;
 
 /** What a running replica shows to monitoring. Implementations are thread-safe. */
 public interface MonitoredReplica {
@@ -10,6 +12,9 @@ public interface MonitoredReplica {
   ReplicaStatus getStatus();
 
   TrafficCounters getTrafficCounters();
+
+  /** Returns none unless an archive is configured. */
+  Optional<Archiver> getArchiver();
 
   /** Returns the bytes of all messages that wait to be sent to peers. */
   long getQueuedBytes();

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Count;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
+import org.zinnia.tierlog.storage.Archiver;
 
 /**
  * The metrics of docs/monitoring.md. Each is a callback that reads, at scrape time, a value that
@@ -55,6 +56,7 @@ final class ReplicaMetrics {
     ReplicaMetrics metrics = new ReplicaMetrics(registry, replica);
     metrics.addProcessMetrics(member, dataDirectory.toFile());
     metrics.addLogMetrics();
+    metrics.addArchiveMetrics();
     metrics.addLaneMetrics();
     metrics.addPeerMetrics();
   }
@@ -116,6 +118,27 @@ final class ReplicaMetrics {
         "last_commit_timestamp_seconds",
         "Timestamp of the last committed block.",
         (source, sink) -> sink.addSample(source.getStatus().checkpoint().timestampMs() / 1000.0));
+  }
+
+  private void addArchiveMetrics() {
+    addArchiveMetric(
+        "archive_pending_segments",
+        "Sealed segments that have no verified copy in the archive.",
+        Archiver::getPendingSegmentCount);
+    addArchiveMetric(
+        "archive_bytes_total",
+        "Bytes of the copies that have been verified.",
+        Archiver::getArchivedBytes);
+  }
+
+  private void addArchiveMetric(String name, String help, ToLongFunction<Archiver> value) {
+    addReplicaMetric(
+        name,
+        help,
+        (source, sink) ->
+            source
+                .getArchiver()
+                .ifPresent(archiver -> sink.addSample((double) value.applyAsLong(archiver))));
   }
 
   private void addLaneMetrics() {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,17 @@ class ReplicaConfigTest {
   }
 
   @Test
+  void archivesOnlyWithADirectoryAndAtLeastTwoLocalSegments() throws IOException {
+    assertThat(readText(TEXT + "archive_directory = 'old'").archive())
+        .isEqualTo(
+            new ArchiveConfig(directory.resolve("old"), ArchiveConfig.DEFAULT_LOCAL_SEGMENTS));
+    assertThatThrownBy(() -> readText(TEXT + "local_segments = 4"))
+        .hasMessageEndingWith("missing key archive_directory");
+    assertThatThrownBy(() -> readText(TEXT + "archive_directory = 'old'\nlocal_segments = 1"))
+        .hasMessageContaining("local_segments is 1, expected 2");
+  }
+
+  @Test
   void acceptsCrlfAndAByteOrderMark() throws IOException {
     assertThat(readText("\uFEFF" + TEXT.replace("\n", "\r\n"))).isEqualTo(readText(TEXT));
   }
@@ -53,7 +65,8 @@ class ReplicaConfigTest {
             new Address("0.0.0.0", 7000),
             new Address("node7", 7001),
             new Address("127.0.0.1", 7002),
-            LogFormat.JSON);
+            LogFormat.JSON,
+            new ArchiveConfig(unusual, 5));
     config.write(directory.resolve("replica.toml"));
 
     assertThat(ReplicaConfig.read(directory.resolve("replica.toml"))).isEqualTo(config);

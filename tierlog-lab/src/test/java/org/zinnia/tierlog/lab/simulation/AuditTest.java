@@ -1,0 +1,208 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.audit.AuditReport;
+import org.zinnia.tierlog.core.audit.Auditor;
+import org.zinnia.tierlog.core.audit.BlockSource;
+import org.zinnia.tierlog.core.audit.OrderedBlock;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.ledger.SettlementLedger;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.storage.Archiver;
+import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.LogCursor;
+import org.zinnia.tierlog.storage.MemoryDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.TieredDisk;
+
+/** Audits the disks of a simulated cluster that has passed through several epochs. */
+class AuditTest {
+  private static final int LOCAL_SEGMENTS = 2;
+  private static final SnapshotCluster RUN =
+      new SnapshotCluster(SnapshotCluster.createSpec(8, 2, 1 << 20).withEpochDurationMs(3000), 4);
+
+  /** Of a replica that has every block in order, and of one that has backfilled. */
+  private static final List<MemoryDisk> DISKS = new ArrayList<>();
+
+  private static LogStore log;
+
+  @BeforeAll
+  static void runCluster() {
+    RUN.commitBlocks(70);
+    Machine wiped = RUN.getMachine(3);
+    wiped.wipeDisk();
+    wiped.startProcess();
+    RUN.checkEquivalence(wiped, RUN.getMachine(0));
+    assertThat(wiped.getLog().getSpans()).hasSizeGreaterThan(1);
+    for (Machine machine : List.of(RUN.getMachine(0), wiped)) {
+      ((SegmentStore) machine.getLog()).sync();
+      machine.damageDisk(disk -> DISKS.add(disk.copy()));
+    }
+    log = SegmentStore.openReadOnly(DISKS.getFirst(), RUN.cluster.getEpoch(0).getClusterId(), 0);
+  }
+
+  @Test
+  void passesOnAPartlyArchivedLogAndOnItsArchiveAlone() {
+    for (MemoryDisk original : DISKS) {
+      MemoryDisk local = original.copy();
+      MemoryDisk archive = new MemoryDisk();
+      TieredDisk disk = new TieredDisk(local, _ -> archive);
+      Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, 1 << 16);
+      while (archiver.runStep()) {
+        assertThat(local.listFiles()).isNotEmpty();
+      }
+      assertThat(local.hasFile("00000000.log")).isFalse();
+
+      AuditReport whole = auditLog(createCursor(disk));
+      AuditReport archived = auditLog(createCursor(archive));
+
+      assertThat(whole.violation()).isNull();
+      assertThat(whole.verified().height()).isGreaterThan(log.getCommittedHeight() - 3);
+      assertThat(whole.verified().epoch()).isGreaterThan(1);
+      assertThat(whole.verified().executedHeight()).isGreaterThan(70);
+      assertThat(archived.violation()).isNull();
+      assertThat(archived.verified().height()).isBetween(70L, whole.verified().height());
+    }
+  }
+
+  @Test
+  void namesTheBundleOfAChangedInstructionByte() {
+    for (long height = 1; height <= log.getCommittedHeight(); height += 3) {
+      CommittedBlock block = log.readBlock(height);
+      for (StoredRun run : block.runs()) {
+        long position = block.batches().get(run.batchIndex()).position();
+        String name = "%08x.log".formatted(position >>> 32);
+        MemoryDisk disk = DISKS.getFirst().copy();
+        long offset = position & 0xffff_ffffL;
+        int payloadBytes = disk.read(name, offset, Integer.BYTES).asByteBuffer().getInt();
+        long bodyOffset =
+            offset
+                + DamagedDisksTest.FRAME_HEADER_BYTES
+                + payloadBytes
+                - log.readBatch(position).body().getLength();
+        disk.flipByte(name, bodyOffset + run.offset() + run.length() - 1);
+
+        AuditReport.Violation violation =
+            Objects.requireNonNull(auditLog(createCursor(disk)).violation());
+
+        assertThat(violation.height()).isEqualTo(height);
+        assertThat(violation.index()).isEqualTo(run.run().firstIndex());
+        assertThat(violation.lastIndex()).isGreaterThanOrEqualTo(run.run().getEndIndex() - 1);
+      }
+    }
+  }
+
+  @Test
+  void reportsAChangeOfAnyStoredByte() {
+    RandomGenerator random = new SplittableRandom(1);
+    List<String> names =
+        DISKS.getFirst().listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+    for (int trial = 0; trial < 150; trial++) {
+      MemoryDisk disk = DISKS.getFirst().copy();
+      String name = names.get(random.nextInt(names.size()));
+      disk.flipByte(name, random.nextLong(disk.getSize(name)));
+      LogCursor cursor = createCursor(disk);
+
+      AuditReport report = auditLog(cursor);
+
+      assertThat(cursor.getNewDamage())
+          .singleElement()
+          .extracting(LogCursor.DamagedRange::fileName)
+          .isEqualTo(name);
+      assertThat(
+              report.violation() != null
+                  || report.verified().height() > log.getCommittedHeight() - 3)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void rejectsForgeriesThatHaveValidChecksums() {
+    long height = log.findHeightByIndex(40).orElseThrow();
+    CommittedBlock other = log.readBlock(height + 1);
+
+    checkForgery(
+        height,
+        block -> new OrderedBlock(block.block(), List.of()),
+        "not those that the block's cut names");
+    checkForgery(
+        height, _ -> new OrderedBlock(other, List.of()), "does not extend the previous one");
+    checkForgery(
+        height,
+        block ->
+            new OrderedBlock(
+                new CommittedBlock(
+                    block.block().proposal(),
+                    other.proposal().getJustify(),
+                    List.of(),
+                    List.of(),
+                    List.of()),
+                block.batches()),
+        "not committed by a quorum");
+    checkForgery(
+        height,
+        block ->
+            new OrderedBlock(
+                block.block(), block.batches().stream().map(AuditTest::removeBody).toList()),
+        "differs from its digest");
+  }
+
+  @Test
+  void rejectsALedgerThatComputesAnotherState() {
+    Genesis other = SimulatedKeys.createGenesis(SnapshotCluster.createSpec(12, 2, 1), 4);
+
+    AuditReport report = createAuditor(other).auditLog(createCursor(DISKS.getFirst()), _ -> {});
+
+    assertThat(Objects.requireNonNull(report.violation()).cause()).contains("gives another state");
+  }
+
+  private static Bytes removeBody(Bytes batch) {
+    return OrderedBlock.encodeBatch(
+        new BatchRecord(Proposal.decode(new Decoder(batch)), Bytes.EMPTY));
+  }
+
+  private static void checkForgery(long height, UnaryOperator<OrderedBlock> forge, String cause) {
+    LogCursor cursor = createCursor(DISKS.getFirst());
+    AuditReport report =
+        auditLog(
+            () -> {
+              OrderedBlock block = cursor.readNextBlock();
+              return block != null && block.block().getHeight() == height
+                  ? forge.apply(block)
+                  : block;
+            });
+
+    AuditReport.Violation violation = Objects.requireNonNull(report.violation());
+    assertThat(violation.cause()).contains(cause);
+    assertThat(violation.index()).isEqualTo(log.readBlock(height - 1).getCheckpoint().logSize());
+  }
+
+  private static LogCursor createCursor(Disk disk) {
+    return new LogCursor(disk, RUN.cluster.getEpoch(0).getClusterId());
+  }
+
+  private static AuditReport auditLog(BlockSource source) {
+    return createAuditor(RUN.cluster.getEpoch(0).getGenesis()).auditLog(source, _ -> {});
+  }
+
+  private static Auditor createAuditor(Genesis ledgerGenesis) {
+    return new Auditor(RUN.cluster.getEpoch(0), new SettlementLedger(ledgerGenesis), List::stream);
+  }
+}

@@ -1,0 +1,194 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * Copies sealed segments to the archive, oldest first, reads each copy back, and deletes the oldest
+ * local segments whose copy was equal. It keeps nothing that a restart needs. One thread at a time
+ * calls {@link #runStep}; any thread reads the counts.
+ */
+public final class Archiver {
+  static final String DRAFT_SUFFIX = ".draft";
+
+  private final TieredDisk disk;
+  private final Disk local;
+  private final int retainedSegmentCount;
+  private final int stepBytes;
+
+  /** This process has verified the copies of the local segments below it. */
+  private long verifiedPosition;
+
+  private @Nullable Transfer transfer;
+  private volatile int pendingSegmentCount;
+  private final AtomicLong archivedBytes = new AtomicLong();
+
+  /** The work on one segment. */
+  private static final class Transfer {
+    final Disk archive;
+    final long start;
+    final String name;
+    final long size;
+
+    /** Whether this transfer makes the copy, and does not only compare an earlier one. */
+    final boolean isNewCopy;
+
+    /** Null while comparing. */
+    @Nullable DiskFile draft;
+
+    long offset;
+
+    Transfer(Disk local, Disk archive, long start) {
+      this.archive = archive;
+      this.start = start;
+      this.name = Positions.getFileName(start);
+      this.size = local.getSize(name);
+      this.isNewCopy = !archive.hasFile(name);
+      if (isNewCopy) {
+        archive.deleteFile(name + DRAFT_SUFFIX);
+        draft = archive.openFile(name + DRAFT_SUFFIX);
+      }
+    }
+  }
+
+  /**
+   * Creates an archiver that has read nothing yet.
+   *
+   * @param retainedSegmentCount how many of the newest segments stay local, including the open one
+   * @param stepBytes how much one step copies or compares
+   */
+  public Archiver(TieredDisk disk, int retainedSegmentCount, int stepBytes) {
+    Checks.checkRange("retainedSegmentCount", retainedSegmentCount, 2, Integer.MAX_VALUE);
+    this.disk = disk;
+    this.local = disk.getLocal();
+    this.retainedSegmentCount = retainedSegmentCount;
+    this.stepBytes = stepBytes;
+  }
+
+  /**
+   * Returns how many sealed segments had no verified copy when the last transfer started or ended.
+   */
+  public int getPendingSegmentCount() {
+    return pendingSegmentCount;
+  }
+
+  /** Returns the size of the copies that this process has verified. */
+  public long getArchivedBytes() {
+    return archivedBytes.get();
+  }
+
+  /**
+   * Does a bounded amount of work, and returns false if there is none. After an exception nothing
+   * is lost, and the next call starts the segment again.
+   */
+  public boolean runStep() {
+    try {
+      Transfer current = transfer;
+      if (current == null) {
+        return startTransfer();
+      }
+      if (current.draft != null) {
+        copyNextBytes(current, current.draft);
+      } else {
+        compareNextBytes(current);
+      }
+      return true;
+    } catch (RuntimeException e) {
+      abandonTransfer();
+      throw e;
+    }
+  }
+
+  /** Releases the open file, if any. */
+  public void abandonTransfer() {
+    Transfer current = transfer;
+    transfer = null;
+    if (current != null && current.draft != null) {
+      current.draft.close();
+    }
+  }
+
+  /** A segment is sealed and synced before the next one is created. */
+  private boolean startTransfer() {
+    List<Long> starts = Positions.listSegmentStarts(local);
+    List<Long> pending =
+        starts.stream()
+            .filter(start -> start >= verifiedPosition && start < starts.getLast())
+            .toList();
+    pendingSegmentCount = pending.size();
+    if (starts.size() > retainedSegmentCount && starts.getFirst() < verifiedPosition) {
+      return deleteOldestSegment(starts.getFirst());
+    }
+    if (pending.isEmpty()) {
+      return false;
+    }
+    transfer = new Transfer(local, disk.prepareArchive(), pending.getFirst());
+    return true;
+  }
+
+  /** The copy may have been verified long ago, so it is looked for again. */
+  private boolean deleteOldestSegment(long start) {
+    String name = Positions.getFileName(start);
+    if (disk.prepareArchive().getSize(name) == local.getSize(name)) {
+      disk.deleteLocalSegment(start);
+    } else {
+      verifiedPosition = start;
+    }
+    return true;
+  }
+
+  private void copyNextBytes(Transfer current, DiskFile draft) {
+    draft.write(current.offset, List.of(readNextBytes(local, current)));
+    current.offset += stepBytes;
+    if (current.offset >= current.size) {
+      current.draft = null;
+      // Closing removes the padding of a direct write, which must be durable too.
+      draft.close();
+      try (DiskFile file = current.archive.openFile(current.name + DRAFT_SUFFIX)) {
+        file.sync();
+      }
+      current.archive.renameFile(current.name + DRAFT_SUFFIX, current.name);
+      current.offset = 0;
+    }
+  }
+
+  private void compareNextBytes(Transfer current) {
+    if (current.archive.getSize(current.name) != current.size
+        || !readNextBytes(local, current).equals(readNextBytes(current.archive, current))) {
+      transfer = null;
+      discardCopy(current);
+      return;
+    }
+    current.offset += stepBytes;
+    if (current.offset >= current.size) {
+      current.archive.syncDirectory();
+      verifiedPosition = Positions.getNextSegmentStart(current.start);
+      archivedBytes.addAndGet(current.size);
+      transfer = null;
+    }
+  }
+
+  /**
+   * An earlier copy may be the better one, or that of a log that has been rolled back: it is kept.
+   */
+  private static void discardCopy(Transfer current) {
+    if (current.isNewCopy) {
+      current.archive.deleteFile(current.name);
+      throw new IllegalStateException(
+          "the copy of " + current.name + " in " + current.archive + " differs from the segment");
+    }
+    int number = 1;
+    while (current.archive.hasFile(current.name + ".replaced-" + number)) {
+      number++;
+    }
+    current.archive.renameFile(current.name, current.name + ".replaced-" + number);
+  }
+
+  private Bytes readNextBytes(Disk source, Transfer current) {
+    return source.read(
+        current.name, current.offset, (int) Math.min(stepBytes, current.size - current.offset));
+  }
+}

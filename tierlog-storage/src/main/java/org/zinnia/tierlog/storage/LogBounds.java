@@ -1,0 +1,91 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
+/**
+ * The evidence of how far a log was synced, and the means to step over its damage. It is collected
+ * before any record is read, since a writer may be live.
+ *
+ * @param syncedPosition a position that the log is known to have been synced to
+ * @param secret null if no frame at a known position is intact
+ */
+record LogBounds(
+    Disk disk,
+    List<Long> segmentStarts,
+    @Nullable RecordStamp watermark,
+    @Nullable IndexCheckpoint checkpoint,
+    long syncedPosition,
+    @Nullable Long secret) {
+  /** The size of the record that starts each segment. */
+  static final long SEGMENT_HEADER_BYTES =
+      Frame.getHeaderBytes(RecordStamp.BYTES)
+          + Frame.countBytes(RecordCodec.encodeRecord(new LogRecord.SegmentHeader(Hash.ZERO, 0)));
+
+  static LogBounds readBounds(Disk disk) {
+    List<Long> starts = Positions.listSegmentStarts(disk);
+    IndexCheckpoint checkpoint = IndexCheckpoint.read(disk);
+    RecordStamp watermark = SyncWatermark.readStamp(disk);
+    long syncedPosition =
+        Math.max(
+            watermark == null ? 0 : watermark.syncedPosition(),
+            Math.max(
+                checkpoint == null ? 0 : checkpoint.position(),
+                starts.isEmpty() ? 0 : starts.getLast()));
+    Long secret =
+        Stream.concat(
+                Stream.ofNullable(watermark),
+                starts.stream()
+                    .flatMap(start -> Stream.of(start, start + SEGMENT_HEADER_BYTES))
+                    .map(new SegmentReader(disk)::readStamp))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .map(RecordStamp::secret)
+            .orElse(null);
+    return new LogBounds(disk, starts, watermark, checkpoint, syncedPosition, secret);
+  }
+
+  /** Returns whether an unreadable record is damage, and not the log's end or its torn tail. */
+  boolean isDamage(long position) {
+    if (position < syncedPosition) {
+      return true;
+    }
+    if (secret == null) {
+      // Nothing can be searched, so nothing may be cut.
+      return disk.getSize(Positions.getFileName(position)) > 0;
+    }
+    SegmentReader reader = new SegmentReader(disk);
+    // A live writer may have completed the record since the caller read it.
+    return reader
+            .findFrames(position, secret)
+            .map(reader::readStamp)
+            .anyMatch(stamp -> stamp != null && stamp.syncedPosition() > position)
+        && reader.readRecord(position) == null;
+  }
+
+  /** Returns the position of the first intact record from {@code position} on. */
+  OptionalLong findIntactRecord(long position) {
+    SegmentReader reader = new SegmentReader(disk);
+    return segmentStarts.stream()
+        .filter(start -> secret != null && start >= Positions.getSegmentStart(position))
+        .flatMap(
+            start -> reader.findFrames(Math.max(position, start), Objects.requireNonNull(secret)))
+        .mapToLong(Long::longValue)
+        .filter(frame -> reader.readRecord(frame) != null)
+        .findFirst();
+  }
+
+  /** The watermark has the version at the log's end only if nothing was written after it. */
+  long findLastSafetyVersion() {
+    return watermark != null
+            && watermark.syncedPosition() == syncedPosition
+            && disk.getSize(Positions.getFileName(syncedPosition))
+                == Positions.getOffset(syncedPosition)
+        ? watermark.safetyVersion()
+        : RecordStamp.UNKNOWN_VERSION;
+  }
+}

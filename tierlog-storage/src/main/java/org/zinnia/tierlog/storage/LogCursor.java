@@ -1,0 +1,151 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.audit.BlockSource;
+import org.zinnia.tierlog.core.audit.OrderedBlock;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
+import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
+
+/**
+ * Reads the blocks of a store or an archive by height, from the segments alone, whether or not a
+ * replica is using them. It checks every record on its way, changes nothing, and keeps no index.
+ *
+ * <p>Commit records are in ascending order except after backfill or a repair, so it searches
+ * forward, and starts over from the beginning when it reaches the end.
+ */
+public final class LogCursor implements BlockSource {
+  /**
+   * Unreadable bytes.
+   *
+   * @param logSize the size of the log that commit records before them report
+   */
+  public record DamagedRange(String fileName, long offset, long logSize) {}
+
+  private final LogBounds bounds;
+  private final SegmentReader reader;
+  private final Hash clusterId;
+  private final long endPosition;
+  private final DamageMap holes = new DamageMap();
+  private final List<DamagedRange> newDamage = new ArrayList<>();
+  private final LongPredicate isKnownDamage;
+  private long position;
+  private long nextHeight = 1;
+  private Checkpoint highest = Checkpoint.GENESIS;
+
+  /** Whether every record has been read once. */
+  private boolean hasWrapped;
+
+  /**
+   * Opens the log as far as it is synced now.
+   *
+   * @throws IllegalArgumentException if {@code disk} has no segment
+   */
+  public LogCursor(Disk disk, Hash clusterId) {
+    this.bounds = LogBounds.readBounds(disk);
+    this.reader = new SegmentReader(disk);
+    this.clusterId = clusterId;
+    Checks.checkArgument(!bounds.segmentStarts().isEmpty(), "%s holds no log", disk);
+    long lastStart = bounds.segmentStarts().getLast();
+    // An archive has no watermark, and all of it is synced.
+    this.endPosition =
+        disk.hasFile(SyncWatermark.FILE_NAME)
+            ? bounds.syncedPosition()
+            : Positions.getNextSegmentStart(lastStart);
+    IndexCheckpoint checkpoint = bounds.checkpoint();
+    DerivedState state =
+        checkpoint == null
+            ? null
+            : Decoder.decodeAll(
+                checkpoint.encodedState(),
+                in -> new DerivedState(new DamageReporter(disk, /* isReadOnly= */ true), in));
+    this.isKnownDamage =
+        start -> state != null && state.queryDamage(damage -> damage.skipHole(start)) > start;
+  }
+
+  /** Prefers a record whose batches are intact, since a repair appends the block again. */
+  @Override
+  public @Nullable OrderedBlock readNextBlock() {
+    CommittedBlock found = null;
+    long startPosition = position;
+    boolean isSecondLap = false;
+    while (found == null || !holes.hasAllBatches(found)) {
+      if (position >= endPosition) {
+        hasWrapped = true;
+        if (highest.height() < nextHeight) {
+          return null;
+        }
+        if (isSecondLap) {
+          break;
+        }
+        isSecondLap = true;
+        position = 0;
+      }
+      if (isSecondLap && position >= startPosition) {
+        break;
+      }
+      if (readNextRecord() instanceof CommitEntry(CommittedBlock block)
+          && block.getHeight() == nextHeight) {
+        found = block;
+      }
+    }
+    if (found == null) {
+      throw new DamagedStoreException("the block is damaged, or has not been backfilled");
+    }
+    nextHeight++;
+    return new OrderedBlock(
+        found,
+        found.batches().stream()
+            .map(batch -> reader.readUncheckedFields(batch.position()))
+            .toList());
+  }
+
+  /** Returns the damage met so far, except what the replica has already found and repaired. */
+  public List<DamagedRange> getNewDamage() {
+    return List.copyOf(newDamage);
+  }
+
+  /** Returns null for a hole. */
+  private @Nullable LogRecord readNextRecord() {
+    SegmentReader.Result result = reader.readRecord(position);
+    if (result == null) {
+      skipHole();
+      return null;
+    }
+    position = result.nextPosition();
+    switch (result.record()) {
+      case SegmentHeader header ->
+          Checks.checkArgument(
+              header.clusterId().equals(clusterId),
+              "the log in %s belongs to %s, expected cluster %s",
+              bounds.disk(),
+              header,
+              clusterId);
+      case CommitEntry(CommittedBlock block) when block.getHeight() > highest.height() ->
+          highest = block.getCheckpoint();
+      default -> {}
+    }
+    return result.record();
+  }
+
+  private void skipHole() {
+    long start = position;
+    position = bounds.findIntactRecord(start).orElse(endPosition);
+    if (!hasWrapped) {
+      holes.addHole(start, position, List.of());
+      if (!isKnownDamage.test(start)) {
+        newDamage.add(
+            new DamagedRange(
+                Positions.getFileName(start), Positions.getOffset(start), highest.logSize()));
+      }
+    }
+  }
+}

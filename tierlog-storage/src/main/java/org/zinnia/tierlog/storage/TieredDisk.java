@@ -1,0 +1,210 @@
+package org.zinnia.tierlog.storage;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * A data directory whose oldest segments may have moved to an archive. To the store they are still
+ * there. The archive has the segments below the first local one; it may also have copies of later
+ * ones, which are never read.
+ *
+ * <p>Positions mean nothing outside one log, so each log has an archive of its own, named by a
+ * random id. An empty file in the data directory has that id in its name.
+ */
+public final class TieredDisk extends ForwardingDisk {
+  private static final String LINK_PREFIX = "archive-";
+
+  private final Disk local;
+  private final @Nullable Function<String, Disk> archiveOpener;
+  private volatile @Nullable Disk archive;
+
+  /** Only grows. The value of a process that does not archive may be stale. */
+  private volatile long firstLocalPosition;
+
+  /**
+   * Reads which segments are where.
+   *
+   * @param archiveOpener returns the archive of the log with an id; null if none is configured
+   * @throws IllegalArgumentException if segments have been archived, and the archive has none.
+   *     Treating them as lost would download them all again.
+   */
+  public TieredDisk(Disk local, @Nullable Function<String, Disk> archiveOpener) {
+    super(local);
+    this.local = local;
+    this.archiveOpener = archiveOpener;
+    String link = refreshTiers();
+    if (link != null) {
+      Checks.checkArgument(
+          isArchivePresent(),
+          "the log in %s has archived segments, but %s; if the archive is lost, delete the file %s, and the replica fetches that history from its peers",
+          local,
+          archive == null ? "no archive directory is configured" : archive + " has none",
+          link);
+    }
+  }
+
+  /** Returns the disk of a data directory, and of the directory that holds its archive, if any. */
+  public static TieredDisk open(Disk local, @Nullable Path archiveDirectory) {
+    return new TieredDisk(
+        local,
+        archiveDirectory == null
+            ? null
+            : id -> FileDisk.createForArchive(archiveDirectory.resolve(id)));
+  }
+
+  /** Returns whether {@code name} may be that of a log's subdirectory of an archive directory. */
+  public static boolean isLogId(String name) {
+    return name.matches("[0-9a-f]{16}");
+  }
+
+  @Override
+  public List<String> listFiles() {
+    List<String> localNames = local.listFiles();
+    refreshTiers();
+    Disk current = archive;
+    if (current == null) {
+      return localNames;
+    }
+    return Stream.concat(localNames.stream(), current.listFiles().stream().filter(this::isArchived))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public boolean hasFile(String name) {
+    return readTier(name, disk -> disk.hasFile(name), isFound -> isFound);
+  }
+
+  @Override
+  public long getSize(String name) {
+    return readTier(name, disk -> disk.getSize(name), size -> size > 0);
+  }
+
+  @Override
+  public Bytes read(String name, long offset, int length) {
+    return readTier(name, disk -> disk.read(name, offset, length), bytes -> !bytes.isEmpty());
+  }
+
+  /** Opens an archived segment in the archive, for the repair of a batch. */
+  @Override
+  public synchronized DiskFile openFile(String name) {
+    return (isArchived(name) ? Objects.requireNonNull(archive) : local).openFile(name);
+  }
+
+  @Override
+  public void renameFile(String source, String target) {
+    local.renameFile(source, target);
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    local.deleteFile(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    local.syncDirectory();
+  }
+
+  @Override
+  public String toString() {
+    return local.toString();
+  }
+
+  Disk getLocal() {
+    return local;
+  }
+
+  /** Returns the archive, which the first call creates. */
+  Disk prepareArchive() {
+    Disk current = archive;
+    if (current == null) {
+      String id = HexFormat.of().toHexDigits(local.drawSecret());
+      current = Objects.requireNonNull(archiveOpener).apply(id);
+      try (DiskFile link = local.openFile(LINK_PREFIX + id)) {
+        link.sync();
+      }
+      archive = current;
+    }
+    local.syncDirectory();
+    Checks.checkState(isArchivePresent(), "%s has lost its segments, or is not mounted", current);
+    // Taking the lock creates the directory.
+    current.acquireLock().close();
+    return current;
+  }
+
+  /** Deletes the first local segment, of which the archive has a verified copy. */
+  void deleteLocalSegment(long start) {
+    synchronized (this) {
+      firstLocalPosition = Positions.getNextSegmentStart(start);
+    }
+    local.deleteFile(Positions.getFileName(start));
+    local.syncDirectory();
+  }
+
+  private <T> T readTier(String name, Function<Disk, T> read, Predicate<T> isFound) {
+    if (!isArchived(name)) {
+      T result = read.apply(local);
+      if (isFound.test(result) || archiveOpener == null || !Positions.isSegmentName(name)) {
+        return result;
+      }
+      refreshTiers();
+      if (!isArchived(name)) {
+        return result;
+      }
+    }
+    // An archive that fails is not damage: the replica keeps voting, and readers ask elsewhere.
+    try {
+      T result = read.apply(Objects.requireNonNull(archive));
+      if (isFound.test(result) || isArchivePresent()) {
+        return result;
+      }
+      throw HistoryUnavailableException.createForArchive(archive + " has no segments");
+    } catch (UncheckedIOException e) {
+      throw HistoryUnavailableException.createForArchive(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean isArchived(String name) {
+    return firstLocalPosition > 0
+        && Positions.isSegmentName(name)
+        && Positions.parseSegmentStart(name) < firstLocalPosition;
+  }
+
+  private boolean isArchivePresent() {
+    Disk current = archive;
+    return firstLocalPosition == 0
+        || (current != null && !Positions.listSegmentStarts(current).isEmpty());
+  }
+
+  /** Catches up with another process that archives, and returns the name of the link, if any. */
+  private synchronized @Nullable String refreshTiers() {
+    List<String> names = local.listFiles();
+    String link =
+        names.stream().filter(name -> name.startsWith(LINK_PREFIX)).findFirst().orElse(null);
+    if (link != null) {
+      if (archive == null && archiveOpener != null) {
+        archive = archiveOpener.apply(link.substring(LINK_PREFIX.length()));
+      }
+      long first =
+          names.stream()
+              .filter(Positions::isSegmentName)
+              .findFirst()
+              .map(Positions::parseSegmentStart)
+              .orElse(0L);
+      firstLocalPosition = Math.max(firstLocalPosition, first);
+    }
+    return link;
+  }
+}

@@ -1,0 +1,185 @@
+package org.zinnia.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
+import static org.zinnia.tierlog.storage.ModelReplica.openStore;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+class ArchiveTest {
+  private static final int LOCAL_SEGMENTS = 2;
+  private static final int STEP_BYTES = 5000;
+
+  private final RandomGenerator random = new SplittableRandom(11);
+  private final ModelReplica model = new ModelReplica(random);
+  private final MemoryDisk local = createFormattedDisk();
+  private final MemoryDisk archive = new MemoryDisk();
+
+  @Test
+  void keepsOnlyTheNewestSegmentsLocalAndStillAnswersEveryRead(@TempDir Path directory)
+      throws IOException {
+    Disk data = new FileDisk(directory.resolve("data"));
+    Path archiveDirectory = Files.createDirectory(directory.resolve("archive"));
+    SegmentStore.format(data, ModelReplica.CLUSTER_ID, ModelReplica.MEMBER);
+    TieredDisk disk = TieredDisk.open(data, archiveDirectory);
+    Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
+    try (SegmentStore store = openStore(disk)) {
+      model.appendSyncedRecords(store, 20);
+      LogStore earlyView =
+          SegmentStore.openReadOnly(
+              TieredDisk.open(new FileDisk(directory.resolve("data")), archiveDirectory),
+              ModelReplica.CLUSTER_ID,
+              ModelReplica.MEMBER);
+      StoreChecker earlyChecker = new StoreChecker(model.copy());
+      for (int round = 0; round < 8; round++) {
+        model.appendSyncedRecords(store, 10);
+        runUntilIdle(archiver);
+        assertThat(Positions.listSegmentStarts(data)).hasSizeLessThanOrEqualTo(LOCAL_SEGMENTS);
+      }
+      assertThat(data.hasFile(Positions.getFileName(0))).isFalse();
+      new StoreChecker(model).checkLog(store);
+      earlyChecker.checkLog(earlyView);
+    }
+    VerifyFlag.setDurably(data);
+
+    try (SegmentStore store =
+        openStore(TieredDisk.open(new FileDisk(directory.resolve("data")), archiveDirectory))) {
+      assertThat(store.getRepairReport().orElseThrow()).doesNotContain("damaged");
+      new StoreChecker(model).checkOpenedStore(store);
+    }
+  }
+
+  @Test
+  void losesNothingWhicheverStepLosesPower() {
+    appendSegments();
+    for (int trial = 0; trial < 300; trial++) {
+      MemoryDisk localCopy = local.copy();
+      MemoryDisk archiveCopy = new MemoryDisk();
+      (trial % 3 == 0 ? localCopy : archiveCopy)
+          .scheduleFailure(random.nextInt(trial % 3 == 0 ? 16 : 48));
+      try {
+        runUntilIdle(createArchiver(localCopy, archiveCopy));
+      } catch (UncheckedIOException e) {
+        assertThat(e).hasMessage("scheduled disk failure");
+      }
+      localCopy.cutPower(random);
+      archiveCopy.cutPower(random);
+      checkSegments(localCopy, archiveCopy);
+
+      runUntilIdle(createArchiver(localCopy, archiveCopy));
+
+      checkSegments(localCopy, archiveCopy);
+      assertThat(Positions.listSegmentStarts(localCopy)).hasSize(LOCAL_SEGMENTS);
+    }
+  }
+
+  @Test
+  void deletesNothingWhileTheArchiveCorruptsItsCopies() {
+    appendSegments();
+    ObservedDisk corrupting = new ObservedDisk(archive);
+    corrupting.setSyncAction(
+        file -> file.write(STEP_BYTES + 1, List.of(Bytes.encodeUtf8("wrong"))));
+
+    assertThatThrownBy(() -> runUntilIdle(createArchiver(local, corrupting)))
+        .hasMessageContaining("differs from the segment");
+
+    assertThat(local.hasFile(Positions.getFileName(0))).isTrue();
+    assertThat(Positions.listSegmentStarts(archive)).isEmpty();
+  }
+
+  @Test
+  void keepsADifferentEarlierCopyUnderAnotherName() {
+    appendSegments();
+    String name = Positions.getFileName(0);
+    archive.openFile(name).write(0, List.of(Bytes.encodeUtf8("earlier")));
+    MemoryDisk localCopy = local.copy();
+
+    runUntilIdle(createArchiver(localCopy, archive));
+
+    checkSegments(localCopy, archive);
+    assertThat(archive.read(name + ".replaced-1", 0, 100)).isEqualTo(Bytes.encodeUtf8("earlier"));
+  }
+
+  @Test
+  void treatsAMissingArchiveAsUnavailableAndNotAsDamage() {
+    appendSegments();
+    TieredDisk disk = new TieredDisk(local, _ -> archive);
+    Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
+    runUntilIdle(archiver);
+    SegmentStore store = openStore(disk);
+
+    archive.listFiles().forEach(archive::deleteFile);
+
+    assertThatThrownBy(() -> store.readBlock(1)).isInstanceOf(HistoryUnavailableException.class);
+    assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isTrue();
+    model.appendSyncedRecords(store, 40);
+    assertThatThrownBy(() -> runUntilIdle(archiver)).hasMessageContaining("is not mounted");
+    assertThat(VerifyFlag.isSet(local)).isFalse();
+    assertThatThrownBy(() -> new TieredDisk(local, _ -> archive)).hasMessageContaining("has none");
+    assertThatThrownBy(() -> new TieredDisk(local, null))
+        .hasMessageContaining("no archive directory is configured");
+  }
+
+  @Test
+  void repairsADamagedBatchInTheArchive() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+    SegmentStore store = openStore(new TieredDisk(local, _ -> archive));
+    long position =
+        model.getBlocks().stream()
+            .flatMap(block -> block.batches().stream())
+            .findFirst()
+            .orElseThrow()
+            .position();
+    BatchRecord batch = store.readBatch(position);
+    archive.flipByte(Positions.getFileName(position), Positions.getOffset(position) + 50);
+    assertThatThrownBy(() -> store.readBatch(position))
+        .isInstanceOf(HistoryUnavailableException.class);
+
+    store.repairBatch(batch);
+
+    assertThat(local.hasFile(Positions.getFileName(position))).isFalse();
+    assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+  }
+
+  private void appendSegments() {
+    try (SegmentStore store = openStore(local)) {
+      model.appendSyncedRecords(store, 70);
+      model.writeSnapshot(store);
+    }
+    assertThat(Positions.listSegmentStarts(local)).hasSizeGreaterThan(LOCAL_SEGMENTS + 2);
+  }
+
+  /** Compares the segments of both tiers with those of {@link #local}. */
+  private void checkSegments(Disk localCopy, Disk archiveCopy) {
+    Disk disk = new TieredDisk(localCopy, _ -> archiveCopy);
+    assertThat(Positions.listSegmentStarts(disk)).isEqualTo(Positions.listSegmentStarts(local));
+    for (long start : Positions.listSegmentStarts(local)) {
+      String name = Positions.getFileName(start);
+      assertThat(disk.read(name, 0, 1 << 16)).as(name).isEqualTo(local.read(name, 0, 1 << 16));
+    }
+  }
+
+  private static Archiver createArchiver(Disk localDisk, Disk archiveDisk) {
+    return new Archiver(new TieredDisk(localDisk, _ -> archiveDisk), LOCAL_SEGMENTS, STEP_BYTES);
+  }
+
+  private static void runUntilIdle(Archiver archiver) {
+    for (int stepCount = 0; archiver.runStep(); stepCount++) {
+      assertThat(stepCount).isLessThan(1000);
+    }
+  }
+}
