@@ -7,6 +7,7 @@ import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
  * Tells tier 2's leader what this replica holds: with each vote, or alone once a change has waited
@@ -35,16 +36,27 @@ final class StatusReporter {
    * next one.
    */
   void reportWithVote(int leader) {
-    report(leader, getLaneStatuses(), epoch.getParameters().blockIntervalMs() * 5 / 4);
+    report(leader, getLaneStatuses(), getPauseMs(epoch.getParameters().blockIntervalMs() * 5 / 4));
   }
 
   void poll(int leader) {
     if (leader != reportedLeader || nextReport.hasExpired()) {
       List<LaneStatus> statuses = getLaneStatuses();
       if (leader != reportedLeader || !statuses.equals(reportedLanes)) {
-        report(leader, statuses, epoch.getParameters().blockIntervalMs());
+        report(leader, statuses, getPauseMs(epoch.getParameters().blockIntervalMs()));
       }
     }
+  }
+
+  /**
+   * Votes are cast in the first two round trips of an interval. In a longer one, the next block
+   * would otherwise be cut from statuses that are most of an interval old.
+   */
+  private int getPauseMs(int shortIntervalPauseMs) {
+    Parameters parameters = epoch.getParameters();
+    return parameters.blockIntervalMs() > 2 * parameters.roundTripMs()
+        ? parameters.roundTripMs()
+        : shortIntervalPauseMs;
   }
 
   private List<LaneStatus> getLaneStatuses() {
