@@ -21,9 +21,9 @@ public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup bulkGroup;
   private final List<EventLoop> bulkLoops;
 
-  /** Creates the control loop, and a bulk loop for every two cores. */
+  /** Creates the control loop, and a bulk loop for each further core. */
   public EventLoops(int coreCount) {
-    int bulkLoopCount = Math.clamp(coreCount / 2, 1, MAX_BULK_LOOPS);
+    int bulkLoopCount = Math.clamp(coreCount - 1, 1, MAX_BULK_LOOPS);
     controlGroup = createGroup("protocol", 1);
     bulkGroup = createGroup("bulk", bulkLoopCount);
     bulkLoops = Stream.generate(bulkGroup::next).limit(bulkLoopCount).toList();
