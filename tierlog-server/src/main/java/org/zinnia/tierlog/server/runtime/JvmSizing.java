@@ -2,6 +2,8 @@ package org.zinnia.tierlog.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -20,12 +22,33 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
   private static final long MAX_HEAP_MIB = 4096;
   private static final long MIN_DIRECT_MEMORY_MIB = 256;
 
+  /** The first write to a page is slow in a VM, so a growing heap causes long collection pauses. */
+  private static final long MAX_INITIAL_HEAP_MIB = 768;
+
+  private static final long MAX_YOUNG_MIB = 256;
+
   /**
-   * Above this, the optimising compiler would take most of the machine for minutes, and is turned
-   * off. C1 has no SHA-256 intrinsic, so hashing then moves to the native provider. See
-   * journal/packed-machine.md.
+   * With the default inlining, the optimising compiler takes a third of a core for minutes. Without
+   * uncommon traps, a failure or an overload does not discard its code. See journal/jvm-options.md.
    */
-  private static final int MAX_OPTIMISED_REPLICAS_PER_CORE = 3;
+  private static final List<String> OWN_CORE_OPTIONS =
+      List.of(
+          "-XX:MaxInlineLevel=5",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=700",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0");
+
+  /**
+   * Where replicas share cores, the optimising compiler would starve them, and is off. C1 has no
+   * SHA-256 intrinsic, so hashing moves to the native provider. Code that runs once in a long round
+   * would stay interpreted for minutes at the default thresholds.
+   */
+  private static final List<String> SHARED_CORE_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:CompileThresholdScaling=0.1",
+          "-Dtierlog.lab.nativeDigests=true");
 
   /**
    * Prints the settings of a machine's only replica, one per line, for the launcher: environment
@@ -49,22 +72,25 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
     long heapMib =
         Math.clamp(
             (long) (HEAP_SHARE * (memoryBytes >> 20) / replicaCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
-    boolean isPacked = replicaCount > MAX_OPTIMISED_REPLICAS_PER_CORE * coreCount;
-    return List.of(
+    List<String> options =
+        new ArrayList<>(replicaCount > coreCount ? SHARED_CORE_OPTIONS : OWN_CORE_OPTIONS);
+    Collections.addAll(
+        options,
         "-XX:+UseSerialGC",
         "-XX:+UseTransparentHugePages",
-        "-Xms" + heapMib / 4 + "m",
+        "-Xms" + Math.min(heapMib / 4, MAX_INITIAL_HEAP_MIB) + "m",
+        "-Xmn" + Math.min(heapMib / 8, MAX_YOUNG_MIB) + "m",
+        "-XX:" + (replicaCount == 1 ? "+" : "-") + "AlwaysPreTouch",
         "-Xmx" + heapMib + "m",
         "-XX:MaxDirectMemorySize=" + Math.max(heapMib, MIN_DIRECT_MEMORY_MIB) + "m",
         "-Xss512k",
         "-XX:MetaspaceSize=128m",
-        "-XX:TieredStopAtLevel=" + (isPacked ? 1 : 4),
-        "-Dtierlog.lab.nativeDigests=" + isPacked,
         "-XX:ActiveProcessorCount=" + Math.max(2, coreCount / replicaCount),
         "-XX:+UseCompactObjectHeaders",
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
+    return options;
   }
 }
