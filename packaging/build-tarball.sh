@@ -4,8 +4,8 @@
 set -euo pipefail
 shopt -s inherit_errexit
 
-# Loaded by name, so jdeps does not find them: jcmd, the flight recorder, and direct I/O.
-readonly REFLECTED_MODULES=jdk.jcmd,jdk.jfr,jdk.unsupported
+# All of Java SE, the JDK modules that the jars use, and jcmd for diagnosis.
+readonly MODULES=java.se,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.jcmd
 
 jdk_home=$1 lib_directory=$2 output_directory=$3
 root_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -26,10 +26,8 @@ cp -r "$root_directory"/{packaging/bin,deploy,docs,networks,scenarios} \
   "$root_directory"/{README.md,CHANGELOG.md,LICENSE} "$home_directory"
 
 echo "tierlog: linking the Java runtime" >&2
-modules=$("$jdk_home/bin/jdeps" --print-module-deps --ignore-missing-deps --multi-release base \
-  "$home_directory"/lib/*.jar)
-"$jdk_home/bin/jlink" --add-modules "$modules,$REFLECTED_MODULES" --no-header-files \
-  --no-man-pages --generate-cds-archive --output "$home_directory/runtime" >&2
+"$jdk_home/bin/jlink" --add-modules "$MODULES" --no-header-files --no-man-pages \
+  --generate-cds-archive --output "$home_directory/runtime" >&2
 
 echo "tierlog: compressing" >&2
 tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX \
