@@ -45,7 +45,8 @@ public final class EntryRouter {
    */
   private static final int MAX_UNCHECKED_BLOCKS = 2 * EngineConfig.PIPELINE_DEPTH + 2;
 
-  private static final int CONGESTED_TIMEOUT_FACTOR = 3;
+  /** A stream of which nothing is ordered for this many timeouts moves, whatever its lane shows. */
+  private static final int MAX_IDLE_TIMEOUTS = 3;
 
   /**
    * For how many resend timeouts a stream is also sent through a member, which doubles its cost.
@@ -58,11 +59,12 @@ public final class EntryRouter {
    */
   private static final int BURST_BYTES = Limits.MAX_BATCH_BYTES / 2;
 
-  /** Limits the copies of escalated bundles that this replica uploads. */
-  private static final int ESCALATED_BYTES_PER_MS = 4000;
-
   private final ReplicaContext context;
-  private final Deadline nextEscalation;
+  private final ResendBudget resendBudget;
+
+  /** Separate, so that resends cannot keep a censoring leader from being reported. */
+  private final ResendBudget escalationBudget;
+
   private final Deadline nextReturn;
 
   private final StreamCounters counters;
@@ -90,7 +92,9 @@ public final class EntryRouter {
   public EntryRouter(
       ReplicaContext context, Epoch epoch, List<Lane> lanes, StreamCounters counters) {
     this.context = context;
-    this.nextEscalation = context.createDeadline();
+    this.resendBudget = new ResendBudget(epoch.getParameters(), epoch.getValidators().getSize());
+    this.escalationBudget =
+        new ResendBudget(epoch.getParameters(), epoch.getValidators().getSize());
     this.nextReturn = context.createDeadline();
     this.parameters = epoch.getParameters();
     this.counters = counters;
@@ -128,9 +132,7 @@ public final class EntryRouter {
           2 * parameters.blockIntervalMs());
     }
     if (stream == null) {
-      stream =
-          new PendingStream(
-              selector.chooseLane(id), counters.getNextSequence(id), context.getNowMs());
+      stream = createStream(id);
       streams.put(id, stream);
     }
     long previousCost = stream.getCost();
@@ -190,7 +192,7 @@ public final class EntryRouter {
         context.getNowMs() - resumedMs >= parameters.resendTimeoutMs() / 2
             || uncheckedBlockCount >= MAX_UNCHECKED_BLOCKS;
     uncheckedBlockCount = isCheckDue || !isCurrent ? 0 : uncheckedBlockCount + 1;
-    selector.updateTimeout();
+    selector.updateTimeout(resumedMs);
     if (streams.isEmpty()) {
       return;
     }
@@ -224,9 +226,24 @@ public final class EntryRouter {
     }
   }
 
+  /**
+   * Another member's client comes here when its receipts are late, but its first entry replica may
+   * have done its part. The stream then continues on the lane that holds it, whose leader drops
+   * copies.
+   */
+  private PendingStream createStream(StreamId id) {
+    long sequence = counters.getNextSequence(id);
+    int lane = id.member() == context.getSelf() ? -1 : selector.findHoldingLane(id, sequence);
+    return lane < 0
+        ? new PendingStream(selector.chooseLane(id), sequence, context.getNowMs())
+        : new PendingStream(
+            lane, selector.getLane(lane).getChain().findEndSequence(id), context.getNowMs());
+  }
+
   private void onOrdered(StreamId id, PendingStream stream, int lane) {
     long previousCost = stream.getCost();
     stream.onOrdered(counters.getNextSequence(id), lane, context.getNowMs());
+    resendBudget.onOrdered(previousCost - stream.getCost(), context.getNowMs());
     addCost(id, stream.getCost() - previousCost);
     if (stream.getLanes().contains(lane)) {
       selector.onOrdered(id, lane);
@@ -241,16 +258,11 @@ public final class EntryRouter {
   private void checkTimeout(StreamId id, PendingStream stream) {
     long nowMs = context.getNowMs();
     int lane = stream.getLanes().getFirst();
-    long timeoutMs =
-        selector.getTimeoutMs() * (selector.isCongested(lane) ? CONGESTED_TIMEOUT_FACTOR : 1);
+
     long idleMs = nowMs - stream.getLastProgressMs();
     if (idleMs > (long) EXPIRY_TIMEOUTS * parameters.resendTimeoutMs()) {
       remove(id, stream);
-    } else if (Math.min(
-                stream.getInFlightMs(0, nowMs),
-                selector.isCongested(lane) ? idleMs : Long.MAX_VALUE)
-            > timeoutMs
-        || isIgnored(id, stream, lane)) {
+    } else if (isOverdue(id, stream, lane)) {
       onTimeout(id, stream, lane);
     } else if (stream.getLanes().size() == 1 && selector.isStalled(lane)) {
       List<Integer> other = selector.chooseOtherLanes(id, lane, 1);
@@ -266,18 +278,30 @@ public final class EntryRouter {
   }
 
   /**
-   * Returns whether a bundle is missing from the lane's batches after half a timeout, while other
-   * lanes take bundles. This finds a dead or censoring leader long before ordering would.
+   * A bundle that is missing from the lane's batches is overdue after a timeout, and after half of
+   * one while other lanes take bundles, which finds a dead or censoring leader long before ordering
+   * would. One that is in a batch normally waits only for tier 2, and a copy would not be ordered
+   * sooner.
    */
-  private boolean isIgnored(StreamId id, PendingStream stream, int lane) {
-    long timeoutMs = selector.getTimeoutMs() / 2;
+  private boolean isOverdue(StreamId id, PendingStream stream, int lane) {
     long nowMs = context.getNowMs();
-    return stream.getLanes().size() == 1
-        && !selector.isCongested(lane)
-        && stream.getInFlightMs(0, nowMs) > timeoutMs
-        && selector.hasOtherActiveLane(lane)
-        && stream.getInFlightMs(selector.getLane(lane).getChain().findEndSequence(id), nowMs)
-            > timeoutMs;
+    long timeoutMs = selector.getTimeoutMs();
+    long inFlightMs = stream.getInFlightMs(0, nowMs);
+    if (inFlightMs <= timeoutMs / 2) {
+      return false;
+    }
+    long idleMs = nowMs - Math.max(stream.getLastProgressMs(), resumedMs);
+    if (Math.min(inFlightMs, idleMs) > MAX_IDLE_TIMEOUTS * timeoutMs) {
+      return true;
+    }
+    long heldSequence =
+        stream.getLanes().stream()
+            .mapToLong(index -> selector.getLane(index).getChain().findEndSequence(id))
+            .max()
+            .orElseThrow();
+    boolean isQuick = stream.getLanes().size() == 1 && selector.hasOtherActiveLane(lane);
+    return !selector.isCongested(lane)
+        && stream.getInFlightMs(heldSequence, nowMs) > (isQuick ? timeoutMs / 2 : timeoutMs);
   }
 
   /**
@@ -288,7 +312,7 @@ public final class EntryRouter {
    * sends through a random member, or only the one escalated bundle would be ordered each timeout.
    */
   private void onTimeout(StreamId id, PendingStream stream, int lane) {
-    if (!selector.isStalled(lane) && nextEscalation.hasExpired()) {
+    if (!selector.isStalled(lane) && escalationBudget.getByteCount(context.getNowMs()) > 0) {
       escalateBundle(stream.getFirstBundle(), selector.getLane(lane).getCommittee());
     }
     stream.getLanes().forEach(selector::suspect);
@@ -309,8 +333,7 @@ public final class EntryRouter {
     context
         .outbox()
         .forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
-    nextEscalation.restart(
-        (long) bundle.getByteCount() * committee.getSize() / ESCALATED_BYTES_PER_MS);
+    escalationBudget.onResent(PendingStream.getCost(bundle) * committee.getSize());
   }
 
   private void resendOnLane(int lane) {
@@ -333,11 +356,11 @@ public final class EntryRouter {
     if (pausedStreams.containsKey(id)) {
       return;
     }
-    List<VerifiedBundle> burst = stream.takeUnsent(context.getNowMs(), BURST_BYTES);
-    if (burst.stream().mapToLong(VerifiedBundle::getByteCount).sum() >= BURST_BYTES) {
+    PendingStream.Burst burst = stream.takeUnsent(context.getNowMs(), BURST_BYTES, resendBudget);
+    if (burst.hasMore()) {
       pauseStream(id, parameters.laneIntervalMs());
     }
-    for (VerifiedBundle bundle : burst) {
+    for (VerifiedBundle bundle : burst.bundles()) {
       for (int index : stream.getLanes()) {
         EngineId lane = selector.getLane(index).getCommittee().getEngine();
         context.outbox().forwardBundle(listReceivers(stream, index), lane, Route.ENTRY, bundle);

@@ -29,6 +29,9 @@ final class LaneSelector {
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
   private long timeoutMs;
 
+  /** When tier 2 last ended a stall, which no lane is blamed for. */
+  private long resumedMs;
+
   /**
    * For each member, the lane that last ordered it through this replica, and so does not censor it.
    */
@@ -56,7 +59,9 @@ final class LaneSelector {
    * ordering takes.
    */
   boolean isStalled(int lane) {
-    return lanes.get(lane).isSuspended() || lanes.get(lane).getWaitingMs() > timeoutMs * 3 / 4;
+    return lanes.get(lane).isSuspended()
+        || Math.min(lanes.get(lane).getWaitingMs(), context.getNowMs() - resumedMs)
+            > timeoutMs * 3 / 4;
   }
 
   /** Lists the unsuspended lanes that are stalled, or have not moved since they lost a bundle. */
@@ -85,7 +90,8 @@ final class LaneSelector {
    * Adapts the timeout to the fastest lane. When even that one is slow, the cluster is, and
    * resending would only add to its load.
    */
-  void updateTimeout() {
+  void updateTimeout(long topLayerResumedMs) {
+    resumedMs = topLayerResumedMs;
     long fastestDelayMs =
         lanes.stream()
             .mapToLong(Lane::getOrderingDelayMs)
@@ -130,6 +136,18 @@ final class LaneSelector {
     return isHealthy(home) && getLoad(home) <= Math.max(MIN_OVERLOAD_WEIGHT, 2 * computeMeanLoad())
         ? home
         : chooseOtherLanes(stream, home, 1).getFirst();
+  }
+
+  /** Returns a lane, not under suspicion, that holds the stream beyond {@code sequence}, or -1. */
+  int findHoldingLane(StreamId stream, long sequence) {
+    return IntStream.range(0, lanes.size())
+        .filter(
+            lane ->
+                !lanes.get(lane).isSuspended()
+                    && !isSuspected(lane)
+                    && lanes.get(lane).getChain().findEndSequence(stream) > sequence)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Successive streams have successive home lanes. */

@@ -44,11 +44,15 @@ final class PendingStream {
   private static final class Pending {
     final VerifiedBundle bundle;
     long sentMs = UNSENT;
+    boolean wasSent;
 
     Pending(VerifiedBundle bundle) {
       this.bundle = bundle;
     }
   }
+
+  /** Bundles to send now, and whether more could follow after a pause. */
+  record Burst(List<VerifiedBundle> bundles, boolean hasMore) {}
 
   PendingStream(int lane, long nextSequence, long nowMs) {
     this.lanes = List.of(lane);
@@ -119,28 +123,34 @@ final class PendingStream {
 
   /**
    * Returns the bundles that continue what has been sent, until they reach {@code maxByteCount}.
-   * One after a gap waits: it would only be dropped.
+   * One after a gap waits: it would only be dropped. Every copy but a bundle's first is charged to
+   * {@code budget}.
    */
-  List<VerifiedBundle> takeUnsent(long nowMs, int maxByteCount) {
+  Burst takeUnsent(long nowMs, int maxByteCount, ResendBudget budget) {
     List<VerifiedBundle> unsent = new ArrayList<>();
     long byteCount = 0;
     long inFlightCost = 0;
     for (Pending pending : bundles.values()) {
       BundleHeader header = pending.bundle.getHeader();
-      if (header.firstSequence() > sentSequence
-          || byteCount >= maxByteCount
-          || inFlightCost > getInFlightLimit()) {
+      if (header.firstSequence() > sentSequence || inFlightCost > getInFlightLimit()) {
         break;
       }
+      boolean isUnsent = header.getEndSequence() > sentSequence;
+      int extraCopyCount = isUnsent ? lanes.size() - (pending.wasSent ? 0 : 1) : 0;
+      if (byteCount >= maxByteCount || (extraCopyCount > 0 && budget.getByteCount(nowMs) <= 0)) {
+        return new Burst(unsent, true);
+      }
+      budget.onResent(extraCopyCount * getCost(pending.bundle));
+      pending.wasSent = true;
       inFlightCost += getCost(pending.bundle);
       pending.sentMs = Math.min(pending.sentMs, nowMs);
-      if (header.getEndSequence() > sentSequence) {
+      if (isUnsent) {
         sentSequence = header.getEndSequence();
         unsent.add(pending.bundle);
         byteCount += pending.bundle.getByteCount();
       }
     }
-    return unsent;
+    return new Burst(unsent, false);
   }
 
   /**

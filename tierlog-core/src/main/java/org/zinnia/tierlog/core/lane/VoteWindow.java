@@ -17,7 +17,6 @@ final class VoteWindow {
   /** The first window, at the shortest lane interval. Slower machines get less. */
   private static final long INITIAL_BYTES = 512 << 10;
 
-  private static final int FULL_SPEED_INTERVAL_MS = 50;
   private static final int MIN_WINDOW_DIVISOR = 4;
 
   private final long initialByteCount;
@@ -31,10 +30,7 @@ final class VoteWindow {
   private record Flight(long height, long byteCount, long proposedMs) {}
 
   VoteWindow(Parameters parameters) {
-    this.initialByteCount =
-        INITIAL_BYTES
-            * FULL_SPEED_INTERVAL_MS
-            / Math.max(FULL_SPEED_INTERVAL_MS, parameters.laneIntervalMs());
+    this.initialByteCount = (long) (INITIAL_BYTES * parameters.computeRelativeSpeed());
     this.timeoutMs = parameters.laneTimeoutMs();
   }
 

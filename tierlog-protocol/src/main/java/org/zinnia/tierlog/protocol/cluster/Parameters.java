@@ -38,6 +38,7 @@ public record Parameters(
   /** Two thirds of the lanes can have 100 MB/s in flight for 2.5 s. */
   private static final int TOTAL_WINDOW_BYTES = 384 << 20;
 
+  private static final int MIN_LANE_INTERVAL_MS = 50;
   private static final int MAX_TIME_MS = 600_000;
   private static final long DEFAULT_EPOCH_DURATION_MS = 24 * 3_600_000L;
 
@@ -67,7 +68,7 @@ public record Parameters(
         coresPerReplica > 0, "coresPerReplica is %s, expected more than 0", coresPerReplica);
     Checks.checkRange("committeeCount", committeeCount, 1, Limits.MAX_COMMITTEES);
     int slowIntervalMs = (int) (ROUND_COST_CORE_MS / coresPerReplica);
-    int laneIntervalMs = Math.max(50, slowIntervalMs);
+    int laneIntervalMs = Math.max(MIN_LANE_INTERVAL_MS, slowIntervalMs);
     int blockIntervalMs = Math.max(100, slowIntervalMs);
     // On a shared core a message also waits for its receiver to be scheduled.
     int roundTripMs = Math.max(Math.max(100, networkRoundTripMs), slowIntervalMs * 2 / 5);
@@ -100,6 +101,11 @@ public record Parameters(
         in.readInt(),
         in.readLong(),
         in.readString(Limits.MAX_MESSAGE_BYTES));
+  }
+
+  /** Returns the speed of the machines that these intervals are for: 1 for two cores or more. */
+  public double computeRelativeSpeed() {
+    return Math.min(1, (double) MIN_LANE_INTERVAL_MS / laneIntervalMs);
   }
 
   public Parameters withEpochDurationMs(long durationMs) {
