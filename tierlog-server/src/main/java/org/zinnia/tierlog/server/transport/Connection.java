@@ -10,6 +10,7 @@ import java.net.SocketTimeoutException;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -37,10 +38,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
   private final Channel channel;
   private final FrameDecoder decoder = new FrameDecoder();
   private final Liveness liveness;
+  private final CongestionControl congestionControl;
   private State state = State.CONNECTING;
   private long handshakeAgeMs;
   private long confirmedNs;
   private int pendingWriteCount;
+  private boolean hasSentSinceTick;
 
   /** What {@link PartialFrames} has been told. */
   private int chargedBytes;
@@ -49,6 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
     this.context = context;
     this.link = link;
     this.channel = channel;
+    this.congestionControl = new CongestionControl(channel);
     this.liveness = new Liveness(context.settings());
   }
 
@@ -72,6 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
       ByteBuf chunk = queues.takeChunk(link.getPeer(), channel.alloc(), MAX_CHUNK_BYTES);
       if (chunk != null) {
         liveness.onDataSent();
+        hasSentSinceTick = true;
         writeBuffer(chunk);
       }
     }
@@ -90,6 +95,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
     if (!channel.config().isAutoRead()) {
       // Backpressure: the peer's bytes wait in the kernel, and neither side is at fault.
       liveness.onDataReceived();
+    }
+    if (hasSentSinceTick && link.getTrafficClass() == TrafficClass.BULK) {
+      hasSentSinceTick = false;
+      congestionControl.checkLoss();
     }
     liveness.onTick();
     if (liveness.isExpired()) {
@@ -201,7 +210,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
   private void confirm() {
     state = State.CONFIRMED;
     confirmedNs = System.nanoTime();
-    SocketOptions.configureEstablished(channel, link.getTrafficClass());
+    SocketOptions.configureEstablished(channel);
     link.onConfirmed();
   }
 
