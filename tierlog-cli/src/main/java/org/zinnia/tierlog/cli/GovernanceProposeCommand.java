@@ -68,7 +68,7 @@ final class GovernanceProposeCommand implements Callable<Integer> {
       names = "--parameter",
       paramLabel = "NAME=VALUE",
       description = "Set a parameter, named as in the genesis file. Repeatable.")
-  Map<String, Long> parameters = new LinkedHashMap<>();
+  Map<String, String> parameters = new LinkedHashMap<>();
 
   @Option(
       names = "--valid-hours",

@@ -42,7 +42,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
       long configurationNumber,
       int quorum,
       int committeeCount,
-      Map<String, Long> parameters,
+      Map<String, Object> parameters,
       List<MemberRow> members) {}
 
   @Mixin GenesisOptions cluster = new GenesisOptions();

@@ -13,9 +13,9 @@ final class ParameterNames {
 
   private ParameterNames() {}
 
-  static Map<String, Long> toMap(Parameters parameters) {
+  static Map<String, Object> toMap(Parameters parameters) {
     return Json.MAPPER.convertValue(
-        parameters, new TypeReference<LinkedHashMap<String, Long>>() {});
+        parameters, new TypeReference<LinkedHashMap<String, Object>>() {});
   }
 
   /**
@@ -23,15 +23,20 @@ final class ParameterNames {
    *
    * @throws IllegalArgumentException if a name is unknown, or a value is out of range
    */
-  static Parameters replaceValues(Parameters parameters, Map<String, Long> replacements) {
-    Map<String, Long> values = toMap(parameters);
+  static Parameters replaceValues(Parameters parameters, Map<String, String> replacements) {
+    Map<String, Object> values = toMap(parameters);
     replacements.forEach(
-        (name, value) ->
-            Checks.checkArgument(
-                values.replace(name, value) != null,
-                "unknown parameter %s, expected one of %s",
-                name,
-                values.keySet()));
+        (name, value) -> {
+          Object current = values.get(name);
+          Checks.checkArgument(
+              current != null, "unknown parameter %s, expected one of %s", name, values.keySet());
+          Checks.checkArgument(
+              current instanceof String || value.matches("[0-9]{1,18}"),
+              "parameter %s is \"%s\", expected a non-negative integer",
+              name,
+              value);
+          values.put(name, current instanceof String ? value : Long.valueOf(value));
+        });
     try {
       return Json.MAPPER.convertValue(values, Parameters.class);
     } catch (JacksonException e) {

@@ -49,8 +49,7 @@ record ProposalSummary(
           changes);
     }
     for (int id : proposal.removedMembers()) {
-      changes.add(
-          "remove member %d, %s".formatted(id, Json.formatDocument(current.getMember(id).name())));
+      changes.add("remove member %d, %s".formatted(id, formatValue(current.getMember(id).name())));
     }
     listDifferences(
         "",
@@ -76,12 +75,16 @@ record ProposalSummary(
   }
 
   /** Text that a proposer chooses is quoted, so that it cannot imitate other lines. */
+  private static String formatValue(Object value) {
+    return Json.MAPPER.writeValueAsString(value);
+  }
+
   private static Map<String, Object> describeMember(Member member) {
     Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("name", Json.formatDocument(member.name()));
-    fields.put("region", Json.formatDocument(member.region()));
-    fields.put("peer_address", Json.formatDocument(member.peerAddress().toString()));
-    fields.put("client_address", Json.formatDocument(member.clientAddress().toString()));
+    fields.put("name", member.name());
+    fields.put("region", member.region());
+    fields.put("peer_address", member.peerAddress().toString());
+    fields.put("client_address", member.clientAddress().toString());
     fields.put(
         "replica keys",
         Hash.compute(
@@ -99,7 +102,12 @@ record ProposalSummary(
         (name, value) -> {
           Object previous = before.get(name);
           if (!value.equals(previous)) {
-            lines.add(indent + name + ": " + (previous == null ? "" : previous + " -> ") + value);
+            lines.add(
+                indent
+                    + name
+                    + ": "
+                    + (previous == null ? "" : formatValue(previous) + " -> ")
+                    + formatValue(value));
           }
         });
   }

@@ -58,6 +58,11 @@ final class SimulateCommand implements Callable<Integer> {
   @Nullable Path networkFile;
 
   @Option(
+      names = "--governance",
+      description = "Also change members, keys and committees during the faults.")
+  boolean hasGovernance;
+
+  @Option(
       names = "--threads",
       paramLabel = "T",
       description = "Number of seeds that run at once. Default: one for each core.")
@@ -79,7 +84,8 @@ final class SimulateCommand implements Callable<Integer> {
         new Scenario.Overrides(
             memberCount,
             committeeCount,
-            networkFile == null ? null : NetworkProfile.readFile(networkFile));
+            networkFile == null ? null : NetworkProfile.readFile(networkFile),
+            hasGovernance);
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null)
             .runSeeds(
@@ -115,7 +121,7 @@ final class SimulateCommand implements Callable<Integer> {
     RunResult.Failure failure = Objects.requireNonNull(result.failure());
     return String.format(
         Locale.ROOT,
-        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s --trace%n",
+        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s --trace%n",
         result.seed(),
         failure.invariant(),
         result.simulatedMs(),
@@ -124,7 +130,8 @@ final class SimulateCommand implements Callable<Integer> {
         result.seed(),
         memberCount == null ? "" : " --members " + memberCount,
         committeeCount == null ? "" : " --committees " + committeeCount,
-        networkFile == null ? "" : " --network " + networkFile);
+        networkFile == null ? "" : " --network " + networkFile,
+        hasGovernance ? " --governance" : "");
   }
 
   private static String formatDistribution(String label, Campaign.Distribution times) {

@@ -90,7 +90,8 @@ public final class Relay {
   private static int getDefaultSupplier(
       Epoch epoch, ValidatorSet committee, int member, IntPredicate isExempt) {
     int supplier = committee.getMembers().get(getSlot(epoch, member) % committee.getSize());
-    if (!isExempt.test(supplier)) {
+    // A replica that only replays the epoch has no region in it.
+    if (!isExempt.test(supplier) || !epoch.getValidators().contains(member)) {
       return supplier;
     }
     String region = epoch.getConfiguration().getMember(member).region();

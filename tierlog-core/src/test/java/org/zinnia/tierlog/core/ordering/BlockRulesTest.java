@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
@@ -56,6 +61,7 @@ class BlockRulesTest {
   private long executedHeight = 96;
   private Bytes seedSignature;
   private LaneEvidence evidence;
+  private GovernanceRecord record;
 
   @BeforeEach
   void checkValidBlock() {
@@ -109,6 +115,36 @@ class BlockRulesTest {
       seedSignature = invalid;
       assertThat(findFault()).contains("seed signature");
     }
+  }
+
+  @Test
+  void aGovernanceRecordEndsTheEpochIfAQuorumHasSignedIt() {
+    GovernanceProposal proposal =
+        new GovernanceProposal(1, timestampMs, List.of(), List.of(), 1, epoch.getParameters());
+    Bytes message = proposal.createMessage(epoch.getClusterId());
+    IntFunction<GovernanceRecord> signBy =
+        count ->
+            GovernanceRecord.assemble(
+                epoch,
+                proposal,
+                IntStream.range(0, count)
+                    .boxed()
+                    .collect(
+                        Collectors.toMap(id -> id, id -> cluster.getVoteSigner(id).sign(message))));
+
+    seedSignature =
+        cluster.sign(epoch.getValidators().getLeader(View.FIRST), rules.getSeedStatement());
+    assertThat(findFault()).contains("seed signature");
+
+    record = signBy.apply(6);
+    assertThat(findFault()).isNull();
+
+    record = signBy.apply(5);
+    assertThat(findFault()).contains("has 5 signatures");
+
+    record = signBy.apply(6);
+    timestampMs++;
+    assertThat(findFault()).contains("expired");
   }
 
   @Test
@@ -286,7 +322,7 @@ class BlockRulesTest {
     return new Block(
         cut,
         rules.createCheckpoint(
-            parent, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, null),
+            parent, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, record),
         seedSignature,
         evidence);
   }

@@ -50,6 +50,9 @@ public final class ApiException extends RuntimeException {
           Kind.TIMEOUT, "the log has not answered in time; repeat the same request");
     } catch (ExecutionException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
+      if (cause instanceof IllegalArgumentException invalid) {
+        throw fromFailure(invalid);
+      }
       throw new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

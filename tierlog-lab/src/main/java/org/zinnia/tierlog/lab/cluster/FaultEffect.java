@@ -11,5 +11,6 @@ public enum FaultEffect {
   SLOW_DISK,
   FULL_DISK,
   SKEWED_CLOCK,
+  KEY_ROTATION,
   LYING
 }

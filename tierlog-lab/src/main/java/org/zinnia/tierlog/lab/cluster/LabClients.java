@@ -15,6 +15,7 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.network.Endpoint;
 import org.zinnia.tierlog.lab.network.LinkEmulator;
 import org.zinnia.tierlog.lab.network.LinkFaults;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -56,6 +57,10 @@ public final class LabClients implements AutoCloseable {
     return new LabClients(lab, threadCount);
   }
 
+  public EpochChain getEpochs() {
+    return context.getEpochs();
+  }
+
   public ReceiptVerifier getVerifier() {
     return context.getVerifier();
   }
@@ -74,7 +79,7 @@ public final class LabClients implements AutoCloseable {
   }
 
   /** Returns a builder whose connections are free of emulation and faults. */
-  ClientBuilder configureDirectClient(int member) {
+  public ClientBuilder configureDirectClient(int member) {
     return context.newClient(member, readClientKey(member));
   }
 

@@ -58,11 +58,6 @@ public enum FaultAction {
         .orElse(null);
   }
 
-  /** Returns whether the lab can inject this action. */
-  public boolean isAvailable() {
-    return this != ROTATE_KEY;
-  }
-
   /** Returns the name in schedules and histories. */
   @JsonValue
   @Override

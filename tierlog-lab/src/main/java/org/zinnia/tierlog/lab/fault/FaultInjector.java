@@ -80,6 +80,11 @@ final class FaultInjector {
       case CUT_POWER -> cutPower();
       case CORRUPT_DISK, WIPE_DISK -> damageDisks();
       case ROLLBACK_DISK -> rollBackDisks();
+      case ROTATE_KEY -> {
+        for (int member : localMembers) {
+          KeyRotation.rotateKeys(lab, member);
+        }
+      }
       default -> {
         // Replicas and clients apply the entry themselves.
       }
@@ -125,7 +130,8 @@ final class FaultInjector {
       case SLOW_DISK -> FaultEffect.SLOW_DISK;
       case FILL_DISK -> FaultEffect.FULL_DISK;
       case SKEW_CLOCK -> FaultEffect.SKEWED_CLOCK;
-      default -> throw new IllegalArgumentException("action " + action + " is not available");
+      case ROTATE_KEY -> FaultEffect.KEY_ROTATION;
+      default -> throw new IllegalArgumentException("action " + action + " has no effect");
     };
   }
 

@@ -69,8 +69,8 @@ public final class FaultRunner implements AutoCloseable {
       throws IOException {
     for (Fault fault : schedule.faults()) {
       Checks.checkArgument(
-          fault.action().isAvailable(),
-          "action %s is not available in this version",
+          fault.action() != FaultAction.ROTATE_KEY || !lab.hasSeveralHosts(),
+          "action %s needs a quorum's current keys, and so a lab on one machine",
           fault.action());
       if (fault.selector() instanceof FaultSelector.Members(List<Integer> members)) {
         members.forEach(

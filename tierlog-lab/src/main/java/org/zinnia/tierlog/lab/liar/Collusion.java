@@ -7,9 +7,9 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 
 /**
- * What every liar does for the others. It neither reports nor records evidence, and it keeps a
- * lying leader in office: it never complains about one, and as a candidate it answers a complaint,
- * which ends the sender's sweep, but does not count it.
+ * What every liar does for the others. It neither reports nor records evidence or governance, and
+ * it keeps a lying leader in office: it never complains about one, and as a candidate it answers a
+ * complaint, which ends the sender's sweep, but does not count it.
  */
 final class Collusion extends Behavior {
   private final boolean protectsLeaders;
@@ -40,6 +40,9 @@ final class Collusion extends Behavior {
   private boolean isSuppressed(PeerMessage message) {
     if (message instanceof PeerMessage.EvidenceReport) {
       context.reportDeviation(Deviation.SUPPRESSED_EVIDENCE);
+      return true;
+    }
+    if (message instanceof PeerMessage.GovernanceReport) {
       return true;
     }
     if (message instanceof PeerMessage.Agreement(EngineMessage.ViewConflict _)) {

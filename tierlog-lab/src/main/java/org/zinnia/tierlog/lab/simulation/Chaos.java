@@ -188,7 +188,8 @@ final class Chaos {
       return pickSubset(
           liars, Math.min(liars.size(), Quorums.getFaultTolerance(committees.getLast().getSize())));
     }
-    if (cluster.getSpec().parameters().epochDurationMs() < Duration.ofHours(1).toMillis()) {
+    if (cluster.getSpec().hasGovernance()
+        || cluster.getSpec().parameters().epochDurationMs() < Duration.ofHours(1).toMillis()) {
       return pickSubset(
           cluster.getMachines(), Quorums.getFaultTolerance(committees.getLast().getSize()));
     }

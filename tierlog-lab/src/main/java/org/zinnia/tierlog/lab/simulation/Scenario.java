@@ -35,12 +35,17 @@ public record Scenario(
     boolean leavesReplicasDown,
     LiarPlan liars) {
 
-  /** Values that replace the drawn ones. */
+  /**
+   * Values that replace the drawn ones.
+   *
+   * @param hasGovernance whether the configuration changes at random during the faults
+   */
   public record Overrides(
       @Nullable Integer memberCount,
       @Nullable Integer committeeCount,
-      @Nullable NetworkProfile network) {
-    public static final Overrides NONE = new Overrides(null, null, null);
+      @Nullable NetworkProfile network,
+      boolean hasGovernance) {
+    public static final Overrides NONE = new Overrides(null, null, null, false);
 
     public Overrides {
       if (memberCount != null) {
@@ -83,6 +88,7 @@ public record Scenario(
   private static final int LONG_RUN_PERIOD = 64;
 
   private static final int LONG_RUN_FACTOR = 8;
+  private static final int LATER_MEMBER_COUNT = 3;
 
   public static Scenario draw(long seed, Overrides overrides) {
     RandomGenerator random = new SplittableRandom(seed).split();
@@ -106,7 +112,8 @@ public record Scenario(
     }
     return new Scenario(
         seed,
-        hasSmallWindow ? cluster.withSmallestLaneWindow() : cluster,
+        (hasSmallWindow ? cluster.withSmallestLaneWindow() : cluster)
+            .withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0),
         clientCount,
         isHeavy ? 60 : pickValue(random, List.of(60, 200, 200, 1500)),
         isHeavy ? LARGE_ATTACHMENT_BYTES / (hasSmallWindow ? clientCount : 1) : 0,

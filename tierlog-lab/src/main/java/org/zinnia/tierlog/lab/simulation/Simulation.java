@@ -43,7 +43,7 @@ public final class Simulation {
       cluster.addObserver(new TracePrinter(cluster.getScheduler(), trace));
     }
     invariants.forEach(cluster::addObserver);
-    if (scenario.faultKinds().isEmpty()) {
+    if (scenario.faultKinds().isEmpty() && !scenario.cluster().hasGovernance()) {
       cluster.addObserver(new NoViewChange());
     }
   }
@@ -94,7 +94,13 @@ public final class Simulation {
 
     Chaos chaos = new Chaos(cluster, scenario);
     liars.setLying(true);
+    SimulatedGovernance governance = new SimulatedGovernance(cluster);
+    if (scenario.cluster().hasGovernance()) {
+      cluster.addObserver(governance);
+      governance.runSteps();
+    }
     chaos.runFaults();
+    governance.waitUntilApplied();
     if (!liars.getMembers().isEmpty()) {
       cluster.reportMilestone("healed, except for the liars " + liars.getMembers());
       lyingRecoveryMs = new ProgressResumes(cluster).waitUntilSaved();

@@ -28,7 +28,8 @@ class SimulationTest {
   @Test
   void everyInvariantHoldsWithAHundredMembers() {
     RunResult result =
-        new Simulation(Scenario.draw(3, new Scenario.Overrides(100, 4, null)), null).runScenario();
+        new Simulation(Scenario.draw(3, new Scenario.Overrides(100, 4, null, false)), null)
+            .runScenario();
 
     assertThat(result.failure()).isNull();
   }
@@ -48,7 +49,7 @@ class SimulationTest {
 
   @Test
   void aSummaryDoesNotDependOnTheThreadCount() throws InterruptedException {
-    Scenario.Overrides overrides = new Scenario.Overrides(8, 2, null);
+    Scenario.Overrides overrides = new Scenario.Overrides(8, 2, null, false);
 
     assertThat(new Campaign(overrides, null).runSeeds(1, 8, 3))
         .isEqualTo(new Campaign(overrides, null).runSeeds(1, 8, 1));

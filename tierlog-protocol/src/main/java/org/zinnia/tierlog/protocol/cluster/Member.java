@@ -82,6 +82,21 @@ public record Member(
         name);
   }
 
+  public Member withClientKeys(List<Bytes> keys) {
+    return new Member(
+        name,
+        region,
+        peerAddress,
+        clientAddress,
+        voteKey,
+        possessionProof,
+        replyKey,
+        tlsCertificate,
+        keys,
+        accountCount,
+        openingBalance);
+  }
+
   /** Returns the vote key, the reply key and the TLS certificate. */
   public List<Bytes> listReplicaKeys() {
     return List.of(voteKey, replyKey, tlsCertificate);

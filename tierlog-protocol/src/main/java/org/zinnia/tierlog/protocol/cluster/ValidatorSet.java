@@ -17,6 +17,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
 
 /** The replicas that run one engine, with their leader schedule and keys. Thread-safe. */
 public final class ValidatorSet {
@@ -71,10 +73,17 @@ public final class ValidatorSet {
    */
   private List<Integer> orderFirstCandidates(Epoch epoch, int busyMember) {
     String region = epoch.getParameters().leaderRegion();
+    GovernanceRecord record = epoch.getStartCheckpoint().getGovernanceRecord();
+    // A replica that the record has added or changed is still catching up or reconnecting.
+    List<Integer> changedMembers =
+        record == null
+            ? List.of()
+            : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
 
     return shuffleCandidates(0).stream()
         .sorted(
-            Comparator.<Integer, Boolean>comparing(member -> member == busyMember)
+            Comparator.<Integer, Boolean>comparing(changedMembers::contains)
+                .thenComparing(member -> member == busyMember)
                 .thenComparing(
                     member -> !epoch.getConfiguration().getMember(member).region().equals(region)))
         .toList();

@@ -156,7 +156,7 @@ public final class SigningCluster {
         getVoteSigner(id).getPublicKey(),
         AggregateSignature.NONE.signature(),
         ed25519Key,
-        Bytes.EMPTY,
+        createHash(-2 - id).toBytes(),
         List.of(ed25519Key),
         1,
         0);

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
@@ -89,8 +90,12 @@ public final class Cluster {
     return Collections.unmodifiableList(machines);
   }
 
+  /** Returns the honest machines of the current members. */
   public List<Machine> getHonestMachines() {
-    return machines.stream().filter(Machine::isHonest).toList();
+    Configuration configuration = getLatestEpoch().getConfiguration();
+    return machines.stream()
+        .filter(machine -> machine.isHonest() && configuration.isActive(machine.getMember()))
+        .toList();
   }
 
   public List<SimulatedClient> getClients() {

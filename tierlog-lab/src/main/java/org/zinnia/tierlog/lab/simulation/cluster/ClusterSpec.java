@@ -13,8 +13,8 @@ import org.zinnia.tierlog.storage.StoreOptions;
 /**
  * What a simulated cluster consists of.
  *
- * @param machines one for each member, in member order, and then any twins: further machines with
- *     the keys of a member
+ * @param machines one for each member, in member order, then any of later members, and then any
+ *     twins: further machines with the keys of a member
  */
 public record ClusterSpec(
     int memberCount,
@@ -77,6 +77,20 @@ public record ClusterSpec(
   public ClusterSpec withSyncOptions(SyncOptions options) {
     return new ClusterSpec(
         memberCount, committeeCount, network, parameters, storeOptions, options, machines);
+  }
+
+  /** Adds the machines of {@code count} members that governance may add. */
+  public ClusterSpec withLaterMembers(int count) {
+    ClusterSpec spec = this;
+    for (int member = memberCount; member < memberCount + count; member++) {
+      spec = spec.withMachine(member, new MachineSpec(member, ServerHooks.NONE, true));
+    }
+    return spec;
+  }
+
+  /** Returns whether the cluster has machines for later members, and so runs governance. */
+  public boolean hasGovernance() {
+    return machines.size() > memberCount && machines.get(memberCount).member() == memberCount;
   }
 
   /**

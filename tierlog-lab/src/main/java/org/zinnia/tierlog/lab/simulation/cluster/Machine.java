@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -55,8 +56,17 @@ public final class Machine {
     return Objects.requireNonNull(process, "the replica is not running").getLog();
   }
 
+  /** Passes a record to the replica if it runs, as its client API would. */
+  public void submitGovernance(GovernanceRecord record) {
+    if (process != null) {
+      process.callReplica(replica -> replica.submitGovernance(record));
+    }
+  }
+
+  /** Does nothing if the replica runs, or its member has not been added yet. */
   public void startProcess() {
-    if (process == null) {
+    if (process == null
+        && getMember() < cluster.getLatestEpoch().getConfiguration().memberships().size()) {
       SegmentStore store =
           SegmentStore.open(
               spec.hooks().decorateDisk(disk),

@@ -37,6 +37,7 @@ final class ReplicaProcess implements ReplicaListener {
   private final SegmentStore store;
   private final LogExecutor executor;
   private final Replica replica;
+  private final EpochChain epochs;
 
   /** A monotonic clock has an arbitrary origin, and may be negative. */
   private final long clockOriginMs;
@@ -49,6 +50,7 @@ final class ReplicaProcess implements ReplicaListener {
   private boolean isSyncRequested;
   private boolean isExecuting;
   private boolean isPollQueued;
+  private boolean isDiscoveryQueued;
 
   /** The earliest time for which a timer is set. */
   private long timerMs = Long.MAX_VALUE;
@@ -69,10 +71,14 @@ final class ReplicaProcess implements ReplicaListener {
             store,
             () -> new SettlementLedger(firstEpoch.getGenesis()),
             this::onExecuted);
+    this.epochs = new EpochChain(firstEpoch);
+    if (machine.getMember() >= cluster.getSpec().memberCount()) {
+      copyBoundaries(cluster.getEpochs());
+    }
     this.replica =
         new Replica(
-            new EpochChain(firstEpoch),
-            SimulatedKeys.createReplicaKeys(machine.getMember()),
+            epochs,
+            new SimulatedKeys.AllGenerations(machine.getMember()),
             new ObservedStore(store, machine),
             machine
                 .getHooks()
@@ -111,6 +117,37 @@ final class ReplicaProcess implements ReplicaListener {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  EpochChain getEpochs() {
+    return epochs;
+  }
+
+  /**
+   * Like the server, it asks a random member for boundaries if no block commits for two timeouts
+   * after a refused connection.
+   */
+  void onConnectionRejected() {
+    if (isDiscoveryQueued) {
+      return;
+    }
+    isDiscoveryQueued = true;
+    long height = store.getCommittedHeight();
+    scheduleEvent(
+        2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs(),
+        () -> {
+          isDiscoveryQueued = false;
+          List<Integer> members = epochs.getLatestEpoch().getConfiguration().listActiveMembers();
+          ReplicaProcess source =
+              cluster.getMachines().get(members.get(random.nextInt(members.size()))).getProcess();
+          if (source != null && store.getCommittedHeight() == height) {
+            callReplica(_ -> copyBoundaries(source.epochs));
+          }
+        });
+  }
+
+  private void copyBoundaries(EpochChain source) {
+    epochs.addVerifiedBoundaries(source.getBoundaries(source.getLatestEpoch().getNumber()));
   }
 
   LogStore getLog() {

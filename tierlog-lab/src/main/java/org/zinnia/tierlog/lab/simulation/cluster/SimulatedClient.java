@@ -44,7 +44,7 @@ public final class SimulatedClient {
   private final RandomGenerator random;
   private final Observer observer;
   private final StreamId stream;
-  private final Signer signer;
+
   private final int meanIntervalMs;
   private final Bytes attachment;
 
@@ -80,7 +80,7 @@ public final class SimulatedClient {
     this.random = cluster.getRandom();
     this.observer = observer;
     this.stream = stream;
-    this.signer = SimulatedKeys.createClientSigner(stream.member());
+
     this.meanIntervalMs = meanIntervalMs;
     this.attachment = Bytes.wrap(new byte[attachmentBytes]);
     this.entry = cluster.getMachines().get(stream.member());
@@ -230,13 +230,16 @@ public final class SimulatedClient {
   }
 
   private VerifiedBundle createBundle(int firstSequence, int count) {
-    Epoch epoch = cluster.getEpoch(0);
+    Epoch epoch = cluster.getLatestEpoch();
+    Signer signer = SimulatedKeys.findClientSigner(stream.member(), epoch.getConfiguration());
+    int keyIndex =
+        epoch.getConfiguration().findClientKeyIndex(stream.member(), signer.getPublicKey());
     List<Bytes> instructions =
         IntStream.range(firstSequence, firstSequence + count)
             .mapToObj(this::getInstruction)
             .toList();
     BundleHeader header = Bundle.createHeader(stream, firstSequence, instructions);
     Bytes signature = signer.sign(header.createMessage(epoch.getClusterId()));
-    return VerifiedBundle.verify(Bundle.assemble(header, 0, signature, instructions), epoch);
+    return VerifiedBundle.verify(Bundle.assemble(header, keyIndex, signature, instructions), epoch);
   }
 }

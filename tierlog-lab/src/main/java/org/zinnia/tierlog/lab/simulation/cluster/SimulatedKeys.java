@@ -2,10 +2,13 @@ package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.zinnia.tierlog.core.Keyring;
 import org.zinnia.tierlog.core.ReplicaKeys;
 import org.zinnia.tierlog.lab.simulation.crypto.FakeBlsScheme;
 import org.zinnia.tierlog.lab.simulation.crypto.FakeEd25519Scheme;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -13,7 +16,10 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
-/** The keys and the genesis of a simulated cluster. Each key follows from its member id. */
+/**
+ * The keys and the genesis of a simulated cluster. Each key follows from its member id and its
+ * generation, which is the number of the configuration that introduces it.
+ */
 public final class SimulatedKeys {
   public static final Crypto CRYPTO = new Crypto(new FakeBlsScheme(), new FakeEd25519Scheme());
   static final int ACCOUNT_COUNT = 4;
@@ -22,14 +28,53 @@ public final class SimulatedKeys {
   private SimulatedKeys() {}
 
   public static ReplicaKeys createReplicaKeys(int member) {
+    return createReplicaKeys(member, 0);
+  }
+
+  private static ReplicaKeys createReplicaKeys(int member, long generation) {
     return new ReplicaKeys(
         member,
-        CRYPTO.bls().createSigner(createSecret("vote", member)),
-        CRYPTO.ed25519().createSigner(createSecret("reply", member)));
+        CRYPTO.bls().createSigner(createSecret("vote", member, generation)),
+        CRYPTO.ed25519().createSigner(createSecret("reply", member, generation)));
+  }
+
+  /** Holds a member's replica keys of every generation. */
+  record AllGenerations(int member) implements Keyring {
+    @Override
+    public ReplicaKeys selectKeys(Configuration configuration) {
+      return LongStream.rangeClosed(0, configuration.number())
+          .mapToObj(generation -> createReplicaKeys(member, generation))
+          .filter(
+              keys ->
+                  !configuration.isActive(member)
+                      || keys.voteSigner()
+                          .getPublicKey()
+                          .equals(configuration.getMember(member).voteKey()))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   public static Signer createClientSigner(int member) {
-    return CRYPTO.ed25519().createSigner(createSecret("client", member));
+    return createClientSigner(member, 0);
+  }
+
+  public static Signer createClientSigner(int member, long generation) {
+    return CRYPTO.ed25519().createSigner(createSecret("client", member, generation));
+  }
+
+  /** Returns the member's oldest client key that {@code configuration} lists. */
+  static Signer findClientSigner(int member, Configuration configuration) {
+    return LongStream.rangeClosed(0, configuration.number())
+        .mapToObj(generation -> createClientSigner(member, generation))
+        .filter(signer -> configuration.findClientKeyIndex(member, signer.getPublicKey()) >= 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the member's vote key in {@code configuration}. */
+  public static Signer findVoteSigner(int member, Configuration configuration) {
+    return new AllGenerations(member).selectKeys(configuration).voteSigner();
   }
 
   public static Genesis createGenesis(ClusterSpec spec, long seed) {
@@ -39,28 +84,36 @@ public final class SimulatedKeys {
         spec.committeeCount(),
         spec.parameters(),
         IntStream.range(0, spec.memberCount())
-            .mapToObj(member -> createMember(member, spec.network().getRegion(member)))
+            .mapToObj(member -> createMember(spec, member, 0))
             .toList());
   }
 
-  private static Member createMember(int member, String region) {
-    ReplicaKeys keys = createReplicaKeys(member);
+  /** Describes a member with the replica keys of {@code generation}, and its first client key. */
+  public static Member createMember(ClusterSpec spec, int member, long generation) {
+    return createMember(
+        spec, member, generation, List.of(createClientSigner(member).getPublicKey()));
+  }
+
+  public static Member createMember(
+      ClusterSpec spec, int member, long generation, List<Bytes> clientKeys) {
+    ReplicaKeys keys = createReplicaKeys(member, generation);
     Address address = new Address("simulation.invalid", 1 + member);
     return new Member(
         "member-" + member,
-        region,
+        spec.network().getRegion(member),
         address,
         address,
         keys.voteSigner().getPublicKey(),
-        CRYPTO.bls().provePossession(createSecret("vote", member)),
+        CRYPTO.bls().provePossession(createSecret("vote", member, generation)),
         keys.replySigner().getPublicKey(),
-        createSecret("tls", member),
-        List.of(createClientSigner(member).getPublicKey()),
+        createSecret("tls", member, generation),
+        clientKeys,
         ACCOUNT_COUNT,
         OPENING_BALANCE);
   }
 
-  private static Bytes createSecret(String kind, int member) {
-    return Hash.compute(Bytes.encodeUtf8(kind + member)).toBytes();
+  private static Bytes createSecret(String kind, int member, long generation) {
+    return Hash.compute(Bytes.encodeUtf8(kind + member + (generation == 0 ? "" : "/" + generation)))
+        .toBytes();
   }
 }

@@ -116,22 +116,24 @@ public final class SimulatedNetwork {
       Checks.checkState(
           member != from.getMember(), "a replica sends to itself through the network");
       for (Machine to : Objects.requireNonNull(machinesByMember.get(member), "unknown receiver")) {
-        sendMessage(from, to, inbound, frame.getLength());
+        sendMessage(from, to, inbound, frame);
       }
     }
   }
 
-  private void sendMessage(Machine from, Machine to, InboundMessage message, int byteCount) {
+  private void sendMessage(Machine from, Machine to, InboundMessage message, Bytes frame) {
+    int byteCount = frame.getLength();
     int link = getLink(from, to);
     messageCount++;
     if (blockCounts[link] > 0 || (lossProbability > 0 && random.nextDouble() < lossProbability)) {
       return;
     }
     int connection = getConnection(link, message.getMessage().getTrafficClass());
+    Runnable arrival = PinnedLinks.prepareDelivery(cluster, from, to, frame, message);
     Runnable delivery =
         () -> {
           if (blockCounts[link] == 0) {
-            to.deliverMessage(from.getMember(), message);
+            arrival.run();
           }
         };
     if (uplinks.isEmpty()) {

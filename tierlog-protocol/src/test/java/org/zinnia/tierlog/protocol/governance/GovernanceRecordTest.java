@@ -1,0 +1,253 @@
+package org.zinnia.tierlog.protocol.governance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.CodecAssertions;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
+
+class GovernanceRecordTest {
+  private static final Crypto CRYPTO = Crypto.createNative();
+  private static final int MEMBER_COUNT = 7;
+  private static final long EXPIRY_MS = 1000;
+  private static final Epoch FIRST =
+      Epoch.createFirst(
+          new Genesis(
+              "test",
+              Hash.ZERO,
+              1,
+              Parameters.derive(100, 2, 1),
+              IntStream.range(0, MEMBER_COUNT)
+                  .mapToObj(GovernanceRecordTest::createMember)
+                  .toList()),
+          CRYPTO);
+  private static final List<Integer> QUORUM = List.of(0, 1, 2, 3, 4);
+
+  @Test
+  void aRecordNeedsAQuorumsSignaturesOfItsOwnProposalAndCluster() {
+    GovernanceProposal proposal = createProposal(FIRST, List.of(), List.of(6));
+    GovernanceRecord valid = sign(FIRST, proposal, QUORUM);
+    GovernanceRecord partial = sign(FIRST, proposal, QUORUM.subList(0, 4));
+    Genesis genesis = FIRST.getGenesis();
+    Epoch otherCluster =
+        Epoch.createFirst(
+            new Genesis("other", Hash.ZERO, 1, genesis.parameters(), genesis.members()), CRYPTO);
+
+    assertThat(valid.findFault(FIRST, EXPIRY_MS)).isNull();
+    assertThat(valid.findFault(FIRST, EXPIRY_MS + 1)).contains("expired");
+    assertThat(valid.findFault(otherCluster, 0)).contains("do not match");
+    assertThat(partial.findFault(FIRST, 0)).contains("has 4 signatures, expected at least 5");
+    assertThat(
+            new GovernanceRecord(
+                    proposal,
+                    new AggregateSignature(
+                        valid.signature().signers(), partial.signature().signature()))
+                .findFault(FIRST, 0))
+        .contains("do not match");
+    assertThat(
+            new GovernanceRecord(createProposal(FIRST, List.of(), List.of(5)), valid.signature())
+                .findFault(FIRST, 0))
+        .contains("do not match");
+  }
+
+  @Test
+  void anAppliedRecordCannotBeReplayed() {
+    GovernanceRecord record =
+        sign(
+            FIRST,
+            createProposal(FIRST, List.of(new MemberChange(7, createMember(7))), List.of()),
+            List.of(0, 1, 2, 3, 4, 5));
+
+    assertThat(record.findFault(startNext(FIRST, record, List.of()), 0))
+        .contains("the next one is 2");
+  }
+
+  @Test
+  void aRemovedMemberNeitherVotesNorGetsItsIdBack() {
+    Epoch next = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of(1));
+
+    assertThat(next.getValidators().getMembers()).containsExactly(0, 2, 3, 4, 5, 6, 7);
+    assertThat(next.getCommittees().getFirst().getMembers())
+        .hasSameElementsAs(next.getValidators().getMembers());
+    assertThat(next.getValidators().getCandidates(0).getLast()).isEqualTo(7);
+    assertThat(next.getConfiguration().findClientKey(1, 0)).isNull();
+    assertRejected(
+        next,
+        List.of(new MemberChange(1, createMember(8))),
+        List.of(),
+        "member 1 has been removed");
+    assertRejected(next, List.of(), List.of(1), "member 1 has been removed");
+    assertRejected(
+        next, List.of(new MemberChange(8, createMember(1))), List.of(), "repeats a replica key");
+  }
+
+  @Test
+  void anInvalidProposalIsRejectedWithItsCause() {
+    Member unproven = createMember(7, createMember(8).possessionProof(), 1);
+    List<MemberChange> threeRotations =
+        IntStream.range(0, 3).mapToObj(id -> new MemberChange(id, createMember(10 + id))).toList();
+
+    assertRejected(FIRST, List.of(), List.of(), "changes nothing");
+    assertRejected(
+        FIRST, List.of(new MemberChange(7, unproven)), List.of(), "invalid proof of possession");
+    assertRejected(
+        FIRST,
+        List.of(new MemberChange(8, createMember(8))),
+        List.of(),
+        "member is 8, expected 0 to 6");
+    assertRejected(
+        FIRST, List.of(new MemberChange(1, createMember(2))), List.of(), "repeats a replica key");
+    assertRejected(
+        FIRST,
+        List.of(new MemberChange(1, createMember(7))),
+        List.of(1),
+        "both changed and removed");
+    assertRejected(
+        FIRST,
+        List.of(new MemberChange(1, createMember(1, FIRST.getMember(1).possessionProof(), 2))),
+        List.of(),
+        "cannot change");
+    assertRejected(FIRST, List.of(), List.of(0, 1, 2, 3), "member count is 3");
+    assertRejected(FIRST, List.of(), List.of(2, 2), "distinct ids");
+    assertRejected(FIRST, threeRotations, List.of(), "only 4 replicas keep their keys");
+  }
+
+  @Test
+  void aClientKeyKeepsItsIndexAndANewOneTakesTheLowestFreeIndex() {
+    Epoch epoch = FIRST;
+    for (List<Integer> keys : List.of(List.of(0, 10), List.of(10), List.of(12, 11, 10))) {
+      Member member =
+          epoch
+              .getMember(0)
+              .withClientKeys(keys.stream().map(GovernanceRecordTest::createKey).toList());
+      epoch = apply(epoch, List.of(new MemberChange(0, member)), List.of());
+      assertThat(epoch.getConfiguration().findClientKeyIndex(0, createKey(10))).isOne();
+    }
+
+    assertThat(epoch.getConfiguration().memberships().getFirst().clientKeySlots())
+        .containsExactly(createKey(12), createKey(10), createKey(11));
+  }
+
+  @Test
+  void onlyANewVoteKeyLiftsTheBarOfADoubleSigner() {
+    Epoch barred = startNext(FIRST, null, List.of(5, 6));
+    Member sameVoteKey = FIRST.getMember(5).withClientKeys(List.of(createKey(10)));
+
+    Epoch next =
+        apply(
+            barred,
+            List.of(new MemberChange(5, sameVoteKey), new MemberChange(6, createMember(10))),
+            List.of());
+
+    assertThat(next.getBarredMembers()).containsExactly(5);
+  }
+
+  @Test
+  void aRecordHasOneEncodingOfLimitedSize() {
+    GovernanceRecord record =
+        sign(
+            FIRST,
+            createProposal(FIRST, List.of(new MemberChange(7, createMember(7))), List.of(1)),
+            QUORUM);
+    Member member = createMember(7);
+    Bytes oversized =
+        createProposal(
+                FIRST,
+                IntStream.range(7, 107).mapToObj(id -> new MemberChange(id, member)).toList(),
+                List.of())
+            .toBytes();
+
+    CodecAssertions.assertCanonical(record, GovernanceRecord::decode);
+    assertThatThrownBy(() -> Decoder.decodeAll(oversized, GovernanceProposal::decode))
+        .hasMessageContaining("proposal size in bytes");
+  }
+
+  private static void assertRejected(
+      Epoch epoch, List<MemberChange> changes, List<Integer> removed, String cause) {
+    assertThatThrownBy(() -> createProposal(epoch, changes, removed).verify(epoch))
+        .hasMessageContaining(cause);
+  }
+
+  private static Epoch apply(Epoch epoch, List<MemberChange> changes, List<Integer> removed) {
+    GovernanceRecord record = sign(epoch, createProposal(epoch, changes, removed), QUORUM);
+    assertThat(record.findFault(epoch, 0)).isNull();
+    return startNext(epoch, record, List.of());
+  }
+
+  private static Epoch startNext(
+      Epoch epoch, GovernanceRecord record, List<Integer> doubleSigners) {
+    return epoch.createNext(
+        new Checkpoint(
+            epoch.getNumber(),
+            epoch.getNumber() + 1,
+            0,
+            0,
+            Hash.ZERO,
+            0,
+            Hash.ZERO,
+            new NextEpoch(Hash.ZERO, doubleSigners, record)));
+  }
+
+  private static GovernanceProposal createProposal(
+      Epoch epoch, List<MemberChange> changes, List<Integer> removed) {
+    return new GovernanceProposal(
+        epoch.getConfiguration().number() + 1,
+        EXPIRY_MS,
+        changes,
+        removed,
+        1,
+        epoch.getParameters());
+  }
+
+  private static GovernanceRecord sign(
+      Epoch epoch, GovernanceProposal proposal, List<Integer> signers) {
+    Bytes message = proposal.createMessage(epoch.getClusterId());
+    return GovernanceRecord.assemble(
+        epoch,
+        proposal,
+        signers.stream()
+            .collect(
+                Collectors.toMap(
+                    id -> id, id -> CRYPTO.bls().createSigner(createKey(id)).sign(message))));
+  }
+
+  private static Bytes createKey(int index) {
+    return SigningCluster.createHash(index).toBytes();
+  }
+
+  private static Member createMember(int keyIndex) {
+    return createMember(keyIndex, CRYPTO.bls().provePossession(createKey(keyIndex)), 1);
+  }
+
+  private static Member createMember(int keyIndex, Bytes possessionProof, int accountCount) {
+    Address address = new Address("127.0.0.1", 1000);
+    return new Member(
+        "bank-" + keyIndex,
+        "east",
+        address,
+        address,
+        CRYPTO.bls().createSigner(createKey(keyIndex)).getPublicKey(),
+        possessionProof,
+        createKey(keyIndex),
+        createKey(-1 - keyIndex),
+        List.of(createKey(keyIndex)),
+        accountCount,
+        0);
+  }
+}
