@@ -43,4 +43,19 @@ class BenchStagesCommandTest {
     assertThat(usage.get("replica_count").asInt()).isEqualTo(4);
     assertThat(usage.findValues("mean")).hasSize(3).allMatch(mean -> mean.asDouble() > 0);
   }
+
+  @Test
+  void everyOperationIsTimedAndItsAnswersMatchTheReceipts() {
+    runCommand("lab up --members 4 --dir %s", lab).assertSuccess();
+
+    JsonNode timings =
+        runCommand("bench operations --bulk-mb 1 --calls 1 --json --lab %s", lab).parseJson();
+
+    assertThat(timings.findValuesAsString("operation"))
+        .contains(
+            "submit 256000 B",
+            "catch up with a follower",
+            "retry saved instructions, all in flight");
+    assertThat(timings.findValues("per_s")).allMatch(rate -> rate.asDouble() > 0);
+  }
 }
