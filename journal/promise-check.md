@@ -46,7 +46,8 @@ The README's commands worked; `./tierlog test` was not run in full.
    compiler the collapse did not occur (one run), but the bound was still missed. The first guess, that other
    work on the machine was the cause, was wrong: the lab's own processes had all 6 cores in the third run. Suspected from
    the code, and not measured: the client resends its whole queue to another replica at each stall, without
-   backoff, and every entry replica resends all of it at each change of a lane's leader.
+   backoff, and every entry replica resends all of it at each change of a lane's leader. Both were
+   [confirmed and fixed later](client.md#resends-after-an-outage); cold JVMs on saturated cores still miss the bound.
 2. **Fixed: a new reader accepted an old state.** With `isolate members:3`, `submit --member 3` reported a
    transfer as settled at index 7, and the next `read --member 3 --balance` gave the balance at log size 7.
    A reader asked only its own replica. `connect` now asks three, as it did for writers. If all three lag, the
