@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps rejecting peer input; its log names the sender"
 
+      - alert: TierlogArchiveLag
+        expr: tierlog_archive_pending_segments > 4
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} segments left to archive"
+
       - alert: TierlogDiskFilling
         expr: >-
           tierlog_disk_available_bytes < 0.1 * tierlog_disk_size_bytes

@@ -15,6 +15,7 @@ tests:
       - {series: 'tierlog_lane_suspended{lane="0"}', values: 0x30}
       - {series: tierlog_top_layer_round, values: 0x25 1x5}
       - {series: tierlog_peer_misbehavior_total, values: 0x25 1x5}
+      - {series: tierlog_archive_pending_segments, values: 1x30}
       - {series: tierlog_disk_available_bytes, values: 900-1x30}
       - {series: tierlog_disk_size_bytes, values: 1000x30}
     promql_expr_test:
@@ -33,6 +34,7 @@ tests:
       - {series: 'tierlog_lane_suspended{lane="0"}', values: 1x60}
       - {series: tierlog_top_layer_round, values: 0+1x60}
       - {series: tierlog_peer_misbehavior_total, values: 0+1x60}
+      - {series: tierlog_archive_pending_segments, values: 5x60}
       - {series: tierlog_disk_available_bytes, values: 900-5x60}
       - {series: tierlog_disk_size_bytes, values: 1000x60}
     promql_expr_test:
@@ -47,4 +49,5 @@ tests:
           - {labels: '{alertname="TierlogFrequentViewChanges"}', value: 1}
           - {labels: '{alertname="TierlogExecutionLag"}', value: 1}
           - {labels: '{alertname="TierlogPeerMisbehavior"}', value: 1}
+          - {labels: '{alertname="TierlogArchiveLag"}', value: 1}
           - {labels: '{alertname="TierlogDiskFilling"}', value: 1}

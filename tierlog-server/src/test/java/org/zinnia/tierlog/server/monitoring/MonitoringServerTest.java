@@ -22,6 +22,7 @@ import org.zinnia.tierlog.server.Conditions;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.TestCluster;
+import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 
@@ -83,8 +84,10 @@ class MonitoringServerTest {
     assertThat(fetchPage("/livez")).startsWith("503 the protocol thread has not responded");
   }
 
-  private static ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
-    ReplicaConfig config = cluster.getConfig(member);
+  private ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
+    Path archiveDirectory = Files.createDirectory(directory.resolve("archive-" + member));
+    ReplicaConfig config =
+        cluster.getConfig(member).withArchive(new ArchiveConfig(archiveDirectory, 2));
     DataDirectory.format(config.dataDirectory(), cluster.getEpoch().getGenesis(), member);
     return ReplicaServer.start(config, ServerHooks.NONE);
   }
