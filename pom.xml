@@ -444,6 +444,7 @@
                       </includes>
                       <excludes>
                         <exclude>**/target/**</exclude>
+                        <exclude>**/node_modules/**</exclude>
                       </excludes>
                     </sourceDir>
                   </sourceDirs>

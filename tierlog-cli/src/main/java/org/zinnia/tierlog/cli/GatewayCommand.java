@@ -99,7 +99,7 @@ final class GatewayCommand implements Callable<Integer> {
     GatewaySettings settings = createSettings();
     LineLogHandler.install(logFormat, client.member);
     try (ClientContext context = client.createContext();
-        Gateway gateway = new Gateway(settings, context.getGenesis(), client.newClient(context))) {
+        Gateway gateway = new Gateway(settings, context, client.newClient(context))) {
       Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "shutdown"));
       System.getLogger(GatewayCommand.class.getName())
           .log(Logger.Level.INFO, "ready: HTTP on " + httpAddress + ", gRPC on " + grpcAddress);

@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.zinnia.tierlog.client.ClientBuilder;
+import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.GatewayService;
@@ -18,13 +19,16 @@ import org.zinnia.tierlog.gateway.grpc.GrpcListener;
 import org.zinnia.tierlog.gateway.http.HttpListener;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.RocksKeyTable;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /** A running gateway: its key table, its client, its writer thread and its two listeners. */
 public final class Gateway implements AutoCloseable {
   private static final Logger LOGGER = System.getLogger(Gateway.class.getName());
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Covers a certified timestamp that is ahead of time, and requests that overtake each other. */
+  private static final Duration RETENTION_MARGIN = Duration.ofMinutes(5);
 
   private final Admission admission = new Admission();
 
@@ -40,13 +44,13 @@ public final class Gateway implements AutoCloseable {
    * meanwhile. The data directory and the ports are taken before the streams, so that starting a
    * gateway twice by mistake leaves the first one running.
    */
-  public Gateway(GatewaySettings settings, Genesis genesis, ClientBuilder clientBuilder)
+  public Gateway(GatewaySettings settings, ClientContext context, ClientBuilder clientBuilder)
       throws IOException {
     try {
       RocksKeyTable table =
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
-              genesis.computeClusterId(),
+              context.getGenesis().computeClusterId(),
               settings.streams(),
               settings.retention());
       closeSteps.push(table::close);
@@ -68,11 +72,12 @@ public final class Gateway implements AutoCloseable {
               new SdkLogAccess(client),
               settings.streams(),
               table,
-              settings.retention(),
+              settings.retention().plus(RETENTION_MARGIN),
               writerThread);
       termination = writer.getTermination();
       closeSteps.push(() -> stopWriter(writer, writerThread));
-      Duration linger = Duration.ofMillis(Math.max(1, genesis.parameters().bundleLingerMs()));
+      Parameters parameters = context.getEpochs().getLatestEpoch().getConfiguration().parameters();
+      Duration linger = Duration.ofMillis(Math.max(1, parameters.bundleLingerMs()));
       schedulePeriodically(writer, writerThread, linger, writer::sendPayments);
       schedulePeriodically(writer, writerThread, MAINTENANCE_INTERVAL, writer::runMaintenance);
       admission.open(

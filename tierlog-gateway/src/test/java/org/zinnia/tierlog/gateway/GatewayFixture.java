@@ -33,7 +33,7 @@ final class GatewayFixture implements AutoCloseable {
                 address,
                 address,
                 tls),
-            cluster.getGenesis(),
+            context,
             context.newClient(0, CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(0))));
   }
 

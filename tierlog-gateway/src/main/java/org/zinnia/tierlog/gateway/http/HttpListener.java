@@ -41,6 +41,8 @@ public final class HttpListener implements AutoCloseable {
     server = new Server(threads);
     HttpConfiguration configuration = new HttpConfiguration();
     configuration.setSendServerVersion(false);
+    // The cache takes 100 KiB for each connection, and an overloaded caller opens thousands.
+    configuration.setHeaderCacheSize(0);
     connector =
         new ServerConnector(
             server,

@@ -1,0 +1,165 @@
+// The genesis, governance and committees of docs/formats.md.
+
+import {
+  check,
+  computeSha256,
+  type Decoder,
+  encodeBytes,
+  encodeInt32,
+  encodeInt64,
+  encodeList,
+  encodeString,
+  hashInDomain,
+  parseHex,
+} from "./encoding.js";
+
+const INT32_PARAMETERS = [
+  "round_trip_ms",
+  "lane_interval_ms",
+  "block_interval_ms",
+  "lane_timeout_ms",
+  "block_timeout_ms",
+  "resend_timeout_ms",
+  "bundle_linger_ms",
+  "lane_window_bytes",
+] as const;
+
+export interface Genesis {
+  name: string;
+  seed: string;
+  committee_count: bigint;
+  parameters: Record<(typeof INT32_PARAMETERS)[number] | "epoch_duration_ms", bigint> & {
+    leader_region: string;
+  };
+  members: {
+    name: string;
+    region: string;
+    peer_address: string;
+    client_address: string;
+    vote_key: string;
+    possession_proof: string;
+    reply_key: string;
+    tls_certificate: string;
+    client_keys: string[];
+    account_count: bigint;
+    opening_balance: bigint;
+  }[];
+}
+
+interface Member {
+  region: string;
+  voteKey: Buffer;
+  replyKey: Buffer;
+}
+
+export interface Epoch {
+  clusterId: Buffer;
+  number: bigint;
+  seed: Buffer;
+  committeeCount: number;
+  /** The current members, in ascending order of id. */
+  members: Map<number, Member>;
+}
+
+function encodeAddress(address: string): Buffer {
+  const colon = address.lastIndexOf(":");
+  const port = Number(address.slice(colon + 1));
+  return Buffer.concat([encodeString(address.slice(0, colon)), encodeInt32(port)]);
+}
+
+const encodeMember = (member: Genesis["members"][number]) =>
+  Buffer.concat([
+    encodeString(member.name),
+    encodeString(member.region),
+    encodeAddress(member.peer_address),
+    encodeAddress(member.client_address),
+    parseHex(member.vote_key + member.possession_proof + member.reply_key),
+    encodeBytes(parseHex(member.tls_certificate)),
+    encodeList(member.client_keys.map(parseHex)),
+    encodeInt32(member.account_count),
+    encodeInt64(member.opening_balance),
+  ]);
+
+export function createFirstEpoch(genesis: Genesis): Epoch {
+  const seed = parseHex(genesis.seed);
+  const clusterId = hashInDomain(
+    "genesis",
+    encodeString(genesis.name),
+    seed,
+    encodeInt32(genesis.committee_count),
+    ...INT32_PARAMETERS.map((name) => encodeInt32(genesis.parameters[name])),
+    encodeInt64(genesis.parameters.epoch_duration_ms),
+    encodeString(genesis.parameters.leader_region),
+    encodeList(genesis.members.map(encodeMember)),
+  );
+  const members = genesis.members.map((member) => ({
+    region: member.region,
+    voteKey: parseHex(member.vote_key),
+    replyKey: parseHex(member.reply_key),
+  }));
+  const committeeCount = Number(genesis.committee_count);
+  return { clusterId, number: 0n, seed, committeeCount, members: new Map(members.entries()) };
+}
+
+const readAddress = (decoder: Decoder) => [decoder.readBytes(), decoder.readInt32()];
+
+const readMember = (decoder: Decoder) => ({
+  name: decoder.readBytes().toString(),
+  region: decoder.readBytes().toString(),
+  addresses: [readAddress(decoder), readAddress(decoder)],
+  voteKey: decoder.readFixed(192),
+  possessionProof: decoder.readFixed(96),
+  replyKey: decoder.readFixed(32),
+  tlsCertificate: decoder.readBytes(),
+  clientKeys: decoder.readList(() => decoder.readFixed(32)),
+  accountCount: decoder.readInt32(),
+  openingBalance: decoder.readInt64(),
+});
+
+export const readNextEpoch = (decoder: Decoder) => ({
+  seed: decoder.readHash(),
+  doubleSigners: decoder.readList(decoder.readInt32),
+  record: decoder.readOptional(() => ({
+    configurationNumber: decoder.readInt64(),
+    expiresAtMs: decoder.readInt64(),
+    changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),
+    removedMembers: decoder.readList(decoder.readInt32),
+    committeeCount: decoder.readInt32(),
+    parameters: [INT32_PARAMETERS.map(decoder.readInt32), decoder.readInt64(), decoder.readBytes()],
+    signers: decoder.readBytes(),
+    signature: decoder.readFixed(96),
+  })),
+});
+
+/** `next` must come from a verified boundary, whose quorum has checked the governance record. */
+export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEpoch>): Epoch {
+  const members = new Map([...epoch.members, ...(next.record?.changedMembers ?? [])]);
+  for (const id of next.record?.removedMembers ?? []) {
+    members.delete(id);
+  }
+  return {
+    clusterId: epoch.clusterId,
+    number: epoch.number + 1n,
+    seed: next.seed,
+    committeeCount: next.record?.committeeCount ?? epoch.committeeCount,
+    members: new Map([...members].sort(([first], [second]) => first - second)),
+  };
+}
+
+/** Returns the members of the committee that `memberId` is in, by id. */
+export function findCommittee(epoch: Epoch, memberId: number): Map<number, Member> {
+  const key = hashInDomain("shuffle", epoch.seed, encodeString("committees"));
+  // Flipping the sign bit of each 64-bit word makes the order of bytes that of signed words.
+  const computeRank = (id: number) =>
+    computeSha256(key, encodeInt32(id)).map((byte, i) => (i % 8 === 0 ? byte ^ 0x80 : byte));
+  const shuffled = [...epoch.members].sort(([first], [second]) =>
+    Buffer.compare(computeRank(first), computeRank(second)),
+  );
+  const regions = [...new Set(shuffled.map(([, member]) => member.region))];
+  const grouped = regions.flatMap((region) =>
+    shuffled.filter(([, member]) => member.region === region),
+  );
+  const position = grouped.findIndex(([id]) => id === memberId);
+  check(position >= 0, `${memberId} is not a member in epoch ${epoch.number}`);
+  return new Map(grouped.filter((_, other) => (other - position) % epoch.committeeCount === 0));
+}

@@ -1,0 +1,62 @@
+// Merkle proofs of docs/formats.md: from an instruction to a checkpoint's log root.
+
+import { check, computeSha256, type Decoder } from "./encoding.js";
+
+const INSTRUCTION_LEAF = Buffer.of(0);
+const INNER_NODE = Buffer.of(1);
+const RUN_LEAF = Buffer.of(2);
+
+const readPath = (decoder: Decoder) => ({
+  index: decoder.readInt64(),
+  leafCount: decoder.readInt64(),
+  siblings: decoder.readList(decoder.readHash),
+});
+
+export const readInstructionProof = (decoder: Decoder) => ({
+  instruction: decoder.readBytes(),
+  path: readPath(decoder),
+  run: decoder.readWithEncoding(() => ({
+    member: decoder.readInt32(),
+    stream: decoder.readInt32(),
+    firstSequence: decoder.readInt64(),
+    writerId: decoder.readInt64(),
+    instructionCount: BigInt(decoder.readInt32()),
+    bundleRoot: decoder.readHash(),
+    skippedCount: BigInt(decoder.readInt32()),
+    firstIndex: decoder.readInt64(),
+  })),
+  runPath: readPath(decoder),
+  blockPath: readPath(decoder),
+});
+
+function foldPath(path: ReturnType<typeof readPath>, leaf: Buffer): Buffer {
+  check(path.index >= 0n && path.index < path.leafCount, "a path's index is outside its tree");
+  const siblings = [...path.siblings];
+  let hash = leaf;
+  for (let node = path.index, last = path.leafCount - 1n; last > 0n; node /= 2n, last /= 2n) {
+    const isRightChild = node % 2n === 1n;
+    if (isRightChild || node < last) {
+      const sibling = siblings.shift();
+      check(sibling !== undefined, "a path has too few siblings");
+      hash = computeSha256(INNER_NODE, ...(isRightChild ? [sibling, hash] : [hash, sibling]));
+    }
+  }
+  check(siblings.length === 0, "a path has too many siblings");
+  return hash;
+}
+
+/** Returns what the proof shows, or throws if it does not lead to `logRoot`. */
+export function verifyInstruction(proof: ReturnType<typeof readInstructionProof>, logRoot: Buffer) {
+  const { instruction, path, run } = proof;
+  check(path.leafCount === run.instructionCount, "the path is of a bundle of another size");
+  check(path.index >= run.skippedCount, "the instruction was skipped as a duplicate");
+  const bundleRoot = foldPath(path, computeSha256(INSTRUCTION_LEAF, instruction));
+  check(bundleRoot.equals(run.bundleRoot), "the instruction is not in the bundle");
+  const blockRoot = foldPath(proof.runPath, computeSha256(RUN_LEAF, run.encoding));
+  check(foldPath(proof.blockPath, blockRoot).equals(logRoot), "the bundle is not in the log");
+  return {
+    id: `${run.member}:${run.stream}:${run.firstSequence + path.index}`,
+    index: run.firstIndex + path.index - run.skippedCount,
+    instruction,
+  };
+}

@@ -1,0 +1,39 @@
+// Saves one payment through a gateway, and prints its receipt.
+// Usage: submit.js HOST:PORT IDEMPOTENCY_KEY FROM TO AMOUNT
+
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { Client, credentials } from "@grpc/grpc-js";
+import { loadSync, type ServiceDefinition } from "@grpc/proto-loader";
+import { check } from "./encoding.js";
+
+const PROTO_URL = new URL(
+  "../../../tierlog-gateway/src/main/proto/tierlog/gateway/v1/gateway.proto",
+  import.meta.url,
+);
+
+const [address, idempotencyKey, from, to, amount] = process.argv.slice(2);
+check(
+  address !== undefined && /^[0-9]{1,18}$/.test(amount ?? ""),
+  "usage: submit.js HOST:PORT IDEMPOTENCY_KEY FROM TO AMOUNT",
+);
+const definitions = loadSync(fileURLToPath(PROTO_URL), { longs: String, enums: String });
+const service = definitions["tierlog.gateway.v1.Gateway"] as ServiceDefinition;
+const client = new Client(address, credentials.createInsecure());
+
+function callMethod<Response>(name: string, request: object): Promise<Response> {
+  const method = service[name];
+  check(method !== undefined, `the gateway has no method ${name}`);
+  const { path, requestSerialize, responseDeserialize } = method;
+  return promisify<object | undefined>((callback) =>
+    client.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, callback),
+  )() as Promise<Response>;
+}
+
+const { results } = await callMethod<{ results: { status: string }[] }>("SubmitPayments", {
+  payments: [{ idempotencyKey, from, to, amount }],
+});
+check(results[0]?.status !== "SUBMIT_STATUS_CONFLICT", "the key belongs to another payment");
+const { receiptJson } = await callMethod<{ receiptJson: string }>("GetReceipt", { idempotencyKey });
+process.stdout.write(receiptJson);
+client.close();

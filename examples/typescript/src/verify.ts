@@ -1,0 +1,33 @@
+// Verifies a receipt offline.
+// Usage: verify.js GENESIS_FILE RECEIPT_FILE
+
+import type { Genesis } from "./cluster.js";
+import { check } from "./encoding.js";
+import { type Receipt, readJson, verifyReceipt } from "./receipt.js";
+
+const TRANSFER_HEADER_BYTES = 25;
+
+/** The layout of a transfer is in docs/ledger.md. */
+function describeInstruction(bytes: Buffer): string {
+  if (bytes.length < TRANSFER_HEADER_BYTES || bytes[0] !== 1) {
+    return "is not a transfer";
+  }
+  const formatAccount = (at: number) => `${bytes.readInt32BE(at)}:${bytes.readInt32BE(at + 4)}`;
+  return `transfers ${bytes.readBigInt64BE(17)} from ${formatAccount(1)} to ${formatAccount(9)}`;
+}
+
+try {
+  const [genesisFile, receiptFile] = process.argv.slice(2);
+  check(
+    genesisFile !== undefined && receiptFile !== undefined,
+    "usage: verify.js GENESIS_FILE RECEIPT_FILE",
+  );
+  const { id, index, instruction } = verifyReceipt(
+    readJson(genesisFile) as Genesis,
+    readJson(receiptFile) as Receipt,
+  );
+  console.log(`valid: ${id} at index ${index} ${describeInstruction(instruction)}`);
+} catch (error) {
+  console.log(`invalid: ${error instanceof Error ? error.message : error}`);
+  process.exitCode = 1;
+}
