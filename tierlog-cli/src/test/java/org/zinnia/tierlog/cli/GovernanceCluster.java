@@ -32,6 +32,7 @@ import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
+import org.zinnia.tierlog.server.runtime.LogFormat;
 
 /** Replicas in this JVM, each with a directory of its own, and the commands that govern them. */
 final class GovernanceCluster implements AutoCloseable {
@@ -104,12 +105,23 @@ final class GovernanceCluster implements AutoCloseable {
   }
 
   void startReplica(int member) throws IOException {
-    servers.put(
-        member,
-        ReplicaServer.start(
-            new ReplicaConfig(
-                member, getGenesisFile(), getKeyDirectory(member), getDataDirectory(member)),
-            ServerHooks.NONE));
+    startReplica(member, null);
+  }
+
+  void startReplica(int member, Address bootstrap) throws IOException {
+    ReplicaConfig config =
+        new ReplicaConfig(
+            member,
+            getGenesisFile(),
+            getKeyDirectory(member),
+            getDataDirectory(member),
+            null,
+            null,
+            null,
+            LogFormat.TEXT,
+            null,
+            bootstrap);
+    servers.put(member, ReplicaServer.start(config, ServerHooks.NONE));
   }
 
   void stopReplica(int member) {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -53,9 +54,11 @@ class GovernanceCommandsTest {
     cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
     cluster.startReplica(4);
     cluster.waitUntilActive(4);
-    pay(founder, 0, 4).join();
+
     assertThat(founder.getBalance(new AccountId(4, 0)).join().amount())
-        .isEqualTo(GovernanceCluster.OPENING_BALANCE + 1);
+        .isEqualTo(GovernanceCluster.OPENING_BALANCE);
+    assertThatThrownBy(() -> founder.getBalance(new AccountId(5, 0)).join())
+        .hasRootCauseMessage("member is 5, expected 0 to 4");
     cluster.applyChanges("--remove-member 1 --parameter resend_timeout_ms=1200");
     // The quorum now needs the new member's votes.
     cluster.stopReplica(2);
@@ -95,15 +98,7 @@ class GovernanceCommandsTest {
     Receipt first = pay(client, 0, 1).join();
     for (int member = 0; member < 4; member++) {
       CompletableFuture<Receipt> concurrent = pay(client, 0, 1);
-      cluster.updateMember(
-          member,
-          "--rotate replica"
-              + (member == 2
-                  ? " --peer-address "
-                      + cluster.findFreeAddress()
-                      + " --client-address "
-                      + cluster.findFreeAddress()
-                  : ""));
+      cluster.updateMember(member, "--rotate replica");
       assertThat(concurrent.join().getIndex()).isEqualTo(1 + member);
       cluster.waitUntilActive(member);
     }
@@ -117,6 +112,27 @@ class GovernanceCommandsTest {
     try (ClientContext fresh = createContext()) {
       verifyOffline(first, pay(connect(fresh, 1), 1, 0).join());
     }
+  }
+
+  @Test
+  void onceEveryAddressHasChangedABootstrapAddressLeadsToTheCluster() throws Exception {
+    TierlogClient client = connect(context, 0);
+    Address last = null;
+    for (int member = 0; member < 4; member++) {
+      last = cluster.findFreeAddress();
+      cluster.updateMember(
+          member, "--peer-address " + cluster.findFreeAddress() + " --client-address " + last);
+      assertThat(pay(client, 0, 1).join().getIndex()).isEqualTo(member);
+    }
+    cluster.stopReplica(1);
+    FileTrees.deleteTree(cluster.getDataDirectory(1));
+
+    cluster.startReplica(1, last);
+
+    cluster.waitUntilActive(1);
+    assertThat(cluster.runGovernance("show", "").err()).contains("pass --bootstrap");
+    assertThat(cluster.runGovernance("show", "--bootstrap " + last).assertSuccess().out())
+        .contains("configuration 4");
   }
 
   @Test

@@ -157,8 +157,7 @@ public final class TierlogClient implements AutoCloseable {
    * replicas did not have it, and it may still be ordered later.
    */
   public CompletableFuture<Optional<Receipt>> lookUp(InstructionId id) {
-    checkMember("member", id.member());
-    return runOnLoop(() -> reader.lookUp(id));
+    return runForMember(id.member(), () -> reader.lookUp(id));
   }
 
   /**
@@ -195,15 +194,18 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Returns a certified balance that reflects every receipt and read that this client has had. */
   public CompletableFuture<Balance> getBalance(AccountId account) {
-    checkMember("member of the account", account.member());
-    int accountCount = cluster.getConfiguration().getMember(account.member()).accountCount();
-    Checks.checkArgument(
-        account.index() < accountCount,
-        "account %s does not exist: member %d has %d accounts",
-        account,
+    return runForMember(
         account.member(),
-        accountCount);
-    return runOnLoop(() -> reader.getBalance(account));
+        () -> {
+          int accountCount = cluster.getConfiguration().getMember(account.member()).accountCount();
+          Checks.checkArgument(
+              account.index() < accountCount,
+              "account %s does not exist: member %d has %d accounts",
+              account,
+              account.member(),
+              accountCount);
+          return reader.getBalance(account);
+        });
   }
 
   /**
@@ -288,6 +290,25 @@ public final class TierlogClient implements AutoCloseable {
                   .filter(Objects::nonNull)
                   .forEach(Submitter::close);
             });
+  }
+
+  /**
+   * An unknown member may have joined since the last answer, so fresh certificates are fetched
+   * before it is rejected.
+   */
+  private <T> CompletableFuture<T> runForMember(
+      int member, Supplier<CompletableFuture<T>> operation) {
+    return runOnLoop(
+        () ->
+            member < cluster.getConfiguration().memberships().size()
+                ? operation.get()
+                : reader
+                    .getNextSequences(List.of())
+                    .thenCompose(
+                        _ -> {
+                          checkMember("member", member);
+                          return operation.get();
+                        }));
   }
 
   private void checkMember(String name, int member) {

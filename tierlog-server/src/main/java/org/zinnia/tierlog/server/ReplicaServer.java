@@ -15,6 +15,7 @@ import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.sync.SyncOptions;
+import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -85,6 +86,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
       SegmentStore store = addResource(openStore(disk, firstEpoch, config.member()));
       epochs.addVerifiedBoundaries(store.getBoundaries());
+      Address bootstrap = config.bootstrapAddress();
+      if (bootstrap != null && !BoundaryFetcher.fetchBoundaries(epochs, bootstrap)) {
+        LOGGER.log(
+            Level.WARNING, "no replica of this cluster answers on bootstrap_address " + bootstrap);
+      }
       // The disk of a new member, or a replaced one, lacks the record that names its keys.
       BoundaryFetcher.fetchUntil(
           epochs, known -> known.isRemoved(self) || keyring.findCredentials(known).isPresent());

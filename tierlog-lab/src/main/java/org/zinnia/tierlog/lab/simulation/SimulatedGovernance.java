@@ -5,12 +5,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
-import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
-import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.ConfigurationIsEnforced;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -21,15 +19,13 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.governance.MemberChange;
-import org.zinnia.tierlog.protocol.log.BundleSummary;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /**
  * Changes the configuration at random, one record at a time, and also submits records that no block
  * may take. The membership never gets smaller than in the genesis, nor the committees, so the run's
  * faulty machines stay within their bound.
  */
-final class SimulatedGovernance implements Invariant {
+final class SimulatedGovernance {
   private static final int STEP_MS = 200;
   private static final int MEAN_STEPS_PER_RECORD = 5;
   private static final int TIMEOUT_IN_BOUNDS = 6;
@@ -49,8 +45,12 @@ final class SimulatedGovernance implements Invariant {
     this.startedMemberCount = cluster.getSpec().memberCount();
   }
 
-  /** Runs a step now and after each {@link #STEP_MS}. */
-  void runSteps() {
+  void start() {
+    cluster.addObserver(new ConfigurationIsEnforced(cluster, signedRecords));
+    runSteps();
+  }
+
+  private void runSteps() {
     Epoch epoch = cluster.getLatestEpoch();
     while (startedMemberCount < epoch.getConfiguration().memberships().size()) {
       cluster.getMachines().get(startedMemberCount++).startProcess();
@@ -72,33 +72,10 @@ final class SimulatedGovernance implements Invariant {
     isProposing = false;
     long timeoutMs = TIMEOUT_IN_BOUNDS * ProgressResumes.getBoundMs(cluster.getSpec().parameters());
     if (!cluster.getScheduler().runUntil(() -> !isPending(), timeoutMs)) {
-      throw createViolation(
-          "stuck: record %d is not in effect after %d ms", signedRecords.size(), timeoutMs);
+      throw new ProgressResumes(cluster)
+          .createViolation(
+              "stuck: record %d is not in effect after %d ms", signedRecords.size(), timeoutMs);
     }
-  }
-
-  /**
-   * A block records only what a quorum has signed for its configuration, and orders only bundles
-   * that this authorises.
-   */
-  @Override
-  public void onCommitted(Machine machine, BlockContents contents) {
-    Checkpoint checkpoint = contents.block().getCheckpoint();
-    Epoch epoch = cluster.getEpoch(checkpoint.epoch());
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    if (record != null && signedRecords.indexOf(record) != epoch.getConfiguration().number()) {
-      throw createViolation(
-          "%s commits a record that no quorum has signed for configuration %d",
-          machine, epoch.getConfiguration().number());
-    }
-    contents.forEachRun(
-        (run, bundle) -> {
-          String fault = BundleSummary.compute(bundle).findFault(epoch);
-          if (fault != null) {
-            throw createViolation(
-                "%s commits %s in epoch %d: %s", machine, run, epoch.getNumber(), fault);
-          }
-        });
   }
 
   private boolean isPending() {

@@ -96,8 +96,7 @@ public final class Simulation {
     liars.setLying(true);
     SimulatedGovernance governance = new SimulatedGovernance(cluster);
     if (scenario.cluster().hasGovernance()) {
-      cluster.addObserver(governance);
-      governance.runSteps();
+      governance.start();
     }
     chaos.runFaults();
     governance.waitUntilApplied();

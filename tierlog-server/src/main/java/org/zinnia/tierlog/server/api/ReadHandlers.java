@@ -149,13 +149,13 @@ final class ReadHandlers {
       while (!responses.isReady()) {
         readySignals.acquire();
       }
+      scope.restartDeadline();
+      OrderCertificate order = scope.awaitCertificate(minHeight, minIndex);
       if (!isAuthorized.getAsBoolean()) {
         throw Status.UNAUTHENTICATED
             .withDescription("the call's client key has been revoked")
             .asException();
       }
-      scope.restartDeadline();
-      OrderCertificate order = scope.awaitCertificate(minHeight, minIndex);
       Checkpoint checkpoint = order.checkpoint();
       long firstIndex = nextIndex;
       EncodedRange range =

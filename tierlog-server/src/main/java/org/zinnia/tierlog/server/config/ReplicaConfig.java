@@ -30,6 +30,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param clientListenAddress null to listen on the member's client address in the genesis
  * @param monitoringListenAddress null to serve no metrics and no health checks
  * @param archive null to keep the whole log in the data directory
+ * @param bootstrapAddress a replica's client address to fetch the epoch boundaries from at each
+ *     start, or null
  */
 public record ReplicaConfig(
     int member,
@@ -40,7 +42,8 @@ public record ReplicaConfig(
     @Nullable Address clientListenAddress,
     @Nullable Address monitoringListenAddress,
     LogFormat logFormat,
-    @Nullable ArchiveConfig archive) {
+    @Nullable ArchiveConfig archive,
+    @Nullable Address bootstrapAddress) {
   private static final String MEMBER = "member";
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
@@ -48,6 +51,7 @@ public record ReplicaConfig(
   private static final String PEER_LISTEN_ADDRESS = "peer_listen_address";
   private static final String CLIENT_LISTEN_ADDRESS = "client_listen_address";
   private static final String MONITORING_LISTEN_ADDRESS = "monitoring_listen_address";
+  private static final String BOOTSTRAP_ADDRESS = "bootstrap_address";
   private static final String LOG_FORMAT = "log_format";
   private static final List<String> KEYS =
       List.of(
@@ -58,6 +62,7 @@ public record ReplicaConfig(
           PEER_LISTEN_ADDRESS,
           CLIENT_LISTEN_ADDRESS,
           MONITORING_LISTEN_ADDRESS,
+          BOOTSTRAP_ADDRESS,
           LOG_FORMAT,
           ArchiveConfig.DIRECTORY_KEY,
           ArchiveConfig.LOCAL_SEGMENTS_KEY);
@@ -70,7 +75,17 @@ public record ReplicaConfig(
 
   /** Creates a config that listens on the member's addresses in the genesis. */
   public ReplicaConfig(int member, Path genesisFile, Path keyDirectory, Path dataDirectory) {
-    this(member, genesisFile, keyDirectory, dataDirectory, null, null, null, LogFormat.TEXT, null);
+    this(
+        member,
+        genesisFile,
+        keyDirectory,
+        dataDirectory,
+        null,
+        null,
+        null,
+        LogFormat.TEXT,
+        null,
+        null);
   }
 
   public ReplicaConfig withListenAddresses(
@@ -84,7 +99,8 @@ public record ReplicaConfig(
         client,
         monitoring,
         logFormat,
-        archive);
+        archive,
+        bootstrapAddress);
   }
 
   public ReplicaConfig withArchive(ArchiveConfig newArchive) {
@@ -97,7 +113,8 @@ public record ReplicaConfig(
         clientListenAddress,
         monitoringListenAddress,
         logFormat,
-        newArchive);
+        newArchive,
+        bootstrapAddress);
   }
 
   /** Returns the data directory together with its archive. */
@@ -147,6 +164,7 @@ public record ReplicaConfig(
     putOptional(table, PEER_LISTEN_ADDRESS, peerListenAddress);
     putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
+    putOptional(table, BOOTSTRAP_ADDRESS, bootstrapAddress);
     if (archive != null) {
       table
           .put(ArchiveConfig.DIRECTORY_KEY, archive.directory().toString())
@@ -181,7 +199,8 @@ public record ReplicaConfig(
         findValue(table, CLIENT_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, MONITORING_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, LOG_FORMAT, LogFormat::parse).orElse(LogFormat.TEXT),
-        parseArchive(table, file));
+        parseArchive(table, file),
+        findValue(table, BOOTSTRAP_ADDRESS, Address::parse).orElse(null));
   }
 
   private static @Nullable ArchiveConfig parseArchive(JsonNode table, Path file) {

@@ -16,14 +16,27 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
+import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
+import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.NextEpoch;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 @Timeout(60)
 class ApiAccessTest {
@@ -67,6 +80,74 @@ class ApiAccessTest {
                   cause,
                   () -> ApiFixture.attachToken(stub, token).readRange(RANGE)));
     }
+  }
+
+  @Test
+  void boundariesNeedNeitherATokenNorAnActiveReplica() throws IOException {
+    try (ApiFixture api = new ApiFixture(ApiLimits.DEFAULT)) {
+      api.isActive = false;
+
+      assertThat(
+              LogGrpc.newBlockingStub(api.channel)
+                  .getBoundaries(GetBoundariesRequest.getDefaultInstance())
+                  .getOrderCertificatesList())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void revokingAKeyEndsItsFollower() throws IOException {
+    try (ApiFixture api = new ApiFixture(ApiLimits.DEFAULT)) {
+      OrderCertificate order = api.commitBlock().getOrderCertificate();
+      Iterator<RangeResponse> responses =
+          api.createBlockingStub(CLIENT).follow(FollowRequest.getDefaultInstance());
+      responses.next();
+      Checkpoint boundary =
+          new Checkpoint(
+              0,
+              1,
+              0,
+              0,
+              Hash.ZERO,
+              0,
+              Hash.ZERO,
+              new NextEpoch(Hash.ZERO, List.of(), createUnsignedRevocation()));
+
+      api.epochs.addVerifiedBoundaries(
+          List.of(new OrderCertificate(boundary, Hash.ZERO, order.certificate())));
+      api.commitBlock();
+
+      assertFailsWith(Code.UNAUTHENTICATED, "has been revoked", responses::next);
+    }
+  }
+
+  @Test
+  void aMalformedOrUnsignedGovernanceRecordDoesNotReachTheReplica() throws IOException {
+    try (ApiFixture api = new ApiFixture(ApiLimits.DEFAULT)) {
+      LogGrpc.LogBlockingStub stub = api.createBlockingStub(CLIENT);
+      SubmitGovernanceRequest unsigned =
+          SubmitGovernanceRequest.newBuilder()
+              .setRecord(WireBytes.encodeField(createUnsignedRevocation()))
+              .build();
+
+      assertFailsWith(
+          Code.INVALID_ARGUMENT,
+          "malformed record",
+          () -> stub.submitGovernance(SubmitGovernanceRequest.getDefaultInstance()));
+      assertFailsWith(
+          Code.FAILED_PRECONDITION, "has 0 signatures", () -> stub.submitGovernance(unsigned));
+    }
+  }
+
+  private static GovernanceRecord createUnsignedRevocation() {
+    Epoch epoch = ApiFixture.CLUSTER.getEpoch();
+    MemberChange change =
+        new MemberChange(
+            CLIENT, epoch.getMember(CLIENT).withClientKeys(epoch.getMember(0).clientKeys()));
+    return new GovernanceRecord(
+        new GovernanceProposal(
+            1, Limits.MAX_COUNTER, List.of(change), List.of(), 1, epoch.getParameters()),
+        AggregateSignature.NONE);
   }
 
   @Test

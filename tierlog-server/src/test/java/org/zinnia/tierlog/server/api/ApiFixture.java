@@ -68,6 +68,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   /** Small enough that a follower that stops reading blocks within one response. */
   private static final int FLOW_CONTROL_WINDOW_BYTES = 64 << 10;
 
+  final EpochChain epochs = new EpochChain(CLUSTER.getEpoch());
   final MemoryDisk disk = new MemoryDisk();
   final ScriptedLog log = new ScriptedLog(CLUSTER.getEpoch(), disk);
   final BlockingQueue<VerifiedBundle> admittedBundles = new LinkedBlockingQueue<>();
@@ -93,9 +94,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     Genesis genesis = CLUSTER.getGenesis();
     executor =
         new BlockExecutor(genesis, 0, store, store, new SettlementLedger(genesis), summaries::add);
-    service =
-        new LogService(
-            new EpochChain(CLUSTER.getEpoch()), 0, this, store, store, this::executeRead, limits);
+    service = new LogService(epochs, 0, this, store, store, this::executeRead, limits);
     InetAddress loopback = InetAddress.getLoopbackAddress();
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))

@@ -66,7 +66,8 @@ class ReplicaConfigTest {
             new Address("node7", 7001),
             new Address("127.0.0.1", 7002),
             LogFormat.JSON,
-            new ArchiveConfig(unusual, 5));
+            new ArchiveConfig(unusual, 5),
+            new Address("node3", 7001));
     config.write(directory.resolve("replica.toml"));
 
     assertThat(ReplicaConfig.read(directory.resolve("replica.toml"))).isEqualTo(config);

@@ -1,0 +1,56 @@
+package org.zinnia.tierlog.lab.simulation.invariant;
+
+import java.util.List;
+import org.zinnia.tierlog.core.port.BlockContents;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+
+/**
+ * A block records only what a quorum has signed for its configuration, and orders only bundles that
+ * a current client key has signed.
+ */
+public final class ConfigurationIsEnforced implements Invariant {
+  private final Cluster cluster;
+  private final List<GovernanceRecord> signedRecords;
+
+  /**
+   * Follows {@code signedRecords}, a growing list that is indexed by the configuration that each
+   * record changes.
+   */
+  public ConfigurationIsEnforced(Cluster cluster, List<GovernanceRecord> signedRecords) {
+    this.cluster = cluster;
+    this.signedRecords = signedRecords;
+  }
+
+  @Override
+  public void onCommitted(Machine machine, BlockContents contents) {
+    Checkpoint checkpoint = contents.block().getCheckpoint();
+    Epoch epoch = cluster.getEpoch(checkpoint.epoch());
+    long number = epoch.getConfiguration().number();
+    GovernanceRecord record = checkpoint.getGovernanceRecord();
+    if (record != null && signedRecords.indexOf(record) != number) {
+      throw createViolation(
+          "%s commits a record that no quorum has signed for configuration %d", machine, number);
+    }
+    contents.forEachRun(
+        (run, bundle) -> {
+          int member = bundle.getStream().member();
+          Bytes message = run.bundle().createMessage(epoch.getClusterId());
+          if (!epoch.getConfiguration().isActive(member)
+              || epoch.getMember(member).clientKeys().stream()
+                  .noneMatch(
+                      key ->
+                          epoch
+                              .getCrypto()
+                              .ed25519()
+                              .verify(key, message, bundle.getSignature()))) {
+            throw createViolation(
+                "%s commits %s, which no key of configuration %d has signed", machine, run, number);
+          }
+        });
+  }
+}
