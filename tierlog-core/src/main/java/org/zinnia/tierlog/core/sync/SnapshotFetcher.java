@@ -34,11 +34,18 @@ public final class SnapshotFetcher {
   /** Each span costs files and memory permanently. Beyond this many, the replica only replays. */
   private static final int MAX_SPANS = 1024;
 
+  /**
+   * An installed snapshot discards what replay has fetched, so replay gets this long to close the
+   * rest of the lag.
+   */
+  private static final int REPLAY_TIMEOUTS = 4;
+
   private final LogStore store;
   private final StateTransfer states;
   private final SyncOptions options;
   private final SourceRotation sources;
   private final Deadline laterEpochExpiry;
+  private final Deadline replayEnd;
 
   /**
    * Verified boundaries that lead to {@link #verifiedEpoch} from an epoch that the replica has
@@ -59,6 +66,7 @@ public final class SnapshotFetcher {
     this.options = options;
     this.sources = new SourceRotation(context);
     this.laterEpochExpiry = context.createDeadline();
+    this.replayEnd = context.createDeadline();
     this.verifiedEpoch = context.epochs().getEpoch(0);
   }
 
@@ -80,7 +88,7 @@ public final class SnapshotFetcher {
         && laterEpochExpiry.hasExpired()) {
       return;
     }
-    if (!sources.isReady()) {
+    if (!replayEnd.hasExpired() || !sources.isReady()) {
       return;
     }
     if (download != null) {
@@ -149,6 +157,7 @@ public final class SnapshotFetcher {
       CertifiedSnapshot snapshot = verifySnapshot(current.manifest(), current.bytes().toBytes());
       sources.acceptAnswer();
       laterEpochExpiry.expire();
+      replayEnd.restart((long) REPLAY_TIMEOUTS * verifiedEpoch.getParameters().blockTimeoutMs());
       return snapshot;
     } catch (DecodeException | IllegalArgumentException e) {
       sources.rejectSource(

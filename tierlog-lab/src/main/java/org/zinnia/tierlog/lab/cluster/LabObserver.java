@@ -10,9 +10,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
 
 /** Combines the replicas' own views into the status and the roles of a lab. */
 public final class LabObserver {
@@ -20,6 +23,7 @@ public final class LabObserver {
   private static final int REFERENCE_REPLICA_COUNT = 5;
 
   private final LabDirectory lab;
+  private @Nullable EpochChain epochs;
 
   public LabObserver(LabDirectory lab) {
     this.lab = lab;
@@ -123,9 +127,23 @@ public final class LabObserver {
   }
 
   private List<List<Integer>> assignCommittees(ReplicaReport report) {
-    Genesis genesis = lab.getGenesis();
-    return CommitteeAssignment.assignCommittees(
-        Configuration.createFirst(genesis), report.epochSeed());
+    Configuration configuration =
+        report.epoch() == 0
+            ? Configuration.createFirst(lab.getGenesis())
+            : fetchConfiguration(report.epoch());
+    return CommitteeAssignment.assignCommittees(configuration, report.epochSeed());
+  }
+
+  /**
+   * Returns the latest known configuration if no replica shows the boundaries up to {@code epoch}.
+   */
+  private synchronized Configuration fetchConfiguration(long epoch) {
+    if (epochs == null) {
+      epochs = new EpochChain(Epoch.createFirst(lab.getGenesis(), Crypto.createNative()));
+    }
+    EpochChain chain = epochs;
+    BoundaryFetcher.fetchUntil(chain, _ -> chain.getLatestEpoch().getNumber() >= epoch);
+    return chain.getEpoch(Math.min(epoch, chain.getLatestEpoch().getNumber())).getConfiguration();
   }
 
   private static LabStatus.Replica describeReplica(
