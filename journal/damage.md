@@ -31,6 +31,13 @@ Compared on paper; only the last was built.
 - **A request names its first batch by hash.** Otherwise two replicas that have each lost a block's commit
   record, and a different batch of it, wait for each other.
 
+## Measured
+
+One run: 8 real replicas in 2 committees on one busy machine, 500 instructions/s for 45 s with 2 readers,
+and `corrupt_disk all` at 12 s. Each log had 15 or 16 holes, the first between heights 17 and 43. All 22,552
+instructions were saved, `check history` passed, and the three dumps compared were equal. The longest gap
+between receipts was 5.1 s, of which the fault itself took 3.0 s.
+
 ## What the tests found
 
 `DamagedDisksTest` leaves each block and each batch on exactly one replica, and separately flips random

@@ -5,6 +5,8 @@ Other builds ran at the same time (load average 9 to 33), so the ranges are wide
 
 ## Buffered, direct or preallocated writes
 
+[Direct writes](direct-writes.md) later reversed this choice.
+
 The store must carry 48 MB/s now and 400 MB/s later, at 30 syncs a second, and execution reads every
 batch back about a second later. A throwaway Java probe wrote groups in 256 KiB calls, synced each,
 and then read the file. Three alternating runs:

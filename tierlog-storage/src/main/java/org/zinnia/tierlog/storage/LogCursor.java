@@ -55,9 +55,9 @@ public final class LogCursor implements BlockSource {
     this.clusterId = clusterId;
     Checks.checkArgument(!bounds.segmentStarts().isEmpty(), "%s holds no log", disk);
     long lastStart = bounds.segmentStarts().getLast();
-    // An archive has no watermark, and all of it is synced.
+    // An archive has no watermark. It must end with a sealed segment, or it is reported as damaged.
     this.endPosition =
-        disk.hasFile(SyncWatermark.FILE_NAME)
+        bounds.watermark() != null
             ? bounds.syncedPosition()
             : Positions.getNextSegmentStart(lastStart);
     IndexCheckpoint checkpoint = bounds.checkpoint();

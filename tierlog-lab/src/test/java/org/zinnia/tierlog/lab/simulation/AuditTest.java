@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,13 +19,19 @@ import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.LogCursor;
@@ -171,6 +178,67 @@ class AuditTest {
     AuditReport report = createAuditor(other).auditLog(createCursor(DISKS.getFirst()), _ -> {});
 
     assertThat(Objects.requireNonNull(report.violation()).cause()).contains("gives another state");
+  }
+
+  @Test
+  void followsChangesOfMembersKeysAndCommitteesFromTheGenesis() {
+    Cluster cluster =
+        new Cluster(ClusterSpec.create(8, 2, NetworkProfile.LOCAL).withLaterMembers(2), 1);
+    cluster.getMachines().subList(0, 8).forEach(Machine::startProcess);
+    cluster.addClient(new StreamId(0, 0), 60, 0);
+    new SimulatedGovernance(cluster).runSteps();
+    BooleanSupplier hasChanged =
+        () -> {
+          Configuration latest = cluster.getLatestEpoch().getConfiguration();
+          return latest.number() >= 12
+              && latest.listActiveMembers().size() < latest.memberships().size();
+        };
+    assertThat(cluster.getScheduler().runUntil(hasChanged, SnapshotCluster.TIMEOUT_MS)).isTrue();
+    long epoch = cluster.getLatestEpoch().getNumber();
+    cluster.getScheduler().runFor(2000);
+    Epoch first = cluster.getEpoch(0);
+    List<MemoryDisk> disks = new ArrayList<>();
+    cluster.getMachines().getFirst().damageDisk(disks::add);
+
+    AuditReport report =
+        new Auditor(first, new SettlementLedger(first.getGenesis()), List::stream)
+            .auditLog(new LogCursor(disks.getFirst(), first.getClusterId()), _ -> {});
+
+    assertThat(report.violation()).isNull();
+    assertThat(report.verified().epoch()).isGreaterThanOrEqualTo(epoch);
+  }
+
+  @Test
+  void passesOnceTheReplicaHasRepairedItsDamage() {
+    SnapshotCluster run = new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 1 << 20), 2);
+    run.commitBlocks(12);
+    Machine machine = run.getMachine(3);
+    long position =
+        machine
+            .getLog()
+            .readBlock(machine.getLog().findHeightByIndex(3).orElseThrow())
+            .batches()
+            .getFirst()
+            .position();
+    List<MemoryDisk> disks = new ArrayList<>();
+    machine.damageDisk(
+        disk -> {
+          disk.flipByte("%08x.log".formatted(position >>> 32), position & 0xffff_ffffL);
+          disk.deleteFile("index-checkpoint");
+          disks.add(disk);
+        });
+    machine.startProcess();
+    run.checkEquivalence(machine, run.getMachine(0));
+    Epoch first = run.cluster.getEpoch(0);
+    LogCursor cursor = new LogCursor(disks.getFirst(), first.getClusterId());
+
+    AuditReport report =
+        new Auditor(first, new SettlementLedger(first.getGenesis()), List::stream)
+            .auditLog(cursor, _ -> {});
+
+    assertThat(report.violation()).isNull();
+    assertThat(report.verified().height()).isGreaterThan(12);
+    assertThat(cursor.getNewDamage()).isEmpty();
   }
 
   private static Bytes removeBody(Bytes batch) {

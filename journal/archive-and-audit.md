@@ -1,0 +1,41 @@
+# Archive and audit
+
+## Where the archive goes
+
+Compared on paper; only the last was built.
+
+| Option | Against |
+|---|---|
+| A format of its own, with blocks in height order | A second reader for every read path, and positions in commit records would need translating |
+| A second store that follows the first | Indexes twice, and its own recovery |
+| Move sealed segments unchanged, behind the `Disk` interface | The archive carries dead records, and belongs to one replica's log |
+
+Replay, the scrub, repairs and all reads worked on archived segments without a change.
+
+- **A missing archive must not look like damage.** The store would rebuild, and download terabytes again,
+  because a volume was not mounted. Hence the `archive-ID` file, the refusal to start, and never creating
+  the configured directory.
+- **The id is in the file's name,** so no damaged byte can lose it.
+- **The copy is written with direct I/O,** or reading it back would verify the page cache.
+- The archive thread cost 0.08 core in a run of 40 s and 0.16 in one of 600 s. It reads each byte three
+  times through the page cache. Direct reads were not tried.
+
+## What the audit trusts
+
+- It could have used the store's read-only view, but that keeps every index in memory when there is no
+  checkpoint, as in an archive, and would trust the replica's runs. It walks the segments instead, and
+  searches forward for the next height, so each span or repair costs one more pass.
+- The client's range reads prove the log root, but carry no empty blocks, cuts or dropped bundles, so they
+  cannot show that sequencing left nothing out. `ReadBlocks` was added for that.
+- **Naming an index.** A record's checksum names only a batch, of up to 10,000 instructions. The audit
+  therefore takes a batch that fails its checksum anyway, and the first bad client signature names the bundle.
+  Single instructions cannot be told apart, since only each bundle's root is stored.
+
+## Measured
+
+The figures are in [docs/archive.md](../docs/archive.md#performance) and [docs/audit.md](../docs/audit.md#performance).
+The first audit of the long run failed, correctly: the data directory had been copied with hard links, so its
+`synced` file had moved on to a segment that the copy lacked.
+
+The long run also showed what runs of 20 s hide: about 10 MB were promoted in each young collection, and a
+full collection stopped the replica for 414 ms after five minutes.
