@@ -69,7 +69,8 @@ public final class Archiver {
   }
 
   /**
-   * Returns how many sealed segments had no verified copy when the last transfer started or ended.
+   * Returns how many sealed segments had no copy when the last transfer started or ended. Copies
+   * that a restart compares again do not count.
    */
   public int getPendingSegmentCount() {
     return pendingSegmentCount;
@@ -125,7 +126,13 @@ public final class Archiver {
     if (pending.isEmpty()) {
       return false;
     }
-    transfer = new Transfer(local, disk.prepareArchive(), pending.getFirst());
+    Disk archive = disk.prepareArchive();
+    pendingSegmentCount =
+        (int)
+            pending.stream()
+                .filter(start -> !archive.hasFile(Positions.getFileName(start)))
+                .count();
+    transfer = new Transfer(local, archive, pending.getFirst());
     return true;
   }
 

@@ -101,6 +101,21 @@ class ArchiveTest {
   }
 
   @Test
+  void countsOnlySegmentsWithoutACopyAsPending() {
+    appendSegments();
+    Archiver first = createArchiver(local, archive);
+    first.runStep();
+    assertThat(first.getPendingSegmentCount())
+        .isEqualTo(Positions.listSegmentStarts(local).size() - 1);
+    runUntilIdle(first);
+
+    Archiver restarted = createArchiver(local, archive);
+
+    assertThat(restarted.runStep()).isTrue();
+    assertThat(restarted.getPendingSegmentCount()).isZero();
+  }
+
+  @Test
   void keepsADifferentEarlierCopyUnderAnotherName() {
     appendSegments();
     String name = Positions.getFileName(0);
