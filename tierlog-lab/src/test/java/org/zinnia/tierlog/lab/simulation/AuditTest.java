@@ -186,7 +186,7 @@ class AuditTest {
         new Cluster(ClusterSpec.create(8, 2, NetworkProfile.LOCAL).withLaterMembers(2), 1);
     cluster.getMachines().subList(0, 8).forEach(Machine::startProcess);
     cluster.addClient(new StreamId(0, 0), 60, 0);
-    new SimulatedGovernance(cluster).runSteps();
+    new SimulatedGovernance(cluster).start();
     BooleanSupplier hasChanged =
         () -> {
           Configuration latest = cluster.getLatestEpoch().getConfiguration();
