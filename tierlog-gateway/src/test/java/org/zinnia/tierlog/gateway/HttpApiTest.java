@@ -148,6 +148,18 @@ class HttpApiTest {
   }
 
   @Test
+  void servesEachPathOfItsDescription() throws Exception {
+    List<String> paths =
+        sendGet("/openapi.yaml").body().lines().filter(line -> line.matches("  /.*:")).toList();
+
+    assertThat(paths).isNotEmpty();
+    for (String line : paths) {
+      String path = line.strip().replaceAll("\\{\\w+}", "0").replace(":", "");
+      assertProblem(send(createRequest(path).DELETE()), 405, "needs");
+    }
+  }
+
+  @Test
   void refusesAHostNameWithoutTls() throws Exception {
     try (Socket socket =
         new Socket(InetAddress.getLoopbackAddress(), fixture.gateway.getHttpPort())) {
