@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -88,28 +89,40 @@ final class ReplicaRanking {
     return stall;
   }
 
-  /**
-   * Prefers the member's own replica, then other committees, since a committee may fail as a whole,
-   * then the member's region. The rest is a shuffle that differs for each member, so that the
-   * clients of failed replicas spread over the others.
-   */
   private List<Integer> getPreferences() {
     Epoch epoch = epochs.getLatestEpoch();
     if (epoch.getNumber() != preferencesEpoch) {
-      String region = epoch.getMember(member).region();
       preferencesEpoch = epoch.getNumber();
-      preferences =
-          Shuffle.shuffleMembers(
-                  epoch.getValidators().getMembers(),
-                  epoch.getSeed(),
-                  out -> out.writeString("failover").writeInt(member))
-              .stream()
-              .sorted(
-                  Comparator.<Integer, Boolean>comparing(replica -> replica != member)
-                      .thenComparing(replica -> epoch.getLane(replica) == epoch.getLane(member))
-                      .thenComparing(replica -> !epoch.getMember(replica).region().equals(region)))
-              .toList();
+      preferences = computePreferences(epoch);
     }
     return preferences;
+  }
+
+  /**
+   * Prefers the member's own replica, then other committees, since a committee may fail as a whole.
+   * So may a region, so only the first of those is chosen from the member's region. The rest is a
+   * shuffle that differs for each member, so that the clients of failed replicas spread.
+   */
+  private List<Integer> computePreferences(Epoch epoch) {
+    String region = epoch.getMember(member).region();
+    List<Integer> shuffled =
+        Shuffle.shuffleMembers(
+            epoch.getValidators().getMembers(),
+            epoch.getSeed(),
+            out -> out.writeString("failover").writeInt(member));
+    Comparator<Integer> byCommittee =
+        Comparator.comparing(replica -> epoch.getLane(replica) == epoch.getLane(member));
+    int firstFallback =
+        Collections.min(
+            shuffled,
+            Comparator.<Integer, Boolean>comparing(replica -> replica == member)
+                .thenComparing(byCommittee)
+                .thenComparing(replica -> !epoch.getMember(replica).region().equals(region)));
+    return shuffled.stream()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(replica -> replica != member)
+                .thenComparing(replica -> replica != firstFallback)
+                .thenComparing(byCommittee))
+        .toList();
   }
 }

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * shrinks the window. When the stall ends, one call remains.
  */
 final class Submitter {
-  /** The first round adds one call and the second two. Later rounds replace the oldest two. */
+  /**
+   * The first round adds one call and the second two. Later rounds replace the oldest two, except a
+   * call to the member's own replica, which is the least likely to censor it.
+   */
   private static final int MAX_CALLS = 4;
 
   private static final int REPLACED_CALLS_PER_ROUND = 2;
@@ -196,7 +199,8 @@ final class Submitter {
     ReplicaFailure stall = ReplicaFailure.createStall(cluster.getStallTimeoutMs());
     calls.forEach(call -> route.reportFailure(call.getReplica(), stall));
     while (calls.size() > MAX_CALLS - REPLACED_CALLS_PER_ROUND) {
-      calls.removeFirst().stopSending();
+      boolean isOwnFirst = calls.getFirst().getReplica() == cluster.getCredentials().member();
+      calls.remove(isOwnFirst ? 1 : 0).stopSending();
     }
     sendBundles();
   }

@@ -61,6 +61,28 @@ class FailoverTest extends ClientTestBase {
   }
 
   @Test
+  void longStallKeepsTheCallToTheOwnReplica() throws Exception {
+    restartWithShortTimeouts();
+    TierlogClient client = connectFifoClient();
+    cluster.setBehaviorOfAll(Behavior.CENSORING);
+    client.submit(Bytes.encodeUtf8("a"));
+    // The fifth call replaces one of the first four.
+    while (cluster.countArrivals() < 5) {
+      Thread.sleep(10);
+    }
+
+    client.submit(Bytes.encodeUtf8("b"));
+    while (getOwnReplica().arrivals.size() < 2) {
+      Thread.sleep(10);
+    }
+
+    assertThat(getOwnReplica().arrivals)
+        .as("a new call would start again at sequence 0")
+        .extracting(arrival -> arrival.header().firstSequence())
+        .containsExactly(0L, 1L);
+  }
+
+  @Test
   void replicaThatTricklesResultsIsBypassed() throws Exception {
     restartWithShortTimeouts();
     TierlogClient client = connectFifoClient();
