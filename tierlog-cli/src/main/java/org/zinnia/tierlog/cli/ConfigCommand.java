@@ -23,7 +23,7 @@ final class ConfigCommand {
       name = "validate",
       description = "Check the config file, the genesis and the keys, and change nothing.")
   static final class Validate implements Callable<Integer> {
-    record Result(int member, String clusterId) {}
+    record Result(int member, String clusterId, boolean keysInGenesis) {}
 
     @Mixin ConfigOption configOption = new ConfigOption();
     @Mixin Output output = new Output();
@@ -32,12 +32,20 @@ final class ConfigCommand {
     public Integer call() throws IOException {
       ReplicaConfig config = configOption.readConfig();
       Genesis genesis = GenesisFile.read(config.genesisFile());
-      ConfigValidator.validateKeys(config, genesis);
+      boolean areKeysInGenesis = ConfigValidator.validateKeys(config, genesis);
       Optional.ofNullable(config.archive()).ifPresent(ArchiveConfig::checkDirectory);
-      Result result = new Result(config.member(), genesis.computeClusterId().toHex());
+      Result result =
+          new Result(config.member(), genesis.computeClusterId().toHex(), areKeysInGenesis);
       output.printResult(
           result,
-          () -> "valid: member %d of cluster %s".formatted(result.member(), result.clusterId()));
+          () ->
+              "valid: member %d of cluster %s%s"
+                  .formatted(
+                      result.member(),
+                      result.clusterId(),
+                      areKeysInGenesis
+                          ? ""
+                          : "\nThe keys are not in the genesis, so the replica needs a governance record that lists them."));
       return ExitCodes.SUCCESS;
     }
   }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import picocli.CommandLine;
@@ -17,6 +18,28 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Tierlog.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class Tierlog {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          KeygenCommand.class,
+          GenesisCommand.class,
+          ConfigCommand.class,
+          FormatCommand.class,
+          StartCommand.class,
+          StatusCommand.class,
+          SubmitCommand.class,
+          ReadCommand.class,
+          VerifyCommand.class,
+          AuditCommand.class,
+          GatewayCommand.class,
+          GovernanceCommand.class,
+          PlanCommand.class,
+          SimulateCommand.class,
+          LabCommand.class,
+          LogCommand.class,
+          BenchCommand.class,
+          CheckCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -37,31 +60,26 @@ public final class Tierlog {
   private Tierlog() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the model of every command takes longer than most commands do.
+    List<Class<?>> namedCommands =
+        COMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(
+        createCommandLine(namedCommands.isEmpty() ? COMMANDS : namedCommands).execute(arguments));
   }
 
   /** Returns the whole command tree. Tests redirect its output before they execute it. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(COMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> commands) {
     CommandLine root = new CommandLine(new Tierlog());
-    root.addSubcommand(new DemoCommand());
-    root.addSubcommand(new KeygenCommand());
-    root.addSubcommand(new GenesisCommand());
-    root.addSubcommand(new ConfigCommand());
-    root.addSubcommand(new FormatCommand());
-    root.addSubcommand(new StartCommand());
-    root.addSubcommand(new StatusCommand());
-    root.addSubcommand(new SubmitCommand());
-    root.addSubcommand(new ReadCommand());
-    root.addSubcommand(new VerifyCommand());
-    root.addSubcommand(new AuditCommand());
-    root.addSubcommand(new GatewayCommand());
-    root.addSubcommand(new GovernanceCommand());
-    root.addSubcommand(new PlanCommand());
-    root.addSubcommand(new SimulateCommand());
-    root.addSubcommand(new LabCommand());
-    root.addSubcommand(new LogCommand());
-    root.addSubcommand(new BenchCommand());
-    root.addSubcommand(new CheckCommand());
+    commands.forEach(root::addSubcommand);
 
     // These settings reach only the subcommands that are already registered.
     ErrorReporter reporter = new ErrorReporter();

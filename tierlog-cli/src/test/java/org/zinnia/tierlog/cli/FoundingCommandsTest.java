@@ -137,7 +137,12 @@ class FoundingCommandsTest {
   void validateAcceptsOnlyTheMembersOwnKeys() throws IOException {
     runGenesis("genesis.json", "x", NAMES).assertSuccess();
 
-    runCommand("config validate --config %s", writeConfig(1, "b")).assertSuccess();
+    assertThat(runCommand("config validate --config %s", writeConfig(1, "b")).assertSuccess().out())
+        .doesNotContain("not in the genesis");
+    runKeygen("b2", "--from DIRECTORY/b --rotate replica").assertSuccess();
+    assertThat(
+            runCommand("config validate --config %s", writeConfig(1, "b2")).assertSuccess().out())
+        .contains("not in the genesis");
     runCommand("config validate --config %s", writeConfig(1, "a"))
         .assertInvalidInput("does not match");
   }

@@ -17,9 +17,10 @@ public final class ConfigValidator {
    * replaced the member's entry in the genesis, so those are compared with the descriptor beside
    * them.
    *
+   * @return whether the genesis lists the keys
    * @throws IllegalArgumentException if a key is invalid, or is not the member's
    */
-  public static void validateKeys(ReplicaConfig config, Genesis genesis) throws IOException {
+  public static boolean validateKeys(ReplicaConfig config, Genesis genesis) throws IOException {
     Crypto crypto = Crypto.createNative();
     genesis.verifyKeys(crypto.bls());
     Path keyDirectory = config.keyDirectory();
@@ -35,5 +36,6 @@ public final class ConfigValidator {
         founderId,
         config.member());
     ReplicaCredentials.load(keyDirectory, config.member(), member, crypto);
+    return founderId >= 0;
   }
 }

@@ -1,0 +1,200 @@
+package org.zinnia.tierlog.cli.guide;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+
+/**
+ * Follows docs/operations.md with real replica processes, under load. It prints the longest commit
+ * gap of each step, and asserts no time. System properties make it a larger run:
+ *
+ * <ul>
+ *   <li>{@code guide.home}: an unpacked tarball, whose guide and {@code bin/tierlog} to use
+ *   <li>{@code guide.founders}, {@code guide.rate}: the first members, and payments per second
+ * </ul>
+ */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OperatorGuideTest {
+  private static final String TARBALL_HOME = System.getProperty("guide.home");
+  private static final int FOUNDER_COUNT = Integer.getInteger("guide.founders", 4);
+  private static final int RATE_PER_S = Integer.getInteger("guide.rate", 10);
+
+  /** The guide's ports are fixed, so each run takes its own loopback addresses. */
+  private final String hostPrefix =
+      "127.%d.%d.".formatted(new SecureRandom().nextInt(1, 255), new SecureRandom().nextInt(256));
+
+  private final List<Bank> banks = new ArrayList<>();
+  private OperatorGuide guide;
+  private String clusterId;
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void killReplicas() {
+    banks.forEach(Bank::close);
+  }
+
+  @Test
+  void banksFoundChangeAndRestartAClusterWithoutLosingAPayment() throws Exception {
+    guide =
+        new OperatorGuide(
+            Path.of(Objects.requireNonNullElse(TARBALL_HOME, ".."), "docs/operations.md"));
+    foundCluster();
+    Bank leaver = banks.getLast();
+    try (PaymentLoad load = new PaymentLoad(banks.subList(0, FOUNDER_COUNT - 1), RATE_PER_S)) {
+      Bank joiner = addMember();
+      printCommitGap(load, "adding a member");
+      rotateKeys(banks.get(1));
+      printCommitGap(load, "rotating a key");
+      removeMember(leaver);
+      printCommitGap(load, "removing a member");
+      for (Bank bank : banks) {
+        restartReplica(bank, bank.getMember() == 2);
+      }
+      assertThat(joiner.runBlock("Check the cluster"))
+          .contains(
+              FOUNDER_COUNT + " of " + FOUNDER_COUNT + " active",
+              "bank-%03d".formatted(joiner.getMember()));
+      assertThat(joiner.runBlock("Make a payment")).isNotEmpty();
+      printCommitGap(load, "restarting each replica, one with an empty disk");
+
+      int paymentCount = load.awaitReceipts();
+      for (Bank bank : banks) {
+        load.assertLogHasEveryPayment(bank.getMember());
+      }
+      System.out.printf("%d replicas hold all %d payments%n", banks.size(), paymentCount);
+    }
+    assertThat(guide.getUnusedHeadings()).isEmpty();
+  }
+
+  private void foundCluster() throws IOException {
+    for (int member = 0; member < FOUNDER_COUNT; member++) {
+      addBank();
+    }
+    runEverywhere(banks, "Create keys");
+    for (Bank sender : banks) {
+      for (Bank recipient : banks) {
+        // Each bank's file names sort in another order.
+        int fileNumber = (sender.getMember() + recipient.getMember()) % FOUNDER_COUNT;
+        sender.sendFile("keys/member.json", recipient, "descriptors/" + fileNumber + ".json");
+      }
+    }
+    Set<String> outputs = Set.copyOf(runEverywhere(banks, "Build the genesis"));
+    assertThat(outputs).hasSize(1);
+    clusterId = outputs.iterator().next().replaceFirst("(?s).*cluster id +", "").strip();
+    startNewReplicas(banks);
+  }
+
+  private Bank addMember() throws IOException {
+    List<Bank> members = List.copyOf(banks);
+    Bank sponsor = banks.getFirst();
+    Bank joiner = addBank();
+    joiner.runBlock("Create keys");
+    joiner.sendFile("keys/member.json", sponsor, "joiner.json");
+    sponsor.runBlock("Add a member");
+    adoptProposal(sponsor, members);
+    sponsor.sendFile("genesis.json", joiner, "genesis.json");
+    startNewReplicas(List.of(joiner));
+    return joiner;
+  }
+
+  private void rotateKeys(Bank bank) throws IOException {
+    bank.runBlock("Rotate the replica keys");
+    adoptProposal(bank, banks);
+    bank.runBlock("Finish a rotation");
+    bank.runBlock("Wait until ready");
+  }
+
+  private void removeMember(Bank leaver) throws IOException, InterruptedException {
+    Bank proposer = banks.getFirst();
+    proposer.setVariable("LEAVER", Integer.toString(leaver.getMember()));
+    proposer.runBlock("Remove a member");
+    adoptProposal(proposer, banks);
+    leaver.stopReplica();
+    banks.remove(leaver);
+  }
+
+  private static void restartReplica(Bank bank, boolean losesDisk)
+      throws IOException, InterruptedException {
+    bank.stopReplica();
+    if (losesDisk) {
+      Files.move(bank.resolveFile("data"), bank.resolveFile("lost-disk"));
+    }
+    bank.startReplica();
+    bank.runBlock("Wait until ready");
+  }
+
+  /** The last members sign, so that a new member and a rotated key do. */
+  private static void adoptProposal(Bank proposer, List<Bank> members) throws IOException {
+    List<Bank> signers = members.reversed().subList(0, Quorums.getQuorum(members.size()));
+    List<Bank> otherSigners = signers.stream().filter(signer -> !signer.equals(proposer)).toList();
+    for (Bank signer : otherSigners) {
+      proposer.sendFile("proposal.json", signer, "proposal.json");
+    }
+    runEverywhere(signers, "Sign a proposal");
+    for (Bank signer : otherSigners) {
+      String signature = "signature-" + signer.getMember() + ".json";
+      signer.sendFile(signature, proposer, signature);
+      Files.delete(signer.resolveFile(signature));
+      Files.delete(signer.resolveFile("proposal.json"));
+    }
+    proposer.runBlock("Submit a proposal");
+  }
+
+  private void startNewReplicas(List<Bank> newBanks) throws IOException {
+    newBanks.forEach(bank -> bank.setVariable("CLUSTER_ID", clusterId));
+    runEverywhere(newBanks, "Write the config");
+    runEverywhere(newBanks, "Format");
+    for (Bank bank : newBanks) {
+      bank.startReplica();
+    }
+    runEverywhere(newBanks, "Wait until ready");
+  }
+
+  private static List<String> runEverywhere(List<Bank> operators, String heading) {
+    return operators.parallelStream().map(bank -> bank.runBlock(heading)).toList();
+  }
+
+  private Bank addBank() throws IOException {
+    Path home = Path.of(Objects.requireNonNullElse(TARBALL_HOME, "../packaging")).toAbsolutePath();
+    Map<String, String> environment =
+        new HashMap<>(
+            Map.of("PATH", home.resolve("bin") + ":" + System.getenv("PATH"), "SEED", "8412.57"));
+    if (TARBALL_HOME == null) {
+      environment.put("TIERLOG_JAVA_HOME", System.getProperty("java.home"));
+      environment.put("TIERLOG_CLASS_PATH", System.getProperty("java.class.path"));
+      // Most of this test's CPU time is the start of a JVM.
+      environment.put(
+          "TIERLOG_JAVA_OPTIONS",
+          "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms64m -Xmn32m -Xmx512m");
+    }
+    banks.add(
+        new Bank(
+            guide,
+            directory,
+            banks.size(),
+            hostPrefix + (banks.size() + 1),
+            environment,
+            TARBALL_HOME == null ? CommandInterceptor.SHELL_FUNCTION : ""));
+    return banks.getLast();
+  }
+
+  private static void printCommitGap(PaymentLoad load, String step) {
+    System.out.printf("longest commit gap while %s: %d ms%n", step, load.takeMaxGapMs());
+  }
+}
