@@ -134,6 +134,7 @@ public final class EntryRouter {
     if (stream == null) {
       stream = createStream(id);
       streams.put(id, stream);
+      slowStart(stream);
     }
     long previousCost = stream.getCost();
     stream.add(bundle);
@@ -242,6 +243,15 @@ public final class EntryRouter {
 
   private void onOrdered(StreamId id, PendingStream stream, int lane) {
     long previousCost = stream.getCost();
+    if (selector.isSaturated()) {
+      // The target leaves room for the leader's fair queue.
+      long timeoutMs = parameters.resendTimeoutMs();
+      long laneDelayMs = Math.max(timeoutMs, selector.getLane(lane).getOrderingDelayMs());
+      stream.adaptLimit(
+          counters.getNextSequence(id), laneDelayMs + timeoutMs * 3 / 4, context.getNowMs());
+    } else {
+      stream.growLimit(counters.getNextSequence(id));
+    }
     stream.onOrdered(counters.getNextSequence(id), lane, context.getNowMs());
     resendBudget.onOrdered(previousCost - stream.getCost(), context.getNowMs());
     addCost(id, stream.getCost() - previousCost);
@@ -321,6 +331,7 @@ public final class EntryRouter {
     List<Integer> lanes = selector.chooseOtherLanes(id, lane, laneCount);
     pausedStreams.remove(id);
     stream.moveTo(lanes, counters.getNextSequence(id), true);
+    slowStart(stream);
     if (!selector.isHealthy(lanes.getFirst()) && !selector.isCongested(lanes.getFirst())) {
       stream.setForwarderSlot(
           context.random().nextInt(Limits.MAX_MEMBERS),
@@ -349,11 +360,23 @@ public final class EntryRouter {
   private void move(StreamId id, PendingStream stream, List<Integer> lanes) {
     pausedStreams.remove(id);
     stream.moveTo(lanes, counters.getNextSequence(id), false);
+    slowStart(stream);
     sendUnsent(id, stream);
+  }
+
+  /** Keeps a new or moved stream from adding its whole backlog to an overloaded cluster. */
+  private void slowStart(PendingStream stream) {
+    if (selector.isSaturated()) {
+      stream.resetLimit();
+    }
   }
 
   private void sendUnsent(StreamId id, PendingStream stream) {
     if (pausedStreams.containsKey(id)) {
+      return;
+    }
+    if (selector.isSaturated() && skipCopies(id, stream)) {
+      pauseStream(id, parameters.resendTimeoutMs());
       return;
     }
     PendingStream.Burst burst = stream.takeUnsent(context.getNowMs(), BURST_BYTES, resendBudget);
@@ -366,6 +389,14 @@ public final class EntryRouter {
         context.outbox().forwardBundle(listReceivers(stream, index), lane, Route.ENTRY, bundle);
       }
     }
+  }
+
+  /** Returns whether the member's own replica has taken the stream further than this one. */
+  private boolean skipCopies(StreamId id, PendingStream stream) {
+    return id.member() != context.getSelf()
+        && stream.getFailureCount() == 0
+        && stream.skipTo(
+            selector.getLane(stream.getLanes().getFirst()).getChain().findEndSequence(id));
   }
 
   private List<Integer> listReceivers(PendingStream stream, int lane) {

@@ -82,8 +82,26 @@ final class LaneSelector {
     return lanes.get(lane).getSilenceMs() < timeoutMs / 4;
   }
 
-  boolean isCongested(int lane) {
-    return lanes.get(lane).isCongested();
+  /**
+   * Returns whether the leaders of half the lanes report a queue. Moving a stream then only adds
+   * copies, and a few liars cannot bring that about.
+   */
+  private boolean isBusy() {
+    return 2 * lanes.stream().filter(Lane::isOverloaded).count() >= lanes.size();
+  }
+
+  /** Returns whether half the lanes report late batches, so that streams have to slow down. */
+  boolean isSaturated() {
+    return 2 * lanes.stream().filter(Lane::isLate).count() >= lanes.size();
+  }
+
+  /** Returns whether a bundle may be waiting in a correct leader's queue, or on its way there. */
+  boolean isCongested(int index) {
+    Lane lane = lanes.get(index);
+    return lane.isCongested()
+        || (isBusy()
+            && (lane.isOverloaded()
+                || lane.getSilenceMs() < epoch.getParameters().resendTimeoutMs()));
   }
 
   /**
@@ -158,7 +176,7 @@ final class LaneSelector {
   /** Returns whether a stream on {@code lane} has a healthy home lane with less load. */
   boolean mayReturnHome(StreamId stream, int lane) {
     int home = getHomeLane(stream);
-    return isHealthy(home) && getLoad(home) < getLoad(lane);
+    return isHealthy(home) && !isBusy() && getLoad(home) < getLoad(lane);
   }
 
   private long computeMeanLoad() {

@@ -20,6 +20,9 @@ final class PendingStream {
   /** What a stream that has failed twice may have in flight, on all its lanes together. */
   private static final long PROBE_COST = 1L << 20;
 
+  /** Overload never holds a stream below this, so a quiet one is not delayed. */
+  private static final long MIN_OVERLOAD_COST = 128 << 10;
+
   private static final long UNSENT = Long.MAX_VALUE;
 
   private final NavigableMap<Long, Pending> bundles = new TreeMap<>();
@@ -165,6 +168,40 @@ final class PendingStream {
             (PROBE_COST >> Math.min(2 * (failureCount - 2), Integer.SIZE)) / lanes.size());
   }
 
+  /** Doubles the limit with each flight. Called before {@link #onOrdered} drops the bundles. */
+  void growLimit(long nextSequence) {
+    maxInFlightCost = Math.min(MAX_IN_FLIGHT_COST, maxInFlightCost + getCostBefore(nextSequence));
+  }
+
+  /**
+   * Under overload, moves the limit with each flight to what is ordered in {@code targetDelayMs}.
+   * More would wait on the way to the leader, where nothing shares it fairly, and then be refused.
+   */
+  void adaptLimit(long nextSequence, long targetDelayMs, long nowMs) {
+    Map.Entry<Long, Pending> newest = bundles.lowerEntry(nextSequence);
+    if (newest != null && newest.getValue().sentMs < nowMs) {
+      double gain = Math.min(2, (double) targetDelayMs / (nowMs - newest.getValue().sentMs));
+      long limit = Math.min(maxInFlightCost, getCostBefore(sentSequence) * 3 / 2);
+      maxInFlightCost =
+          Math.clamp(
+              limit + (long) ((gain - 1) * getCostBefore(nextSequence)),
+              MIN_OVERLOAD_COST,
+              MAX_IN_FLIGHT_COST);
+    }
+  }
+
+  /** Starts over with the smallest limit. */
+  void resetLimit() {
+    maxInFlightCost = MIN_OVERLOAD_COST;
+  }
+
+  /** Counts everything below {@code sequence} as sent, and returns whether some of it was not. */
+  boolean skipTo(long sequence) {
+    boolean isAhead = sequence > sentSequence;
+    sentSequence = Math.max(sentSequence, sequence);
+    return isAhead;
+  }
+
   /**
    * Drops what the log now has. If {@code lane} is one of the stream's, the stream stays on it
    * alone.
@@ -175,7 +212,6 @@ final class PendingStream {
       VerifiedBundle bundle = iterator.next().bundle;
       if (bundle.getHeader().getEndSequence() <= nextSequence) {
         cost -= getCost(bundle);
-        maxInFlightCost = Math.min(MAX_IN_FLIGHT_COST, maxInFlightCost + getCost(bundle));
         iterator.remove();
       }
     }

@@ -30,7 +30,7 @@ final class BatchPacer {
       // Asks for a poll when the debt is paid.
       clock.isDue(nowMs + 1 + (long) ((1 - credit) / weightPerMs));
     }
-    return (long) credit;
+    return (long) Math.min(credit, window.getMaxBatchWeight());
   }
 
   void spendCredit(long byteCount) {

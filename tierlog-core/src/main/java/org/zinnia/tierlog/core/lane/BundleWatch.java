@@ -23,6 +23,8 @@ final class BundleWatch {
   /** For each base timeout. A larger bundle is forwarded alone, and uses up further timeouts. */
   private static final int FORWARDED_BYTES_PER_TIMEOUT = 128 << 10;
 
+  private static final int OVERLOAD_TIMEOUTS = 2;
+
   private final ReplicaContext context;
   private final int timeoutMs;
   private final EngineId engine;
@@ -42,6 +44,8 @@ final class BundleWatch {
 
     /** Null until the current leader has been sent the bundle. */
     @Nullable Deadline overdue;
+
+    long forwardedMs;
 
     Watch(VerifiedBundle bundle) {
       this.bundle = bundle;
@@ -103,6 +107,19 @@ final class BundleWatch {
     return isOverdue;
   }
 
+  /**
+   * A leader that says that it is overloaded gets further timeouts, since its batches may wait on
+   * their way here. Only a few, because nothing proves it.
+   */
+  void extendTimeouts() {
+    for (Watch watch : watches.values()) {
+      if (watch.overdue != null
+          && context.getNowMs() - watch.forwardedMs < (long) OVERLOAD_TIMEOUTS * timeoutMs) {
+        watch.overdue.restart(timeoutMs);
+      }
+    }
+  }
+
   private void forwardSmallestBundle(int leader) {
     if (!nextForward.hasExpired()) {
       return;
@@ -121,6 +138,7 @@ final class BundleWatch {
                       watch.bundle);
               watch.overdue = context.createDeadline();
               watch.overdue.restart(timeoutMs);
+              watch.forwardedMs = context.getNowMs();
               nextForward.restart(
                   Math.ceilDiv(
                       (long) timeoutMs * watch.bundle.getByteCount(), FORWARDED_BYTES_PER_TIMEOUT));

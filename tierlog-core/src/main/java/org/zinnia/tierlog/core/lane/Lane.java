@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -41,6 +42,12 @@ public final class Lane {
   private final Relay relay;
   private final Puller puller;
   private final PullDelay pullDelay;
+
+  /** Pending while the leader's last overload notice applies. */
+  private final Deadline noticeExpiry;
+
+  private boolean isNoticeLate;
+
   private final BooleanSupplier isCatchingUp;
   private final @Nullable LaneValidator validator;
 
@@ -93,6 +100,7 @@ public final class Lane {
         Relay.getSlot(epoch, context.getSelf()) + 1 + epoch.getLane(context.getSelf());
     this.puller = new Puller(context, epoch, committee.getMembers(), firstPeerIndex);
     this.isCatchingUp = isCatchingUp;
+    this.noticeExpiry = context.createDeadline();
     this.pullDelay = new PullDelay(context, epoch.getParameters());
     this.lastSeenLeader = committee.getLeader(View.FIRST);
     this.validator =
@@ -174,6 +182,16 @@ public final class Lane {
     return window.getDelayMs(context.getNowMs());
   }
 
+  /** Returns whether the lane's leader has recently said that it is overloaded. */
+  public boolean isOverloaded() {
+    return !noticeExpiry.hasExpired();
+  }
+
+  /** Returns whether the leader has also said that its batches are late. */
+  public boolean isLate() {
+    return isNoticeLate && isOverloaded();
+  }
+
   LaneWindow getWindow() {
     return window;
   }
@@ -228,6 +246,12 @@ public final class Lane {
           validator.getEngine().acceptProposal(sender, header);
       case PeerMessage.Subscription subscription ->
           relay.onSubscription(sender, subscription.active());
+      case PeerMessage.OverloadNotice notice -> {
+        if (sender == getLeader()) {
+          isNoticeLate = notice.isLate();
+          noticeExpiry.restart(2L * epoch.getParameters().resendTimeoutMs());
+        }
+      }
       case PeerMessage.LaneCommit commit -> offerCertificate(sender, false, commit.certificate());
       case PeerMessage.Agreement agreement when validator != null ->
           validator.getEngine().onMessage(sender, agreement.message());
@@ -270,6 +294,7 @@ public final class Lane {
     if (tip.certificate() != null) {
       advanceOrderedTip(tip.certificate());
     }
+    window.onBlock(tip.batch().height(), context.getNowMs());
     if (tip.isSuspended()) {
       isSuspended = true;
       committed = null;
@@ -288,7 +313,7 @@ public final class Lane {
     for (HeldBatch batch : chain.getPath(0, tip)) {
       orderedByteCount += batch.proposal().getBatch().byteCount();
     }
-    window.onOrdered(tip.height(), context.getNowMs());
+    puller.onOrdered();
     chain.advanceRoot(tip);
     certificates.removeUpTo(tip.height());
     waitingSinceMs = chain.hasContentAbove(tip.height()) ? context.getNowMs() : Long.MAX_VALUE;
@@ -323,7 +348,7 @@ public final class Lane {
       lastPulled = null;
       puller.reset();
       pullDelay.reset();
-    } else if (isCatchingUp.getAsBoolean() || pullDelay.hasExpired(missing, chain)) {
+    } else if (isCatchingUp.getAsBoolean() || isPullDue(missing)) {
       if (awaited != null
           && missing.equals(awaited.getCommitted())
           && !verifyCertificate(awaited)) {
@@ -332,6 +357,13 @@ public final class Lane {
         puller.pull(getLeader(), () -> createRequest(orphans.findGap(missing)));
       }
     }
+  }
+
+  /** Under overload, a pull wins the race against queued bytes only by slowing everything else. */
+  private boolean isPullDue(ProposalRef missing) {
+    return pullDelay.hasExpired(missing, chain)
+        && !(isOverloaded() && pullDelay.isRelayArriving())
+        && !(isLate() && pullDelay.isAnswerPending());
   }
 
   private @Nullable QuorumCertificate findHighestHeldCommit() {
@@ -354,6 +386,7 @@ public final class Lane {
   }
 
   private PeerMessage createRequest(ProposalRef target) {
+    pullDelay.onRequest();
     ProposalRef held =
         lastPulled != null && chain.holds(lastPulled) ? lastPulled : chain.getNewest();
     return new PeerMessage.BatchRequest(
@@ -450,6 +483,7 @@ public final class Lane {
   private void reportSource(Arrival arrival) {
     if (!arrival.isPulled()) {
       pushedHeight = arrival.proposal().getHeight();
+      pullDelay.onPushed();
       if (relay.isSupplier(arrival.sender())) {
         relay.onPushed(lastSeenLeader);
       }
@@ -462,6 +496,9 @@ public final class Lane {
 
   private void onHeld(int sender, Proposal proposal) {
     int leader = committee.getLeader(proposal.getView());
+    if (leader >= 0 && leader != lastSeenLeader) {
+      window.onStallEnded(context.getNowMs());
+    }
     lastSeenLeader = leader >= 0 ? leader : lastSeenLeader;
     if (proposal.getBatch().hasContent()) {
       window.onHeld(proposal.getHeight(), chain.getWeight(proposal.getRef()), context.getNowMs());

@@ -42,6 +42,7 @@ final class LaneIntake {
 
   private @Nullable View view;
   private int leader = -1;
+  private long lastEmptyMs;
 
   LaneIntake(
       ReplicaContext context, Parameters parameters, EngineId engine, StreamCounters counters) {
@@ -79,6 +80,11 @@ final class LaneIntake {
     return queue.isEmpty();
   }
 
+  /** Returns for how long the queue has not been empty. */
+  long getBusyMs() {
+    return queue.isEmpty() ? 0 : context.getNowMs() - lastEmptyMs;
+  }
+
   BatchBody takeBatch(long preferredByteCount) {
     return BatchBody.concatenate(queue.take(Math.min(preferredByteCount, Limits.MAX_BATCH_BYTES)));
   }
@@ -97,6 +103,7 @@ final class LaneIntake {
         refuse(sender, stream, nextSequence, 0);
       }
     } else if (header.getEndSequence() > nextSequence) {
+      lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
       if (queue.offer(bundle, queueCapacity)) {
         admittedSequences.put(stream, header.getEndSequence());
         quietUntilMs.remove(stream);

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.lane;
 import java.util.Collection;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -16,6 +17,7 @@ import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.BatchBody;
@@ -24,6 +26,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 /** Hosts the engine of this replica's own lane. */
 final class LaneValidator extends TierHost {
   private final ReplicaContext context;
+  private final Epoch epoch;
+  private final Deadline nextNotice;
   private final Lane lane;
   private final LaneChain chain;
   private final int windowBytes;
@@ -55,6 +59,8 @@ final class LaneValidator extends TierHost {
     super(context, committee.getEngine());
     Parameters parameters = start.epoch().getParameters();
     this.context = context;
+    this.epoch = start.epoch();
+    this.nextNotice = context.createDeadline();
     this.lane = lane;
     this.chain = lane.getChain();
     this.windowBytes = parameters.laneWindowBytes();
@@ -93,7 +99,7 @@ final class LaneValidator extends TierHost {
       watch.addBundle(bundle);
     }
     intake.setView(engine.getView(), engine.getLeader());
-    intake.onBundle(sender, route, bundle, lane.getWindow().getWeight() / 2);
+    intake.onBundle(sender, route, bundle, lane.getWindow().getWeight());
   }
 
   /** Follows a commit that tier 2 has ordered, before its batches leave the chain. */
@@ -110,8 +116,28 @@ final class LaneValidator extends TierHost {
     intake.setView(engine.getView(), engine.getLeader());
     updateVoteWindow();
     tree.setLeader(engine.getLeader());
+    if (lane.isOverloaded()) {
+      watch.extendTimeouts();
+    }
     isBundleOverdue = watch.poll(engine.getLeader(), lane.isCongested(), chain.getRoot().height());
     engine.poll();
+    announceOverload();
+  }
+
+  /** Only the leader sees its queue, and the time that its batches spend on their way. */
+  private void announceOverload() {
+    Parameters parameters = epoch.getParameters();
+    boolean isLate = lane.getWindow().isOverloaded(context.getNowMs());
+    if (engine.getLeader() == context.getSelf()
+        && (intake.getBusyMs() > parameters.roundTripMs() + 2L * parameters.laneIntervalMs()
+            || isLate)
+        && nextNotice.restartIfExpired(parameters.resendTimeoutMs())) {
+      context
+          .outbox()
+          .multicast(
+              epoch.getValidators().getMembers(),
+              new PeerMessage.OverloadNotice(lane.getCommittee().getEngine(), isLate));
+    }
   }
 
   private void reportCommitted(ProposalRef tip) {

@@ -42,9 +42,18 @@ public final class LaneWindow {
 
   private static final int MAX_TARGET_FACTOR = 3;
 
+  /** A batch holds what the lane orders in this many intervals, or the minimum limit. */
+  private static final int MAX_BATCH_INTERVALS = 3;
+
+  private static final int MIN_BATCH_LIMIT = 256 << 10;
+
+  /** An overload lasts for this many target delays after the last sign of it. */
+  private static final int OVERLOAD_TARGETS = 3;
+
   private final Parameters parameters;
   private final List<LaneWindow> allWindows;
   private final double initialWeight;
+  private final int minBatchLimit;
 
   /** The unordered batches that have bundles, by height. */
   private final NavigableMap<Long, Flight> flights = new TreeMap<>();
@@ -53,6 +62,8 @@ public final class LaneWindow {
   private double targetDelayMs;
   private double orderedWeightPerMs;
   private long congestedUntilMs = Long.MIN_VALUE;
+  private long overloadedUntilMs = Long.MIN_VALUE;
+  private long lastBlockMs;
 
   /** How long the last ordered batch waited, and when it was ordered. */
   private long delayMs;
@@ -79,6 +90,8 @@ public final class LaneWindow {
             / Math.max(laneCount, MIN_INITIAL_SHARE_COUNT)
             * FULL_SPEED_INTERVAL_MS
             / Math.max(parameters.laneIntervalMs(), FULL_SPEED_INTERVAL_MS);
+    // With few lanes, each has to carry more from its first batch on.
+    this.minBatchLimit = MIN_BATCH_LIMIT * (laneCount < MIN_INITIAL_SHARE_COUNT ? 2 : 1);
     this.weight = initialWeight;
     this.targetDelayMs = parameters.resendTimeoutMs();
   }
@@ -108,6 +121,12 @@ public final class LaneWindow {
         : Math.max(0, 2 * weight - backlogWeight) / pacingDelayMs;
   }
 
+  /** Returns how large a batch may be without delaying what follows it on each connection. */
+  double getMaxBatchWeight() {
+    return Math.max(
+        minBatchLimit, MAX_BATCH_INTERVALS * parameters.laneIntervalMs() * orderedWeightPerMs);
+  }
+
   /** Reports a batch with bundles, which is {@code backlogWeight} above the ordered tip. */
   void onHeld(long height, long backlogWeight, long nowMs) {
     flights.putIfAbsent(height, new Flight(nowMs, backlogWeight));
@@ -127,14 +146,32 @@ public final class LaneWindow {
     return nowMs - orderedMs > Math.max(delayMs, parameters.resendTimeoutMs()) ? 0 : delayMs;
   }
 
-  void onOrdered(long height, long nowMs) {
+  /** Returns whether late batches have recently reduced the window. */
+  boolean isOverloaded(long nowMs) {
+    return nowMs < overloadedUntilMs;
+  }
+
+  /**
+   * Reports a leader change in either tier. One is no overload, and its backlog needs the window.
+   */
+  void onStallEnded(long nowMs) {
+    if (stallEndMs == Long.MIN_VALUE) {
+      stallEndMs = nowMs;
+    }
+  }
+
+  /** Reports a committed block, which has ordered the lane up to {@code height}. */
+  void onBlock(long height, long nowMs) {
+    if (nowMs - lastBlockMs > parameters.blockTimeoutMs()) {
+      onStallEnded(nowMs);
+    }
+    lastBlockMs = nowMs;
     Map.Entry<Long, Flight> newest = flights.floorEntry(height);
     if (newest == null) {
       return;
     }
     Flight flight = newest.getValue();
     long elapsedMs = nowMs - orderedMs;
-    long waitingMs = Math.min(elapsedMs, nowMs - flights.firstEntry().getValue().heldMs());
     flights.headMap(height, true).clear();
     // A replica that had to pull the batch has seen only the end of its delay.
     delayMs = Math.max(parameters.blockIntervalMs(), nowMs - flight.heldMs());
@@ -142,9 +179,6 @@ public final class LaneWindow {
     if (delayMs <= targetDelayMs) {
       updateRate(flight, elapsedMs);
       onTimelyBatch(elapsedMs);
-    } else if (stallEndMs == Long.MIN_VALUE && waitingMs > parameters.blockTimeoutMs()) {
-      // One leader change is not congestion, and its backlog needs the whole window.
-      stallEndMs = nowMs;
     } else if (flight.heldMs() >= stallEndMs) {
       updateRate(flight, elapsedMs);
       onLateBatch(flight);
@@ -163,7 +197,7 @@ public final class LaneWindow {
     targetDelayMs =
         Math.clamp(RAISED_TARGET_FACTOR * delayMs, parameters.resendTimeoutMs(), targetDelayMs);
     weight = Math.max(weight, computeTargetWeight());
-    if (delayMs < UNLOADED_FACTOR * targetDelayMs) {
+    if (delayMs < UNLOADED_FACTOR * targetDelayMs && !isOverloaded(orderedMs)) {
       double factor = Math.pow(targetDelayMs / delayMs, (double) elapsedMs / delayMs);
       weight = Math.max(weight, Math.min(weight * factor, initialWeight));
     }
@@ -177,10 +211,7 @@ public final class LaneWindow {
    */
   private void onLateBatch(Flight flight) {
     if (plateau != null && flight.backlogWeight() > MIN_WEIGHT) {
-      weight = Math.min(weight, Math.max(MIN_WEIGHT, DRAIN_FACTOR * computeTargetWeight()));
-      if (!flights.isEmpty()) {
-        updateCongestion(flights.lastEntry().getValue().backlogWeight(), orderedMs);
-      }
+      reduceWindow(orderedMs);
     }
     double meanWeightPerMs = computeMeanWeightPerMs();
     if (plateau == null || Math.abs(delayMs - plateau.delayMs()) > plateau.delayMs() / 7) {
@@ -192,7 +223,22 @@ public final class LaneWindow {
       targetDelayMs =
           Math.min(
               RAISED_TARGET_FACTOR * delayMs, MAX_TARGET_FACTOR * parameters.resendTimeoutMs());
+      // The reductions were a mistake.
+      weight =
+          Math.clamp(
+              targetDelayMs * plateau.meanWeightPerMs(),
+              weight,
+              Math.max(weight, parameters.laneWindowBytes()));
       plateau = null;
+      overloadedUntilMs = Long.MIN_VALUE;
+    }
+  }
+
+  private void reduceWindow(long nowMs) {
+    overloadedUntilMs = nowMs + (long) (OVERLOAD_TARGETS * targetDelayMs);
+    weight = Math.min(weight, Math.max(MIN_WEIGHT, DRAIN_FACTOR * computeTargetWeight()));
+    if (!flights.isEmpty()) {
+      updateCongestion(flights.lastEntry().getValue().backlogWeight(), nowMs);
     }
   }
 

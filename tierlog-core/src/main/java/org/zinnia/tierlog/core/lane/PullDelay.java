@@ -22,6 +22,9 @@ final class PullDelay {
   private final Deadline deadline;
   private final Deadline nextDecay;
 
+  private final Deadline answerTimeout;
+  private final Deadline silence;
+  private final Deadline longestWait;
   private long delayMs;
 
   /** The batch that has been missing the longest. */
@@ -38,6 +41,9 @@ final class PullDelay {
     this.timeoutMs = parameters.laneTimeoutMs();
     this.deadline = context.createDeadline();
     this.nextDecay = context.createDeadline();
+    this.answerTimeout = context.createDeadline();
+    this.silence = context.createDeadline();
+    this.longestWait = context.createDeadline();
     this.delayMs = minDelayMs;
   }
 
@@ -49,8 +55,28 @@ final class PullDelay {
       }
       awaited = missing;
       deadline.restart(delayMs);
+      longestWait.restart(MAX_DELAY_TIMEOUTS * timeoutMs);
     }
     return isRelayBehind || deadline.hasExpired();
+  }
+
+  /** Returns whether the relay is still delivering, and the longest delay has not passed. */
+  boolean isRelayArriving() {
+    return !silence.hasExpired() && !longestWait.hasExpired();
+  }
+
+  /** Returns whether the last request is unanswered, and has not waited two longest delays. */
+  boolean isAnswerPending() {
+    return !answerTimeout.hasExpired();
+  }
+
+  void onRequest() {
+    answerTimeout.restart(2 * MAX_DELAY_TIMEOUTS * timeoutMs);
+  }
+
+  /** Reports a batch that arrived without a pull. */
+  void onPushed() {
+    silence.restart(timeoutMs);
   }
 
   /** Reports that nothing is missing. */
@@ -65,6 +91,7 @@ final class PullDelay {
   }
 
   void onAnswerEnd() {
+    answerTimeout.expire();
     if (answerBenefit > 0) {
       delayMs = minDelayMs;
       isRelayBehind = awaited != null;

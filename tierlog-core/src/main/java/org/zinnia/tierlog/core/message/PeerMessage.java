@@ -122,6 +122,13 @@ public sealed interface PeerMessage extends Encodable {
     }
   }
 
+  /**
+   * A lane's leader tells every replica that bundles are waiting in its queue. Nothing proves it.
+   *
+   * @param isLate whether its batches are also ordered late, so that this is more than a burst
+   */
+  record OverloadNotice(EngineId engine, boolean isLate) implements Scoped {}
+
   /** Asks a supplier to start or to stop pushing a lane's batches. */
   record Subscription(EngineId engine, boolean active) implements Scoped {}
 

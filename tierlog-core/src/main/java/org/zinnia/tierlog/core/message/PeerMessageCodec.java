@@ -52,6 +52,7 @@ public final class PeerMessageCodec {
   private static final int EVIDENCE_REPORT = 14;
   private static final int SYNC = 15;
   private static final int GOVERNANCE_REPORT = 16;
+  private static final int OVERLOAD_NOTICE = 17;
 
   private PeerMessageCodec() {}
 
@@ -83,6 +84,8 @@ public final class PeerMessageCodec {
               .writeLong(m.blockHeight())
               .write(m.held())
               .write(m.target());
+      case PeerMessage.OverloadNotice m ->
+          out.writeByte(OVERLOAD_NOTICE).write(m.engine()).writeBoolean(m.isLate());
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
       case BlockRequest m ->
           out.writeByte(BLOCK_REQUEST)
@@ -136,6 +139,7 @@ public final class PeerMessageCodec {
       case BATCH_REQUEST ->
           new BatchRequest(
               EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));
+      case OVERLOAD_NOTICE -> new PeerMessage.OverloadNotice(EngineId.decode(in), in.readBoolean());
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
       case BLOCK_REQUEST ->
           new BlockRequest(EngineId.decode(in), in.readLong(), ProposalRef.decode(in));

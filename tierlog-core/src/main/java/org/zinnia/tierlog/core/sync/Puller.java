@@ -112,6 +112,11 @@ public final class Puller {
     }
   }
 
+  /** Reports that what was pulled leads somewhere, so that no second source is needed yet. */
+  public void onOrdered() {
+    nextRandomPeer.restart(parameters.blockTimeoutMs());
+  }
+
   public boolean wasAsked(int peer) {
     return recentPeers.contains(peer);
   }

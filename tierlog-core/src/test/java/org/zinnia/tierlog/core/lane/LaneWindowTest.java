@@ -3,7 +3,6 @@ package org.zinnia.tierlog.core.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -34,6 +33,7 @@ class LaneWindowTest {
     final long[] queuedBytes = new long[LANE_COUNT];
     final long[] backlogWeights = new long[LANE_COUNT];
     final long[] orderedBytes = new long[LANE_COUNT];
+    final long[] orderedHeights = new long[LANE_COUNT];
     LongSummaryStatistics delaysMs = new LongSummaryStatistics();
     double capacityBytesPerMs = 200_000;
     double busyUntilMs;
@@ -92,15 +92,15 @@ class LaneWindowTest {
     }
 
     private void orderBatches() {
-      List<Batch> ordered = new ArrayList<>();
       while (!batches.isEmpty() && batches.getFirst().readyMs() <= nowMs) {
-        ordered.add(batches.removeFirst());
-      }
-      for (Batch batch : ordered.reversed()) {
+        Batch batch = batches.removeFirst();
         backlogWeights[batch.lane()] -= batch.weight();
         orderedBytes[batch.lane()] += batch.weight();
+        orderedHeights[batch.lane()] = batch.height();
         delaysMs.accept(nowMs - batch.heldMs());
-        windows.get(batch.lane()).onOrdered(batch.height(), nowMs);
+      }
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        windows.get(lane).onBlock(orderedHeights[lane], nowMs);
       }
     }
   }

@@ -85,6 +85,7 @@ class MessageReaderTest {
           new Subscription(LANE, true),
           new BatchRequest(LANE, 4, batch.getParent(), ref),
           new BatchResponseEnd(LANE),
+          new PeerMessage.OverloadNotice(LANE, true),
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
           new PeerMessage.Status(
