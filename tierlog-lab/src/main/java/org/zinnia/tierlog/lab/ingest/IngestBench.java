@@ -100,8 +100,9 @@ public final class IngestBench {
       progress.accept("measuring for %s s".formatted(options.durationS()));
       return bench.measureReplica(replica);
     } catch (IllegalStateException e) {
-      String replicaLog = Files.readString(lab.getReplica(member).getLogFile());
-      throw new IllegalStateException(e.getMessage() + "; the replica's log:\n" + replicaLog, e);
+      Path replicaLog = lab.getReplica(member).getLogFile();
+      Files.readAllLines(replicaLog).forEach(line -> progress.accept("replica: " + line));
+      throw e;
     } finally {
       script.pinThreads(cpus);
     }

@@ -40,7 +40,10 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   private final Epoch epoch;
   private final int measuredMember;
   private final ScriptedLog log;
-  private final EventLoops loops = new EventLoops(Runtime.getRuntime().availableProcessors());
+
+  /** One for each transport: shared loops would all serve the measured replica on the same one. */
+  private final List<EventLoops> eventLoops = new ArrayList<>();
+
   private final Map<Integer, Transport> transportsByMember = new HashMap<>();
   private final List<Transport> laneSenders = new ArrayList<>();
   private final Transport topLayerLeader;
@@ -131,7 +134,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
 
   @Override
   public void close() {
-    loops.close();
+    eventLoops.forEach(EventLoops::close);
   }
 
   private Transport openTransport(int member) throws IOException {
@@ -141,6 +144,8 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
       Path keyFile = KeyFile.Kind.TLS.resolveFile(lab.getReplica(member).getKeyDirectory());
       TlsIdentity identity =
           new TlsIdentity(KeyFile.read(keyFile, KeyFile.Kind.TLS), description.tlsCertificate());
+      EventLoops loops = new EventLoops(1);
+      eventLoops.add(loops);
       TransportSettings settings =
           TransportSettings.derive(
               epoch.getParameters().roundTripMs(), Runtime.getRuntime().maxMemory());
