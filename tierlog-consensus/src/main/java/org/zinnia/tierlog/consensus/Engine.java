@@ -200,6 +200,16 @@ public final class Engine {
   }
 
   /**
+   * Complains at once about a leader whose connection has failed, as it does when its process ends.
+   * If the leader is alive, its next commit restarts the timer.
+   */
+  public void onConnectionLost(int member) {
+    if (member == getLeader()) {
+      pacemaker.onLeaderLost(getView());
+    }
+  }
+
+  /**
    * Verifies a certificate that the host received, unless the engine knows it, and then follows it.
    */
   public boolean verifyCertificate(int sender, QuorumCertificate certificate) {

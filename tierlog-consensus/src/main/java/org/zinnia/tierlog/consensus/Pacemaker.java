@@ -23,6 +23,11 @@ final class Pacemaker {
   /** While commits continue, collected complaints are dropped after this many base timeouts. */
   private static final int COMPLAINT_LIFETIME_TIMEOUTS = 4;
 
+  /**
+   * How often the next round's first candidate is contacted, which keeps a connection to it open.
+   */
+  private static final int STANDBY_CONTACT_INTERVAL_MS = 10_000;
+
   private final EngineConfig config;
   private final SafetyRules safety;
   private final Peers peers;
@@ -38,6 +43,8 @@ final class Pacemaker {
 
   /** Until it expires, validators that started together may not have had the time to commit. */
   private final Deadline startGrace;
+
+  private final Deadline nextStandbyContact;
 
   private long round;
   private long roundStartMs;
@@ -59,6 +66,7 @@ final class Pacemaker {
     this.timer = new Deadline(clock);
     this.censorshipGrace = new Deadline(clock);
     this.startGrace = new Deadline(clock);
+    this.nextStandbyContact = new Deadline(clock);
     ComplaintCertificate stored = safety.getState().complaints();
     round = Math.max(safety.getState().view().round(), stored == null ? 0 : stored.getNextRound());
     firstFailedRound = round;
@@ -111,6 +119,13 @@ final class Pacemaker {
       lastCommitRound = round;
       timer.restart(config.baseTimeoutMs());
       censorshipGrace.restart(config.baseTimeoutMs());
+      // Spread out, since each first contact costs the candidate a handshake.
+      nextStandbyContact.restart(
+          2L * config.baseTimeoutMs()
+              + (long) config.baseTimeoutMs()
+                  * config.validators().getIndex(config.self())
+                  / CandidateSweep.WIDTH
+                  / 4);
     } else {
       timer.extend(
           config.baseTimeoutMs() / 2 + config.proposalIntervalMs(), config.baseTimeoutMs());
@@ -127,6 +142,12 @@ final class Pacemaker {
   void onIdleLeader(View view) {
     if (view.round() == round) {
       timer.restart(config.baseTimeoutMs());
+    }
+  }
+
+  void onLeaderLost(View view) {
+    if (view.round() == round) {
+      timer.expire();
     }
   }
 
@@ -172,6 +193,12 @@ final class Pacemaker {
           () -> new EngineMessage.Complaint(round, getComplaintSignature(), progress.get()));
     } else {
       complaintSweep = null;
+      if (lastCommitRound == round
+          && nextStandbyContact.restartIfExpired(STANDBY_CONTACT_INTERVAL_MS)) {
+        peers.send(
+            config.validators().getLeader(new View(round + 1, 0)),
+            new EngineMessage.Report(progress.get()));
+      }
     }
   }
 

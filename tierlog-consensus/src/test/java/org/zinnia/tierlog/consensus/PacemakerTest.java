@@ -90,6 +90,17 @@ class PacemakerTest {
   }
 
   @Test
+  void aLostLeaderIsComplainedAboutUntilItCommits() {
+    pacemaker.onCommit(View.FIRST, true);
+
+    pacemaker.onLeaderLost(View.FIRST);
+    assertThat(measureTimeUntilComplaintMs()).isOne();
+
+    pacemaker.onCommit(View.FIRST, true);
+    assertThat(complainsWithin(TIMEOUT_MS / 2, false)).isFalse();
+  }
+
+  @Test
   void onlyAQuorumOfComplaintsAboutTheCurrentRoundIsACertificate() {
     assertThat(pacemaker.onComplaint(0, fixture.createComplaint(0, 0))).isNull();
     assertThat(pacemaker.onComplaint(1, fixture.createComplaint(1, 0))).isNull();

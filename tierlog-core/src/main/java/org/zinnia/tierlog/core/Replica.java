@@ -156,6 +156,14 @@ public final class Replica {
                 runtime.getEpoch().getValidators().getEngine(), record));
   }
 
+  /**
+   * Reports that the transport has lost {@code member}, which may have crashed. It is only a hint.
+   */
+  public void onConnectionLost(int member) {
+    runtime.getTopLayer().getEngine().onConnectionLost(member);
+    runtime.getLanes().forEach(lane -> lane.onConnectionLost(member));
+  }
+
   /** Makes this replica the entry replica of a client's bundle. */
   public Admission submit(VerifiedBundle bundle) {
     if (isRemoved() || !bundle.isAuthorized(getEpoch())) {

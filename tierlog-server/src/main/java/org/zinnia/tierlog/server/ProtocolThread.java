@@ -90,6 +90,12 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
         });
   }
 
+  /** Queued, because a send from inside the replica can be what fails. */
+  @Override
+  public void onConnectionLost(int peer) {
+    queueEvent(target -> target.onConnectionLost(peer));
+  }
+
   @Override
   public void onTransportFailure(Throwable cause) {
     lifecycle.reportFailure("the transport", cause);

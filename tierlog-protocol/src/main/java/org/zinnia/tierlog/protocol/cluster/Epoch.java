@@ -101,12 +101,16 @@ public final class Epoch {
       Map<Integer, Integer> lanesByMember = new HashMap<>();
       ValidatorSet validators =
           createValidatorSet(
-              EngineId.TOP_LAYER, configuration.listActiveMembers(), startCheckpoint.height(), -1);
-      int topLayerLeader = validators.getLeader(View.FIRST);
+              EngineId.TOP_LAYER,
+              configuration.listActiveMembers(),
+              startCheckpoint.height(),
+              List.of());
+      List<Integer> topLayerLeaders =
+          List.of(validators.getLeader(View.FIRST), validators.getLeader(new View(1, 0)));
       List<ValidatorSet> committees = new ArrayList<>();
       for (List<Integer> members : CommitteeAssignment.assignCommittees(configuration, seed)) {
         members.forEach(member -> lanesByMember.put(member, committees.size()));
-        committees.add(createValidatorSet(committees.size(), members, 0, topLayerLeader));
+        committees.add(createValidatorSet(committees.size(), members, 0, topLayerLeaders));
       }
       known = new Assignment(validators, List.copyOf(committees), lanesByMember);
       assignment = known;
@@ -115,12 +119,12 @@ public final class Epoch {
   }
 
   private ValidatorSet createValidatorSet(
-      int lane, List<Integer> members, long startHeight, int busyMember) {
+      int lane, List<Integer> members, long startHeight, List<Integer> busyMembers) {
     EngineId engine = new EngineId(number, lane);
     Hash hash =
         Domain.EPOCH_GENESIS.computeHash(
             out -> out.write(clusterId).write(engine).write(startCheckpoint));
-    return new ValidatorSet(this, engine, members, new ProposalRef(startHeight, hash), busyMember);
+    return new ValidatorSet(this, engine, members, new ProposalRef(startHeight, hash), busyMembers);
   }
 
   public Genesis getGenesis() {

@@ -1,10 +1,13 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -17,8 +20,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.governance.MemberChange;
 
 /** The replicas that run one engine, with their leader schedule and keys. Thread-safe. */
 public final class ValidatorSet {
@@ -30,8 +31,8 @@ public final class ValidatorSet {
   /** The members that may lead: those that are not barred, or all if every one is. */
   private final List<Integer> eligibleLeaders;
 
-  /** The candidates of round 0. */
-  private final List<Integer> firstCandidates;
+  /** The candidates of the first rounds, by round. */
+  private final List<List<Integer>> firstCandidates;
 
   private final int[] indexByMember;
   private final BlsScheme bls;
@@ -43,9 +44,13 @@ public final class ValidatorSet {
 
   private record Schedule(long round, List<Integer> candidates) {}
 
-  /** Creates a set whose first leader is not {@code busyMember}, which leads tier 2, or is -1. */
+  /** Creates a set whose first two rounds are not led by {@code busyMembers}, which lead tier 2. */
   ValidatorSet(
-      Epoch epoch, EngineId engine, List<Integer> members, ProposalRef genesis, int busyMember) {
+      Epoch epoch,
+      EngineId engine,
+      List<Integer> members,
+      ProposalRef genesis,
+      List<Integer> busyMembers) {
     this.engine = engine;
     this.clusterId = epoch.getClusterId();
     this.seed = epoch.getSeed();
@@ -53,7 +58,9 @@ public final class ValidatorSet {
     List<Integer> unbarred =
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleLeaders = unbarred.isEmpty() ? members : unbarred;
-    this.firstCandidates = orderFirstCandidates(epoch, busyMember);
+    List<Integer> first = orderCandidates(epoch, 0, busyMembers);
+    List<Integer> used = Stream.concat(busyMembers.stream(), Stream.of(first.getFirst())).toList();
+    this.firstCandidates = List.of(first, orderCandidates(epoch, 1, used));
     this.indexByMember = new int[epoch.getMembers().size()];
     Arrays.fill(indexByMember, -1);
     for (int index = 0; index < members.size(); index++) {
@@ -68,25 +75,22 @@ public final class ValidatorSet {
   }
 
   /**
-   * An epoch's first leaders normally stay, so they come from the region that is nearest to a
-   * quorum. Later rounds are uniform, so that no region can hold the leadership.
+   * An epoch's first leaders normally stay, and a cluster's start often costs one round. So the
+   * first candidate of two rounds is from the region that is nearest to a quorum. All others are
+   * uniform, so that a faulty or lost region costs no more than that.
    */
-  private List<Integer> orderFirstCandidates(Epoch epoch, int busyMember) {
+  private List<Integer> orderCandidates(Epoch epoch, long round, List<Integer> busyMembers) {
     String region = epoch.getParameters().leaderRegion();
-    GovernanceRecord record = epoch.getStartCheckpoint().getGovernanceRecord();
-    // A replica that the record has added or changed is still catching up or reconnecting.
-    List<Integer> changedMembers =
-        record == null
-            ? List.of()
-            : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
-
-    return shuffleCandidates(0).stream()
-        .sorted(
-            Comparator.<Integer, Boolean>comparing(changedMembers::contains)
-                .thenComparing(member -> member == busyMember)
+    List<Integer> candidates = new ArrayList<>(shuffleCandidates(round));
+    Integer leader =
+        Collections.min(
+            candidates,
+            Comparator.<Integer, Boolean>comparing(busyMembers::contains)
                 .thenComparing(
-                    member -> !epoch.getConfiguration().getMember(member).region().equals(region)))
-        .toList();
+                    member -> !epoch.getConfiguration().getMember(member).region().equals(region)));
+    candidates.remove(leader);
+    candidates.addFirst(leader);
+    return List.copyOf(candidates);
   }
 
   private List<Integer> shuffleCandidates(long round) {
@@ -126,8 +130,8 @@ public final class ValidatorSet {
 
   /** Returns the members that may lead {@code round}, in the order of their candidacy. */
   public List<Integer> getCandidates(long round) {
-    if (round == 0) {
-      return firstCandidates;
+    if (round < firstCandidates.size()) {
+      return firstCandidates.get((int) round);
     }
     Schedule cached = schedule;
     if (cached.round() != round) {

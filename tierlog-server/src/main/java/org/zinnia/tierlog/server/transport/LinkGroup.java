@@ -38,6 +38,10 @@ final class LinkGroup {
     return Objects.requireNonNull(linksByPeer.get(peer));
   }
 
+  MessageReceiver getReceiver() {
+    return receiver;
+  }
+
   EventLoop getLoop() {
     return loop;
   }

@@ -7,6 +7,9 @@ public interface MessageReceiver {
   /** Called on the control loop, for messages of both traffic classes. */
   void onMessage(int sender, InboundMessage message);
 
+  /** Called on the control loop when a control connection to {@code peer} has failed. */
+  default void onConnectionLost(int peer) {}
+
   /**
    * Reports, on any loop, an error that is not confined to one connection, such as lack of memory.
    */

@@ -214,6 +214,9 @@ final class PeerLink {
     String name =
         trafficClass + " connection to member " + peer + " (" + currentAddress.get() + ")";
     context.log().reportClosed(name, cause, redialDelayMs > MIN_REDIAL_DELAY_MS);
+    if (trafficClass == TrafficClass.CONTROL && sending == null) {
+      group.getReceiver().onConnectionLost(peer);
+    }
     if (!isDialDeferred) {
       isDialDeferred = true;
       int delayMs = ThreadLocalRandom.current().nextInt(redialDelayMs / 2, redialDelayMs);
