@@ -196,6 +196,8 @@ public final class Engine {
       return false;
     }
     noteLeaderAlive();
+    pacemaker.onStageReached(
+        getView(), viewCertificate == null ? Pacemaker.Stage.CERTIFIED : Pacemaker.Stage.PROPOSED);
     return voter.acceptProposal(message);
   }
 
@@ -378,6 +380,7 @@ public final class Engine {
       if (peers.isAccepted(sender) && !getView().isAbove(view)) {
         enterView(view);
         voter.onNewView(newView.highest());
+        pacemaker.onStageReached(view, Pacemaker.Stage.CLAIMED);
       }
     }
   }

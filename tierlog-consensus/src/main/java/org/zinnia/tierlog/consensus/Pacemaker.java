@@ -28,6 +28,14 @@ final class Pacemaker {
    */
   private static final int STANDBY_CONTACT_INTERVAL_MS = 10_000;
 
+  /** How far a round has come before its first commit. */
+  enum Stage {
+    ENTERED,
+    CLAIMED,
+    PROPOSED,
+    CERTIFIED
+  }
+
   private final EngineConfig config;
   private final SafetyRules safety;
   private final Peers peers;
@@ -47,6 +55,7 @@ final class Pacemaker {
   private final Deadline nextStandbyContact;
 
   private long round;
+  private Stage stage = Stage.ENTERED;
   private long roundStartMs;
   private long lastCommitRound = -1;
   private long firstFailedRound;
@@ -86,6 +95,7 @@ final class Pacemaker {
   void enterRound(long nextRound) {
     if (nextRound > round) {
       round = nextRound;
+      stage = Stage.ENTERED;
       roundStartMs = clock.getNowMs();
       complaintSignature = null;
       complaintSweep = null;
@@ -142,6 +152,19 @@ final class Pacemaker {
   void onIdleLeader(View view) {
     if (view.round() == round) {
       timer.restart(config.baseTimeoutMs());
+    }
+  }
+
+  /**
+   * Adds half a timeout when a round without a commit reaches a further stage: a claim, a certified
+   * claim, a certified proposal. Each takes its leader a message from every validator, and a new
+   * leader runs that code for the first time. A faulty one could use as much time by committing
+   * once.
+   */
+  void onStageReached(View view, Stage reached) {
+    if (view.round() == round && lastCommitRound < round && reached.compareTo(stage) > 0) {
+      stage = reached;
+      timer.extend(getTimeoutMs() / 2, getTimeoutMs());
     }
   }
 

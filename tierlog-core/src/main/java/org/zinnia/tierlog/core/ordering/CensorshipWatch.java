@@ -10,8 +10,8 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 
 /**
- * Notices a leader that leaves out a lane. When a committed batch stays unordered for half a
- * timeout, it sends the leader the certificate; a whole timeout later it has a reason to complain.
+ * Notices a leader that leaves out a lane. When a committed batch stays unordered for a timeout, it
+ * sends the leader the certificate; half a timeout later it has a reason to complain.
  */
 final class CensorshipWatch {
   private final ReplicaContext context;
@@ -52,7 +52,7 @@ final class CensorshipWatch {
       QuorumCertificate committed = lane.getCommitted();
       if (committed != null) {
         watch = new Watch(committed, context.createDeadline(), context.createDeadline());
-        watch.nextReminder().restart(timeoutMs / 2);
+        watch.nextReminder().restart(timeoutMs);
         watch.overdue().restart(timeoutMs * 3L / 2);
         watches.put(lane, watch);
       }
