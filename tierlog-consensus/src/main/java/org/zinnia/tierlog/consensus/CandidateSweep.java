@@ -71,6 +71,7 @@ final class CandidateSweep {
       unanswered.add(candidates.get(nextIndex));
       peers.send(candidates.get(nextIndex), message);
     }
-    nextStep.restart(config.roundTripMs());
+    // The first candidate is given the time to answer everyone.
+    nextStep.restart(config.roundTripMs() + (nextIndex == 1 ? (long) config.getFanOutMs() : 0));
   }
 }

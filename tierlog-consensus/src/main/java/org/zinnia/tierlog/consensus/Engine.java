@@ -317,7 +317,8 @@ public final class Engine {
     }
     View view = new View(round, candidate);
     long waitMs =
-        (long) (Integer.SIZE - Integer.numberOfLeadingZeros(candidate)) * config.roundTripMs();
+        (long) (Integer.SIZE - Integer.numberOfLeadingZeros(candidate)) * config.roundTripMs()
+            + config.getFanOutMs();
     boolean isDue =
         candidate == 0
             || (getView().round() < round

@@ -28,6 +28,7 @@ final class Proposer {
   private final NoncePool nonces;
   private final View view;
   private final Deadline nextProposal;
+  private final Deadline nextPipelinedProposal;
 
   /**
    * A certificate that forms before this gets an empty proposal at once, so that the commit does
@@ -78,6 +79,7 @@ final class Proposer {
     this.contentHeight = tip.height() + 1;
     this.coveredHeight = tip.height();
     this.nextProposal = new Deadline(clock);
+    this.nextPipelinedProposal = new Deadline(clock);
     this.earlyCommitDeadline = new Deadline(clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
@@ -130,12 +132,15 @@ final class Proposer {
   private void tryPropose() {
     boolean isCommitOwed =
         coveredHeight < contentHeight && coveredHeight < justify.getProposal().height();
-    if (nextProposal.hasExpired()) {
+    // A leader of many validators waits for its last certificate, or it would fall further behind.
+    if (nextProposal.hasExpired()
+        && (uncertified.isEmpty() || nextPipelinedProposal.hasExpired())) {
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
       if (payload != null) {
         nextProposal.restart(config.proposalIntervalMs());
+        nextPipelinedProposal.restart(config.proposalIntervalMs() + (long) config.getFanOutMs());
         earlyCommitDeadline.restart(config.proposalIntervalMs() * 2L / 3);
         propose(payload, nonces.takeAll());
       }

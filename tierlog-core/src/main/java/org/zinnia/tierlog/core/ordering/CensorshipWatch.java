@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 
 /**
  * Notices a leader that leaves out a lane. When a committed batch stays unordered for a timeout, it
- * sends the leader the certificate; half a timeout later it has a reason to complain.
+ * sends the leader the certificate; a timeout later it has a reason to complain.
  */
 final class CensorshipWatch {
   private final ReplicaContext context;
@@ -53,7 +53,7 @@ final class CensorshipWatch {
       if (committed != null) {
         watch = new Watch(committed, context.createDeadline(), context.createDeadline());
         watch.nextReminder().restart(timeoutMs);
-        watch.overdue().restart(timeoutMs * 3L / 2);
+        watch.overdue().restart(2L * timeoutMs);
         watches.put(lane, watch);
       }
       return false;

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.ordering;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
@@ -37,6 +38,7 @@ public final class TopLayer extends TierHost {
 
   private final ReplicaContext context;
   private final Epoch epoch;
+  private final List<Lane> lanes;
   private final ExecutedStates executedStates;
   private final BlockChain chain;
   private final BlockInbox inbox;
@@ -88,7 +90,12 @@ public final class TopLayer extends TierHost {
             executedStates);
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.follower = new BlockFollower(context, parameters);
-    this.censorship = new CensorshipWatch(context, parameters.blockTimeoutMs(), lanes);
+    this.censorship =
+        new CensorshipWatch(
+            context,
+            parameters.blockTimeoutMs() + EngineConfig.computeFanOutMs(epoch.getValidators()),
+            lanes);
+    this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
     this.puller =
         new Puller(context, epoch, committee.getMembers(), committee.getIndex(context.getSelf()));
@@ -271,6 +278,34 @@ public final class TopLayer extends TierHost {
   @Override
   public void onCommit(QuorumCertificate certificate) {
     inbox.addCommit(certificate);
+    Lane ownLane =
+        lanes.size() == epoch.getLaneCount() ? lanes.get(epoch.getLane(context.getSelf())) : null;
+    if (isCommitRelayed() && ownLane != null && ownLane.getLeader() == context.getSelf()) {
+      super.multicast(
+          ownLane.getCommittee().getMembers().stream()
+              .filter(member -> member != context.getSelf())
+              .toList(),
+          new EngineMessage.Heartbeat(certificate));
+    }
+  }
+
+  /**
+   * A leader of many replicas announces a commit only to the lane leaders, who tell their
+   * committees. If one does not, the next proposal carries the certificate.
+   */
+  @Override
+  public void multicast(Collection<Integer> members, EngineMessage message) {
+    boolean isRelayed = message instanceof EngineMessage.Heartbeat && isCommitRelayed();
+    super.multicast(
+        isRelayed
+            ? lanes.stream().map(Lane::getLeader).filter(members::contains).toList()
+            : members,
+        message);
+  }
+
+  private boolean isCommitRelayed() {
+    return EngineConfig.computeFanOutMs(epoch.getValidators())
+        > epoch.getParameters().roundTripMs() / 2;
   }
 
   @Override
