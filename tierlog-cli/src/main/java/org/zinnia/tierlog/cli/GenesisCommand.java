@@ -152,7 +152,9 @@ final class GenesisCommand implements Callable<Integer> {
         "--cores-per-replica is %s, expected at least 0.001",
         coresPerReplica);
     Parameters parameters =
-        Parameters.derive(roundTripMs, coresPerReplica, laneCount).withLeaderRegion(leaderRegion);
+        Parameters.derive(roundTripMs, coresPerReplica, laneCount)
+            .scaleForMembers(descriptorFiles.size())
+            .withLeaderRegion(leaderRegion);
     if (epochS == null) {
       return parameters;
     }

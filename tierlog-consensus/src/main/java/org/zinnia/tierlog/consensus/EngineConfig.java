@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
 import java.util.List;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
@@ -28,18 +29,7 @@ public record EngineConfig(
   /** How far a proposal may be above its {@code justify}. */
   public static final int PIPELINE_DEPTH = 6;
 
-  /** Up to this many validators, a round trip also covers the leader's work for each of them. */
-  private static final int FREE_FAN_OUT = 50;
-
-  /**
-   * Returns a bound on the time that a leader needs to send to every validator and read its answer,
-   * besides the round trip. See journal/large-fan-out.md.
-   */
-  public static int computeFanOutMs(ValidatorSet validators) {
-    return Math.max(0, validators.getSize() - FREE_FAN_OUT);
-  }
-
   int getFanOutMs() {
-    return computeFanOutMs(validators);
+    return Parameters.computeFanOutMs(validators.getSize());
   }
 }

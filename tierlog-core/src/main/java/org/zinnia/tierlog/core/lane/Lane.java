@@ -264,6 +264,12 @@ public final class Lane {
     }
   }
 
+  public void onConnectionLost(int member) {
+    if (validator != null) {
+      validator.getEngine().onConnectionLost(member);
+    }
+  }
+
   /**
    * Asks for a batch that tier 2 needs. The first request in a poll takes precedence, and none
    * outlasts it.

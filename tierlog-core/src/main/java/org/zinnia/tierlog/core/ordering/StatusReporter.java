@@ -2,7 +2,6 @@ package org.zinnia.tierlog.core.ordering;
 
 import java.util.List;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.LaneStatus;
@@ -57,7 +56,7 @@ final class StatusReporter {
     Parameters parameters = epoch.getParameters();
     return parameters.blockIntervalMs() > 2 * parameters.roundTripMs()
         ? parameters.roundTripMs()
-        : shortIntervalPauseMs + EngineConfig.computeFanOutMs(epoch.getValidators());
+        : shortIntervalPauseMs + Parameters.computeFanOutMs(epoch.getValidators().getSize());
   }
 
   private List<LaneStatus> getLaneStatuses() {

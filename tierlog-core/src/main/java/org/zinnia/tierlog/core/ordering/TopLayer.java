@@ -90,11 +90,7 @@ public final class TopLayer extends TierHost {
             executedStates);
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.follower = new BlockFollower(context, parameters);
-    this.censorship =
-        new CensorshipWatch(
-            context,
-            parameters.blockTimeoutMs() + EngineConfig.computeFanOutMs(epoch.getValidators()),
-            lanes);
+    this.censorship = new CensorshipWatch(context, parameters.blockTimeoutMs(), lanes);
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
     this.puller =
@@ -304,7 +300,7 @@ public final class TopLayer extends TierHost {
   }
 
   private boolean isCommitRelayed() {
-    return EngineConfig.computeFanOutMs(epoch.getValidators())
+    return Parameters.computeFanOutMs(epoch.getValidators().getSize())
         > epoch.getParameters().roundTripMs() / 2;
   }
 

@@ -95,6 +95,7 @@ public final class LabCreator {
                 settings.network().computeMaxRoundTripMs(memberCount),
                 coresPerReplica,
                 committeeCount)
+            .scaleForMembers(memberCount)
             .withLeaderRegion(settings.network().findLeaderRegion(memberCount));
     Integer epochS = options.epochS();
     if (epochS != null) {

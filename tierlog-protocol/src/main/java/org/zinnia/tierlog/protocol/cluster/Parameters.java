@@ -38,6 +38,9 @@ public record Parameters(
   /** Two thirds of the lanes can have 100 MB/s in flight for 2.5 s. */
   private static final int TOTAL_WINDOW_BYTES = 384 << 20;
 
+  /** Up to this many validators, a round trip also covers the leader's work for each of them. */
+  private static final int FREE_FAN_OUT = 50;
+
   private static final int MIN_LANE_INTERVAL_MS = 50;
   private static final int MAX_TIME_MS = 600_000;
   private static final long DEFAULT_EPOCH_DURATION_MS = 24 * 3_600_000L;
@@ -87,6 +90,33 @@ public record Parameters(
             TOTAL_WINDOW_BYTES / 4),
         DEFAULT_EPOCH_DURATION_MS,
         "");
+  }
+
+  /**
+   * Returns a bound on the time that a leader needs to send to every validator and read its answer,
+   * besides the round trip. See journal/large-fan-out.md.
+   */
+  public static int computeFanOutMs(int validatorCount) {
+    return Math.max(0, validatorCount - FREE_FAN_OUT);
+  }
+
+  /**
+   * Adapts derived parameters to a large membership. Each of the four rounds that order a bundle
+   * takes longer, and every replica verifies the bundles of more members.
+   */
+  public Parameters scaleForMembers(int memberCount) {
+    int fanOutMs = computeFanOutMs(memberCount);
+    return new Parameters(
+        roundTripMs,
+        laneIntervalMs + fanOutMs / 10,
+        blockIntervalMs,
+        laneTimeoutMs + 2 * fanOutMs,
+        blockTimeoutMs + 2 * fanOutMs,
+        resendTimeoutMs + 4 * fanOutMs,
+        bundleLingerMs + fanOutMs / 5,
+        laneWindowBytes,
+        epochDurationMs,
+        leaderRegion);
   }
 
   public static Parameters decode(Decoder in) {

@@ -88,7 +88,7 @@ public final class ValidatorSet {
             Comparator.<Integer, Boolean>comparing(busyMembers::contains)
                 .thenComparing(
                     member -> !epoch.getConfiguration().getMember(member).region().equals(region)));
-    candidates.remove(leader);
+    candidates.removeIf(leader::equals);
     candidates.addFirst(leader);
     return List.copyOf(candidates);
   }

@@ -112,6 +112,7 @@ public record ClusterSpec(
 
   private static Parameters deriveParameters(
       int memberCount, int committeeCount, NetworkProfile network) {
-    return Parameters.derive(network.computeMaxRoundTripMs(memberCount), 2, committeeCount);
+    return Parameters.derive(network.computeMaxRoundTripMs(memberCount), 2, committeeCount)
+        .scaleForMembers(memberCount);
   }
 }
