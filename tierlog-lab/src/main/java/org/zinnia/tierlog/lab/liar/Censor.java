@@ -60,8 +60,8 @@ final class Censor extends Behavior {
       }
       case PeerMessage.Status status when !penaltiesByLane.isEmpty() -> {
         List<LaneStatus> lanes = new ArrayList<>(status.lanes());
-        penaltiesByLane
-            .keySet()
+        penaltiesByLane.keySet().stream()
+            .filter(lane -> lane < lanes.size())
             .forEach(lane -> lanes.set(lane, new LaneStatus(NO_BATCH, NO_BATCH)));
         context.injectMessage(
             sender, new PeerMessage.Status(status.engine(), status.executedHeight(), lanes));

@@ -106,7 +106,12 @@ final class LiarContext {
     return engine.isTopLayer() ? epoch.getValidators() : epoch.getCommittees().get(engine.lane());
   }
 
+  /** Returns -1 for a lane that only another epoch has. */
   int getLeader(EngineId engine) {
+    if (engine.lane() >= status.laneLeaders().size()) {
+      return -1;
+    }
+
     return engine.isTopLayer() ? status.topLayerLeader() : status.laneLeaders().get(engine.lane());
   }
 
