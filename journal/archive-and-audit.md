@@ -37,5 +37,12 @@ The figures are in [docs/archive.md](../docs/archive.md#performance) and [docs/a
 The first audit of the long run failed, correctly: the data directory had been copied with hard links, so its
 `synced` file had moved on to a segment that the copy lacked.
 
+A real cluster of 4 replicas, each with `local_segments = 2`, ordered 2.3 GB of 100 KB instructions at 40 MB/s.
+With segment 0 only in the archives, a wiped replica backfilled in 67 s, and audits of it and of a peer over
+gRPC gave the same log root. That run had a p99 of 5.4 s, which violated P4 for 454 instructions, at about the
+time that the first copies ended, on a machine with a load average near 60. The cause was not found. Three
+alternating runs with and without an archive did not repeat it: the p99 of the 10 s windows in which segments
+were copied was 304-359 ms with one and 269-323 ms without, and no commit gap exceeded 743 ms.
+
 The long run also showed what runs of 20 s hide: about 10 MB were promoted in each young collection, and a
 full collection stopped the replica for 414 ms after five minutes.
