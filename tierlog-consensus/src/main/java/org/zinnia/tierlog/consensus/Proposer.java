@@ -141,7 +141,8 @@ final class Proposer {
       if (payload != null) {
         nextProposal.restart(config.proposalIntervalMs());
         nextPipelinedProposal.restart(config.proposalIntervalMs() + (long) config.getFanOutMs());
-        earlyCommitDeadline.restart(config.proposalIntervalMs() * 2L / 3);
+        earlyCommitDeadline.restart(
+            config.proposalIntervalMs() * 2L / 3 - config.getFanOutMs() / 2);
         propose(payload, nonces.takeAll());
       }
     } else if (isCommitOwed && uncertified.isEmpty() && !earlyCommitDeadline.hasExpired()) {

@@ -102,14 +102,15 @@ public record Parameters(
 
   /**
    * Adapts derived parameters to a large membership. Each of the four rounds that order a bundle
-   * takes longer, and every replica verifies the bundles of more members.
+   * takes longer, tier 2's leader needs time between them to receive batches, and every replica
+   * verifies the bundles of more members.
    */
   public Parameters scaleForMembers(int memberCount) {
     int fanOutMs = computeFanOutMs(memberCount);
     return new Parameters(
         roundTripMs,
         laneIntervalMs + fanOutMs / 10,
-        blockIntervalMs,
+        Math.max(blockIntervalMs, fanOutMs),
         laneTimeoutMs + 2 * fanOutMs,
         blockTimeoutMs + 2 * fanOutMs,
         resendTimeoutMs + 4 * fanOutMs,
