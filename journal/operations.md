@@ -44,3 +44,13 @@ figure to trust.
 - An AOT cache for the commands, trained on one `submit`, cut `tierlog status` from 12.5 s to 9.8 s of CPU and
   from 5.4-7.0 s to 3.8-4.5 s of wall time (three alternating runs). It was dropped: it needs a running cluster
   during packaging, and gains nothing for replicas.
+
+## Testing the guide
+
+The test runs the guide's own shell blocks, and fails if one is left out. With a JVM for each of its commands it took
+283 s on two contended cores. It now runs the short commands in the test's JVM, through a shell function, and takes
+76 s there; replicas are still processes started by the launcher. With `guide.home` every command is the tarball's.
+A wrong hash planted for one index failed the final comparison of the logs.
+
+Of the 2.8 s that `keygen` took, 1.1 s passed before the command began, mostly in building picocli's model of all
+commands. `main` now builds only the named one; that gain has not been measured by itself.

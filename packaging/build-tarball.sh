@@ -24,6 +24,8 @@ mkdir -p "$home_directory/lib"
 cp "$lib_directory"/*.jar "$home_directory/lib"
 cp -r "$root_directory"/{packaging/bin,deploy,docs,networks,scenarios} \
   "$root_directory"/{README.md,CHANGELOG.md,LICENSE} "$home_directory"
+tar --create --exclude=node_modules --exclude=target --directory "$root_directory" examples |
+  tar --extract --directory "$home_directory"
 
 echo "tierlog: linking the Java runtime" >&2
 "$jdk_home/bin/jlink" --add-modules "$MODULES" --no-header-files --no-man-pages \
