@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,19 @@ class PaymentWriterTest {
     assertThat(second.writer.findPayment("recent")).isPresent();
     assertThat(second.writer.findPayment("k4999")).isEmpty();
     assertThat(second.readEntryCount).isLessThan(100);
+  }
+
+  @Test
+  void rebuildsAPaymentThatPrecedesDelayedFillersOlderThanTheRetention() {
+    ModelLog.SignedBundle fillers =
+        log.signBundle(
+            STREAMS.createId(STREAM, 2),
+            Collections.nCopies(WINDOW - 1, GatewayRecord.encodeFiller(log.timeMs)));
+    log.timeMs += RETENTION.toMillis() + 1;
+    savePayments(first, List.of(createPayment("recent", 1)));
+    log.orderBundle(fillers);
+
+    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("recent")).isPresent();
   }
 
   @Test
