@@ -160,7 +160,7 @@ class ScaleFailureTest {
                 normalCount,
                 counter.topLayerClaimCount,
                 counter.viewChangeCount));
-    assertThat(timer.delaysMs.getLast()).isLessThanOrEqualTo(includesTopLayerLeader ? 5000 : 2000);
+    assertThat(recoveryMs).isLessThanOrEqualTo(includesTopLayerLeader ? 5000 : 2000);
     if (!includesTopLayerLeader) {
       assertThat(counter.topLayerClaimCount).isZero();
       assertThat(rateRatio).isLessThan(1.2);
