@@ -113,3 +113,17 @@ The test first asserted 2 s until every client's instruction was *saved*, and se
 300 members. The promise is about commits, so it now asserts the last stream's commit (1,982 ms there)
 and prints both. With 4 committees, pausing one raised the others' p99 from 469 to 685 ms, probably
 because tier 2's quorum then needs the overseas members. CI runs 8 committees, where it does not.
+
+## Second review of changed tests
+
+By a reviewer who made none of these changes.
+
+| Test | Verdict |
+|---|---|
+| Leader storm | Restored: it asserts the time until saved again (1,719 ms at 8 x 7). Not repeated at 300 |
+| Paused committee, 8 committees | The earlier test was not wrong, and 4 committees still miss the bound: 475 to 687 ms at 4 x 7. No lane waits for the paused one. With a quarter of the members gone, the round trip from tier 2's leader to its quorum goes from 46 to 102 ms (102 to 140 ms at 4 x 25); at 8 x 7 and 12 x 25 it does not change. The 20% bound thus holds only if the rest still contains a quorum as near |
+| Twins in both halves | The earlier test was wrong. It demanded a vote from a second twin, but at 24 members none is sent under the correct quorum, presumably because that side is too small to finish its recovery. The replacement is strict: with a quorum of 2f + 1 planted, both sizes fork at the first block and fail it |
+| Heavy seeds backfill at 16 MiB/s | The earlier draw was wrong: 512 KiB/s cannot move tens of megabytes in 21 s, whatever the system does. The deadline is unchanged, and the rate is half of the production one |
+| A restored lane is judged only if it has a stream | Sound. A lane that is no stream's home gets traffic only by chance. The condition does not depend on the outcome, and three runs must still show the lane restored |
+| Censorship grace from the first commit | Sound for the new rule. It pins both edges, and a new test covers the grown timeout. A leader that commits late in a grown timeout is now blamed later than before |
+| A lane's `Propose` is readable | Sound: it is now the header of a batch that a hub delivers, and the engine still checks its sender |

@@ -50,6 +50,10 @@ encrypt 96 MiB at once. The queues refer to the batch body that the replica alre
 connection takes the next chunk when its socket has taken the last. Refusing messages at the total bound
 would let stalled peers starve healthy ones, so the longest queue is cleared instead.
 
+**Unfinished frames share one bound,** four times the read-ahead. Pausing connections at the bound would let
+stalled frames block all others, and closing the largest would let many medium ones displace an honest
+batch. The connection with the largest product of size and age is closed instead.
+
 ## Measurements
 
 Two transports in one warm JVM over loopback, on a 32-core machine with a load average of 100 to 180
@@ -80,6 +84,3 @@ when a control connection verifies a message before it checks the traffic class.
 ## Open
 
 - BBR is in effect (`ss -ti` shows it), but neither it nor the kernel timeouts have met real packet loss.
-- Partly received frames are bounded per connection (5 MiB, allocated as the bytes arrive), not in total.
-  Many lying members could each hold four of them open.
-- A control message is decoded twice: once for its traffic class, and once by `MessageReader`.

@@ -39,7 +39,11 @@ public final class MessageReader {
    *     replica sends such a message
    */
   public InboundMessage readMessage(Bytes frame) {
-    PeerMessage message = Decoder.decodeAll(frame, PeerMessageCodec::decode);
+    return verifyMessage(Decoder.decodeAll(frame, PeerMessageCodec::decode));
+  }
+
+  /** Does the rest of {@link #readMessage} for a message that has been decoded. */
+  public InboundMessage verifyMessage(PeerMessage message) {
     return switch (message) {
       case PeerMessage.Scoped scoped -> readScoped(scoped);
       case PeerMessage.Sync(SyncMessage.OrderedBatch batch) ->

@@ -47,6 +47,18 @@ class BundleWatchTest {
     assertThat(pollFor(1, false)).isTrue();
   }
 
+  @Test
+  void anOverloadNoticeBuysALeaderOnlyTwoMoreTimeouts() {
+    watch.addBundle(createBundle(1, 100));
+
+    for (int elapsedMs = 1; elapsedMs < 3 * TIMEOUT_MS; elapsedMs++) {
+      assertThat(pollFor(1, false)).isFalse();
+      watch.extendTimeouts();
+    }
+
+    assertThat(pollFor(1, false)).isTrue();
+  }
+
   private VerifiedBundle createBundle(int member, int byteCount) {
     return fixture.cluster.createBundle(new StreamId(member, 0), 0, 1, byteCount);
   }

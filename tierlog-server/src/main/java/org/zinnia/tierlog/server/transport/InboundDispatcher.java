@@ -70,12 +70,10 @@ final class InboundDispatcher {
    * @throws DecodeException if no correct replica sends it on a connection of that class
    */
   void dispatchFrame(int sender, TrafficClass trafficClass, Channel channel, Bytes frame) {
-    if (trafficClass == TrafficClass.CONTROL) {
-      // Decoding alone is cheap. It keeps a peer from making the protocol thread verify bundles.
-      checkTrafficClass(Decoder.decodeAll(frame, PeerMessageCodec::decode), trafficClass);
-    }
-    InboundMessage message = reader.readMessage(frame);
-    checkTrafficClass(message.getMessage(), trafficClass);
+    PeerMessage decoded = Decoder.decodeAll(frame, PeerMessageCodec::decode);
+    // This check comes first, so that a peer cannot make the protocol thread verify bundles.
+    checkTrafficClass(decoded, trafficClass);
+    InboundMessage message = reader.verifyMessage(decoded);
     counters.countMessage(
         Direction.RECEIVED,
         TrafficCounters.getType(message.getMessage()),
