@@ -65,21 +65,14 @@ class FailoverTest extends ClientTestBase {
     restartWithShortTimeouts();
     TierlogClient client = connectFifoClient();
     cluster.setBehaviorOfAll(Behavior.CENSORING);
-    client.submit(Bytes.encodeUtf8("a"));
-    // The fifth call replaces one of the first four.
-    while (cluster.countArrivals() < 5) {
+    client.submit(Bytes.EMPTY);
+
+    // By then every replica has had a call, and a replaced one would have been opened again.
+    while (cluster.countArrivals() < 3 * FakeCluster.MEMBER_COUNT / 2) {
       Thread.sleep(10);
     }
 
-    client.submit(Bytes.encodeUtf8("b"));
-    while (getOwnReplica().arrivals.size() < 2) {
-      Thread.sleep(10);
-    }
-
-    assertThat(getOwnReplica().arrivals)
-        .as("a new call would start again at sequence 0")
-        .extracting(arrival -> arrival.header().firstSequence())
-        .containsExactly(0L, 1L);
+    assertThat(getOwnReplica().arrivals).as("one for each call").hasSize(1);
   }
 
   @Test
