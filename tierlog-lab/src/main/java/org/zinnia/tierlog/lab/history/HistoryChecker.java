@@ -42,7 +42,8 @@ public final class HistoryChecker implements AutoCloseable {
    * Checks {@code historyFile}.
    *
    * @param committees the members of each committee in epoch 0
-   * @throws IllegalArgumentException if the history is malformed or records no operation
+   * @throws IllegalArgumentException if the history is malformed or records no operation, or if no
+   *     honest log is local
    */
   public static CheckReport checkHistory(
       Path historyFile, List<List<Integer>> committees, LogSource logs) throws IOException {
@@ -82,6 +83,9 @@ public final class HistoryChecker implements AutoCloseable {
         members.stream()
             .filter(member -> !liars.contains(member) && !logs.isRemote(member))
             .toList();
+    Checks.checkArgument(
+        !honestMembers.isEmpty(),
+        "every replica on this host is a liar in this history; check it on a host with an honest one");
     log.mergeLogs(logs, honestMembers, timeline.findMembersWithDamagedDisks());
     List<String> notes = new ArrayList<>(log.getNotes());
     int remoteCount = (int) members.stream().filter(logs::isRemote).count();

@@ -162,6 +162,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void refusesToJudgeWithoutAnHonestLog() {
+    run.addFault(FaultAction.CENSOR, 1, 2L, 0, 1, 2, 3, 4, 5, 6, 7);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(this::assertPasses)
+        .withMessageContaining("every replica on this host is a liar");
+  }
+
+  @Test
   void detectsALogThatSkipsAnIndex() throws IOException {
     run.logs.get(6).remove(3);
     assertViolation(Promise.P2, "member 6 holds no instruction");
