@@ -196,8 +196,7 @@ public final class Engine {
       return false;
     }
     noteLeaderAlive();
-    pacemaker.onStageReached(
-        getView(), viewCertificate == null ? Pacemaker.Stage.CERTIFIED : Pacemaker.Stage.PROPOSED);
+
     return voter.acceptProposal(message);
   }
 
@@ -232,6 +231,7 @@ public final class Engine {
     enterView(certificate.getView());
     if (certificate.isAbove(highest)) {
       highest = certificate;
+      pacemaker.onCertificate(certificate.getView());
       clock.requestPoll();
     }
     if (isNewCommit(certificate)) {
@@ -381,7 +381,6 @@ public final class Engine {
       if (peers.isAccepted(sender) && !getView().isAbove(view)) {
         enterView(view);
         voter.onNewView(newView.highest());
-        pacemaker.onStageReached(view, Pacemaker.Stage.CLAIMED);
       }
     }
   }

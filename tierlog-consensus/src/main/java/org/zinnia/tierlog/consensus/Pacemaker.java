@@ -28,14 +28,6 @@ final class Pacemaker {
    */
   private static final int STANDBY_CONTACT_INTERVAL_MS = 10_000;
 
-  /** How far a round has come before its first commit. */
-  enum Stage {
-    ENTERED,
-    CLAIMED,
-    PROPOSED,
-    CERTIFIED
-  }
-
   private final EngineConfig config;
   private final SafetyRules safety;
   private final Peers peers;
@@ -55,7 +47,7 @@ final class Pacemaker {
   private final Deadline nextStandbyContact;
 
   private long round;
-  private Stage stage = Stage.ENTERED;
+  private long lastCertifiedRound = -1;
   private long roundStartMs;
   private long lastCommitRound = -1;
   private long firstFailedRound;
@@ -95,7 +87,7 @@ final class Pacemaker {
   void enterRound(long nextRound) {
     if (nextRound > round) {
       round = nextRound;
-      stage = Stage.ENTERED;
+
       roundStartMs = clock.getNowMs();
       complaintSignature = null;
       complaintSweep = null;
@@ -156,14 +148,12 @@ final class Pacemaker {
   }
 
   /**
-   * Adds half a timeout when a round without a commit reaches a further stage: a claim, a certified
-   * claim, a certified proposal. Each takes its leader a message from every validator, and a new
-   * leader runs that code for the first time. A faulty one could use as much time by committing
-   * once.
+   * Adds half a timeout for a round's first certificate. A new leader runs its code for the first
+   * time, and this is the first step that a faulty one cannot take without a quorum's votes.
    */
-  void onStageReached(View view, Stage reached) {
-    if (view.round() == round && lastCommitRound < round && reached.compareTo(stage) > 0) {
-      stage = reached;
+  void onCertificate(View view) {
+    if (view.round() == round && lastCertifiedRound < round) {
+      lastCertifiedRound = round;
       timer.extend(getTimeoutMs() / 2, getTimeoutMs());
     }
   }

@@ -90,6 +90,17 @@ class PacemakerTest {
   }
 
   @Test
+  void onlyTheFirstCertificateOfARoundAddsHalfATimeout() {
+    pacemaker.enterRound(1);
+    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+
+    pacemaker.onCertificate(new View(1, 0));
+    pacemaker.onCertificate(new View(1, 0));
+
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo(1 + TIMEOUT_MS / 2);
+  }
+
+  @Test
   void aLostLeaderIsComplainedAboutUntilItCommits() {
     pacemaker.onCommit(View.FIRST, true);
 
