@@ -20,6 +20,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
 
 /** The replicas that run one engine, with their leader schedule and keys. Thread-safe. */
 public final class ValidatorSet {
@@ -81,11 +83,20 @@ public final class ValidatorSet {
    */
   private List<Integer> orderCandidates(Epoch epoch, long round, List<Integer> busyMembers) {
     String region = epoch.getParameters().leaderRegion();
+    GovernanceRecord record = epoch.getStartCheckpoint().getGovernanceRecord();
+    // A replica that the record has added or changed is still catching up or reconnecting.
+    List<Integer> changedMembers =
+        record == null
+            ? List.of()
+            : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
+    Comparator<Integer> changedLast = Comparator.comparing(changedMembers::contains);
     List<Integer> candidates = new ArrayList<>(shuffleCandidates(round));
+    candidates.sort(changedLast);
     Integer leader =
         Collections.min(
             candidates,
-            Comparator.<Integer, Boolean>comparing(busyMembers::contains)
+            changedLast
+                .thenComparing(busyMembers::contains)
                 .thenComparing(
                     member -> !epoch.getConfiguration().getMember(member).region().equals(region)));
     candidates.removeIf(leader::equals);
