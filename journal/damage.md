@@ -47,3 +47,6 @@ bytes on all replicas in three rounds.
   block saw its own signature in that block's certificate and marked the disk as rolled back, which
   stopped the cluster. After that was suppressed, a new check showed that it also stored a safety state
   of the old epoch over the real one, in 20 of 60 seeds. Such engines now start from an empty state.
+- Installing a snapshot at first discarded backfill's progress within a span, which is only necessary when
+  that span is the last one. A replica that installed one every half second never finished its backfill;
+  the simulator's sample of seeds found it.

@@ -24,6 +24,7 @@ public final class Backfill {
   private final ByteBudget budget;
   private final DamageRefetch refetch;
   private @Nullable SpanExtender extender;
+  private boolean isExtendingTip;
   private boolean mayHaveGap = true;
 
   /** Whether a batch has been stored since the last request. */
@@ -39,7 +40,9 @@ public final class Backfill {
 
   /** The snapshot may end the last span below the height that it was being extended to. */
   public void onSnapshotInstalled() {
-    extender = null;
+    if (isExtendingTip) {
+      extender = null;
+    }
     mayHaveGap = true;
   }
 
@@ -113,7 +116,8 @@ public final class Backfill {
   private @Nullable SpanExtender createExtender() {
     List<Span> spans = context.store().getSpans();
     long tipLag = context.store().getSalvage().getTipLag();
-    if (tipLag > 0) {
+    isExtendingTip = tipLag > 0;
+    if (isExtendingTip) {
       return new SpanExtender(context, spans.getLast(), spans.getLast().endHeight() + tipLag);
     }
     for (int index = 0; index + 1 < spans.size(); index++) {

@@ -53,6 +53,7 @@ class AuditTest {
   @BeforeAll
   static void runCluster() {
     RUN.commitBlocks(70);
+    RUN.waitUntil(() -> RUN.cluster.getLatestEpoch().getNumber() > 1, "two boundaries");
     Machine wiped = RUN.getMachine(3);
     wiped.wipeDisk();
     wiped.startProcess();
