@@ -64,9 +64,11 @@ otherwise, and small changes move them a lot. Fair members offer at most 1/28 of
 | A stream's limit follows its delay under overload | 5.0 MB/s | 6.0 s |
 | A notice extends the censorship watch, which ends false leader changes at the onset | 5.6 MB/s | 3.2 s |
 | The leader's queue holds a whole window, and streams aim higher, so that the queue shares | 5.3 MB/s | 2.2 s |
-| Streams slow down only when batches are late, not for a burst (kept) | 6.1 MB/s | 2.4 s |
-| Kept version, seed 4 | 2.6 MB/s | 7.7 s |
-| Kept version with a batch limit of at least 512 KiB | 3.2 MB/s | 11.1 s |
+| Streams slow down only when batches are late, not for a burst | 6.1 MB/s | 2.4 s |
+| The same with a batch limit of at least 512 KiB | 3.2 MB/s | 11.1 s |
+| Lateness ends as soon as the delay drops, which a backlog needs (kept) | 5.4 MB/s | 2.5 s |
+| Kept version, seed 4 | 3.4 MB/s | 7.7 s |
+| Kept version, with limits that quadruple after an overload: seeds 1 and 4 | 4.0 and 2.9 MB/s | 4.6 and 10.0 s |
 
 - **A follower cannot see overload.** A batch's wait in the leader's uplink, or in the follower's own
   socket, comes before the follower's clock starts. It saw a short delay and a lost bundle. Hence the notice.
@@ -87,6 +89,10 @@ compared with that, which would have hidden any slowdown.
 - **The overload target is not met.** Fair members' p99 is above 2 s, and some seeds still decay. In
   those, replicas behind the busiest supplier fall behind and pull, and each client that moves leaves
   its backlog at one more entry replica. 16 members in committees of 4 collapsed in every version tried.
+- Of 109 runs with a backlog, two fail. Seed 129 recovers in 5,041 ms; the quadrupling above fixes it, at
+  the price shown. In seed 2439 a replica does not recover in 30 base timeouts on 320 ms links, as before the
+  notices; the cause has not been found.
+- On 320 ms links, 27 of 487 small runs take more than 5 s to recover.
 - A cut takes each lane as far as some quorum holds it. When different replicas lag on different lanes, no
   one quorum holds the block, which is the likely cause of tier 2's leader changes under overload. A cut
   for one quorum has not been tried.

@@ -47,6 +47,7 @@ final class LaneValidator extends TierHost {
 
   private long reportedHeight;
   private boolean isBundleOverdue;
+  private boolean wasLate;
 
   LaneValidator(
       ReplicaContext context,
@@ -127,10 +128,14 @@ final class LaneValidator extends TierHost {
   /** Only the leader sees its queue, and the time that its batches spend on their way. */
   private void announceOverload() {
     Parameters parameters = epoch.getParameters();
-    boolean isLate = lane.getWindow().isOverloaded(context.getNowMs());
+    boolean isLate = lane.getWindow().isLate(context.getNowMs());
+    if (isLate != wasLate) {
+      wasLate = isLate;
+      nextNotice.expire();
+    }
     if (engine.getLeader() == context.getSelf()
         && (intake.getBusyMs() > parameters.roundTripMs() + 2L * parameters.laneIntervalMs()
-            || isLate)
+            || lane.getWindow().isOverloaded(context.getNowMs()))
         && nextNotice.restartIfExpired(parameters.resendTimeoutMs())) {
       context
           .outbox()

@@ -40,6 +40,7 @@ public final class LaneWindow {
   /** A raised target is this multiple of the delay, which lets the window grow. */
   private static final double RAISED_TARGET_FACTOR = 1.5;
 
+  private static final double DRAINED_FACTOR = 0.75;
   private static final int MAX_TARGET_FACTOR = 3;
 
   /** A batch holds what the lane orders in this many intervals, or the minimum limit. */
@@ -144,6 +145,14 @@ public final class LaneWindow {
   /** Returns how long the last ordered batch waited, or 0 if nothing has been ordered recently. */
   long getDelayMs(long nowMs) {
     return nowMs - orderedMs > Math.max(delayMs, parameters.resendTimeoutMs()) ? 0 : delayMs;
+  }
+
+  /**
+   * Returns whether the lane is overloaded and its queue has not drained, as it does after an
+   * outage.
+   */
+  boolean isLate(long nowMs) {
+    return isOverloaded(nowMs) && delayMs > DRAINED_FACTOR * targetDelayMs;
   }
 
   /** Returns whether late batches have recently reduced the window. */
