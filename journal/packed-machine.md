@@ -37,3 +37,31 @@ machine made entry replicas time out and resend on several lanes, which multipli
 
 The first 25 s of load on 300 cold replicas still have latencies of up to 14 s, so a measurement needs a
 warm-up run. The cluster holds about 30,000 connections, most of them left from the first view changes.
+
+## 5,000/s within 2 s
+
+Missed; `docs/performance-one-machine.md` has the runs. At p99, latency is the linger, two intervals and
+about 0.9 s of network and scheduling, so 2 s needs intervals of 400 ms. An estimate from unit costs at
+that pace, in CPU ms per second and replica, of which about 100 are available:
+
+| Part | ms/s |
+|---|---|
+| Ed25519 for 600 bundles/s, and replies | 28 |
+| BLS, 10 ms a round | 25 |
+| 2 MB/s in and out over TLS | 20 |
+| 88 messages/s | 14 |
+| Syncs and hashing | 9 |
+
+That is 96 before any of the replica's own logic. A profile of 48 packed replicas in 12 lanes had no hot
+spot: BLS 15%, Ed25519 10%, hashing through JNI 7%, and about 27% in TLS, the emulator and the event loop.
+
+- **Statuses were stale.** `bench stages` showed 1.7 s in `ordering` at an interval of 960 ms. Statuses went
+  with the votes, early in the interval, and the next block was cut from them. Where the interval exceeds two
+  round trips, a replica now reports each round trip. No gain showed at 300 replicas (p99 3.24 s against the
+  baseline's 3.25 s), and it was not measured apart.
+- **The load generator starves.** At 5,000/s it spent 5.8 s in `linger` and 2.3 s in `verification`, and
+  its send lag was 3 s. Each replica has its own session, and with Linux's autogroup scheduling the generator
+  then gets the share of one replica. On three cores of its own its lag fell to 0.14 s, but the replicas
+  collapsed on the remaining 29. Not tried: all replicas in one session.
+- **Wrong guess.** `lab usage` once showed nearly idle replicas during a collapse, and we suspected the disk.
+  The sample had been taken while the generator was still connecting its clients.
