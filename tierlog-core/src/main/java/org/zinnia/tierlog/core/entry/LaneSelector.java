@@ -23,6 +23,9 @@ final class LaneSelector {
   /** Below this backlog a lane is not worth avoiding, however idle the others are. */
   private static final int MIN_OVERLOAD_WEIGHT = 1 << 20;
 
+  /** Half of the smallest congestion window. */
+  private static final int MIN_BUSY_WEIGHT = 128 << 10;
+
   private final ReplicaContext context;
   private final Epoch epoch;
   private final List<Lane> lanes;
@@ -84,10 +87,12 @@ final class LaneSelector {
 
   /**
    * Returns whether the leaders of half the lanes report a queue. Moving a stream then only adds
-   * copies, and a few liars cannot bring that about.
+   * copies, and a few liars cannot bring that about. Neither can many, unless the lanes hold a
+   * backlog.
    */
   private boolean isBusy() {
-    return 2 * lanes.stream().filter(Lane::isOverloaded).count() >= lanes.size();
+    return 2 * lanes.stream().filter(Lane::isOverloaded).count() >= lanes.size()
+        && computeMeanLoad() >= MIN_BUSY_WEIGHT;
   }
 
   /** Returns whether half the lanes report late batches, so that streams have to slow down. */

@@ -53,7 +53,8 @@ class AuditTest {
   @BeforeAll
   static void runCluster() {
     RUN.commitBlocks(70);
-    RUN.waitUntil(() -> RUN.cluster.getLatestEpoch().getNumber() > 1, "two boundaries");
+    RUN.waitUntil(() -> RUN.getMachine(0).getLog().getBoundaries().size() > 1, "two boundaries");
+    RUN.commitBlocks(4);
     Machine wiped = RUN.getMachine(3);
     wiped.wipeDisk();
     wiped.startProcess();
