@@ -37,6 +37,9 @@ seed, and so other leaders: one run each does not show that a change caused a di
   33 KB, far below the load. One commit in each burst refills the timer, and any bundle of a member satisfies
   `BundleWatch`. A larger minimum window would only weaken this liar. Validators need a rule that replaces a
   leader for low throughput.
+- **Overload, open and not diagnosed.** Before the recorded run, a lab with the same 40 Mbit/s cap got 3,000/s
+  rising to 9,000/s over 52 s. Its throughput fell from about 2,000/s to 1,100/s, and lane leaders were
+  replaced from the fourth second on. Tier 2 kept its leader.
 
 ## Mistakes in the measuring
 
