@@ -22,6 +22,9 @@ The script limited the first two rows, so the third bulk thread's gain was not m
 bulk connections to threads by load. By member id, one thread can get 6 or 7 of the 12 lanes, which would
 explain both the spread and the idle cores.
 
+The live heap rose from 163 to 258 MB over 66 million instructions. We have not found out whether that is a
+bounded buffer or growth with the log; a class histogram at both ends would tell.
+
 ## Profile at 120,000/s
 
 Two cores, 6,000 bundles/s, after 50 s, on a busy guest: 0.98 core.
