@@ -64,3 +64,57 @@ The README's commands worked; `./tierlog test` was not run in full.
 The whole fault run was repeated on `f0c67d6`, with 12 replicas on 20 otherwise idle cores. It passed: 80,209
 entries, 353 old receipts up to epoch 19, and at most 2.8 s from healing to the last receipt (2.6 s
 after the restart of all). The collapse therefore needs a saturated machine. Nothing was changed to prevent it.
+
+## Repeat with the gateway, key rotation and damage on every disk
+
+A model that wrote none of the product ran this check and the review below, with a new recorder and checker.
+The trial run was on `6e28d14` and the final run on `19e6699`. Each had 12 replicas in 3 committees, the continental
+network, 30 s epochs and `--cores-per-replica 0.5`. Replicas and clients shared 8 cores of a busy 32-vCPU guest.
+
+The load was about 170 transfers/s from four SDK clients, with retries of equal and other bytes, reads that
+change replica, and a follower. Pairs of SDK clients and pairs of `submit` commands sent equal bytes on one
+stream at once. Gateway callers sent each key twice at once, every third time with another amount, and repeated old keys.
+The checker compared all answers with the 12 log dumps and with its own replay of the ledger. In each run it
+detected all of 10 faults planted in a copy of the record.
+
+| Promise | Final run; the trial gave the same verdicts |
+|---|---|
+| P1, one index, FIFO order | Held for 37,365 submits and 889 retries. Every submit got a receipt |
+| P2 | Held: 12 equal dumps of 169,472 entries, 131,104 of them the gateway's own records |
+| P3 | Held for 4,209 pages, and the follower read the whole log without gap or repeat |
+| Conflicts | All 891 retries with other bytes got the winner's receipt |
+| Equal concurrent submits | Each of 193 SDK pairs and 9 command pairs got one receipt and one log entry |
+| Certified state | 645 balances and 645 outcomes equalled the replay |
+| Idempotency keys | 2,399 answers agreed with the log, and no key was in it twice, through two SIGKILLs of the gateway, one with a lost disk |
+| Old receipts | `tierlog verify` accepted all 395 exported, from before and after the key rotation |
+| P4 | **Missed after `corrupt_disk all`**, as below |
+
+| Faults, in order | Longest SDK wait after healing: trial | Final |
+|---|---|---|
+| Crash of tier 2's leader; `isolate third:packed`; a 6:6 split | 1.9 s | 1.2 s |
+| `equivocate`, `falsify_replies`, `certify_invalid`, `twin`, three liars each (whole latency) | 2.7 s | 2.6 s |
+| `rotate_key` during a crash | 1.1 s | 1.4 s |
+| Two wiped disks with a rolled-back one; three corrupted disks | 2.0 s | 1.6 s |
+| `cut_power all` | 2.2 s | 2.3 s |
+| `corrupt_disk all` | **9.8 s** | **9.7 s** |
+
+Healing is the exit of `lab fault`, which is slightly later than the fault's end, so these waits are lower bounds.
+After `corrupt_disk all` the replicas listen before they have found the damage, reopened their stores and restored
+their blocks. This lab's base timeout is 808 ms, above P4's condition, but the wait also exceeds the simulator's
+scaled bound of 5.4 s. Not checked in this repeat: altered receipts, size limits, the gateway's gRPC API, membership
+changes, and any performance figure.
+
+### Review of the fault tests changed from `d8b95b5` to `6e28d14`
+
+| Change | As strict as before? |
+|---|---|
+| Recovery marker only for a lost safety state | **Safe**, by reading. Each safety record is complete, and each header has its version, so a hole that hides a change gives a mismatch, as does an unknown version. A lost boundary gives a tip lag, during which no engine runs. A replica can now vote after losing a batch that it voted for, which P1 counts as lacking its data. With the version comparison disabled, three tests of `DamageTest` fail |
+| `DamageTest` | **Partly.** Stricter on the marker and on keeping every synced byte. Weaker on reads: `checkSalvage` does not run `StoreChecker`, so after a hole it checks no proof, lookup, outcome or batch of an attached block. With `hasAllBatches` removed from `DerivedState.applyCommit`, all 13 tests pass. The run with `DamagedDisksTest` gave no result for that mutant in 9 minutes |
+| `SyncedBeforeSent` | **Slightly weaker.** The checks on sending are unchanged. A tip lag counts as synced height and skips the engine state check even on an undamaged machine, and nothing repeats that check once the tip is restored. A machine that was damaged once is exempt from the height check at every later start. It should reject a tip lag without damage |
+| `CandidateSweepTest` | **Yes.** It has the same recipients at each step, and one more assertion for the intended wait of one fan-out time |
+| `PacemakerTest` | **Yes, for the changed rule,** with three more exact tests. No case in the replaced test now shows that a leader which only reports being idle is blamed for censorship: `Pacemaker` blames it only after a commit in its round, while `onIdleLeader` restarts the timer |
+| `checkLaneIsRestored` | **Yes.** The new skip depends on the assignment of streams, not on the result, and three of the same ten seeds must still pass the same assertion |
+| `scaleForMembers` in `ClusterSpec` | **Yes up to 50 members, looser above.** Drawn scenarios have at most 40, and `ScaleFailureTest` asserts fixed times. At 300 members on the continental network, the bound of `ProgressResumes` grows from 5 s to 8.1 s, that of `AllReplicasRecover` from 21 s to 36 s, and that of `StallsAreBounded` with them |
+
+The last change also narrows the promise. P4 needs a base timeout of at most 750 ms, which the default
+parameters exceed on the continental network from 68 members on, so it does not cover the target of 300.
