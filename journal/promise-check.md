@@ -112,7 +112,7 @@ changes, and any performance figure.
 | `DamageTest` | **Partly.** Stricter on the marker and on keeping every synced byte. Weaker on reads: `checkSalvage` does not run `StoreChecker`, so after a hole it checks no proof, lookup, outcome or batch of an attached block. With `hasAllBatches` removed from `DerivedState.applyCommit`, all 13 tests pass. The run with `DamagedDisksTest` gave no result for that mutant in 9 minutes |
 | `SyncedBeforeSent` | **Slightly weaker.** The checks on sending are unchanged. A tip lag counts as synced height and skips the engine state check even on an undamaged machine, and nothing repeats that check once the tip is restored. A machine that was damaged once is exempt from the height check at every later start. It should reject a tip lag without damage |
 | `CandidateSweepTest` | **Yes.** It has the same recipients at each step, and one more assertion for the intended wait of one fan-out time |
-| `PacemakerTest` | **Yes, for the changed rule,** with three more exact tests. No case in the replaced test now shows that a leader which only reports being idle is blamed for censorship: `Pacemaker` blames it only after a commit in its round, while `onIdleLeader` restarts the timer |
+| `PacemakerTest` | **Yes, for the changed rule,** with three more exact tests. The dropped case, a censoring leader that is idle without ever committing, is no gap: `Engine` calls `onIdleLeader` only after a commit in the view |
 | `checkLaneIsRestored` | **Yes.** The new skip depends on the assignment of streams, not on the result, and three of the same ten seeds must still pass the same assertion |
 | `scaleForMembers` in `ClusterSpec` | **Yes up to 50 members, looser above.** Drawn scenarios have at most 40, and `ScaleFailureTest` asserts fixed times. At 300 members on the continental network, the bound of `ProgressResumes` grows from 5 s to 8.1 s, that of `AllReplicasRecover` from 21 s to 36 s, and that of `StallsAreBounded` with them |
 
