@@ -12,7 +12,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * calls {@link #runStep}; any thread reads the counts.
  */
 public final class Archiver {
-  static final String DRAFT_SUFFIX = ".draft";
+  private static final String DRAFT_SUFFIX = ".draft";
 
   private final TieredDisk disk;
   private final Disk local;
@@ -49,7 +49,7 @@ public final class Archiver {
       this.isNewCopy = !archive.hasFile(name);
       if (isNewCopy) {
         archive.deleteFile(name + DRAFT_SUFFIX);
-        draft = archive.openFile(name + DRAFT_SUFFIX);
+        draft = archive.openFile(name + DRAFT_SUFFIX, Disk.Access.APPEND);
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.zinnia.tierlog.storage.FileOperations.run;
 
@@ -10,45 +11,40 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
-/**
- * A segment whose appends bypass the page cache. While it is open, and after a crash, the file ends
- * with the zeros that fill its last block. Any other change goes through the page cache.
- */
+/** A file whose appends bypass the page cache. It owns its disk's ring until it is closed. */
 final class DirectFile implements DiskFile {
-  private final Disk disk;
   private final Path path;
   private final AppendRing ring;
-  private final BufferedFile buffered;
-
-  /** Null until the first append, and if the file system refuses direct I/O. */
-  private @Nullable FileChannel channel;
-
-  private boolean hasAppended;
+  private final FileChannel channel;
   private long size;
 
-  DirectFile(Disk disk, Path path, AppendRing ring) {
-    this.disk = disk;
+  private DirectFile(Path path, AppendRing ring, FileChannel channel, long size) {
     this.path = path;
     this.ring = ring;
-    this.buffered = new BufferedFile(path);
-    this.size = disk.getSize(getName());
+    this.channel = channel;
+    this.size = size;
+  }
+
+  /** Returns a buffered file if the file system refuses direct I/O. */
+  static DiskFile open(Disk disk, Path path, AppendRing ring) {
+    String name = path.getFileName().toString();
+    long size = disk.getSize(name);
+    long blockOffset = AppendRing.alignDown(size);
+    Bytes lastBlock = disk.read(name, blockOffset, (int) (size - blockOffset));
+    FileChannel channel = openChannel(path);
+    if (channel == null) {
+      return new BufferedFile(path);
+    }
+    ring.startFile(name, size, lastBlock);
+    return new DirectFile(path, ring, channel, size);
   }
 
   @Override
   public void write(long offset, List<Bytes> parts) {
-    if (offset == size && !hasAppended) {
-      hasAppended = true;
-      startAppending();
-    }
-    if (channel == null) {
-      buffered.write(offset, parts);
-      return;
-    }
     Checks.checkRange("offset of an append to " + path, offset, size, size);
     run("write", path, () -> ring.appendParts(parts, this::writeBlocks));
     size += Frame.countBytes(parts);
@@ -56,42 +52,39 @@ final class DirectFile implements DiskFile {
 
   @Override
   public void truncate(long newSize) {
-    Checks.checkState(channel == null, "cannot truncate %s after an append", path);
-    ring.clear();
-    buffered.truncate(newSize);
-    size = Math.min(size, newSize);
+    throw new IllegalStateException("cannot truncate " + path + ", which is open for appending");
   }
 
   /** A direct write is not durable by itself: the disk's cache and the file's size need a sync. */
   @Override
   public void sync() {
-    buffered.sync();
+    run("sync", path, () -> channel.force(false));
   }
 
+  /** Removes the zeros that fill the last block. */
   @Override
   public void close() {
-    FileChannel direct = channel;
-    channel = null;
-    try (buffered) {
-      if (direct != null) {
-        run("close", path, direct::close);
-        buffered.truncate(size);
-      }
-    }
+    run(
+        "close",
+        path,
+        () -> {
+          try (channel) {
+            if (channel.isOpen()) {
+              channel.truncate(size);
+            }
+          }
+        });
   }
 
-  private void startAppending() {
+  private static @Nullable FileChannel openChannel(Path path) {
     try {
-      if (AppendRing.BLOCK_BYTES % Files.getFileStore(path).getBlockSize() != 0) {
-        return;
-      }
-      channel = FileChannel.open(path, WRITE, findDirectOption());
+      return AppendRing.BLOCK_BYTES % Files.getFileStore(path.getParent()).getBlockSize() == 0
+          ? FileChannel.open(path, CREATE, WRITE, findDirectOption())
+          : null;
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
-      // The buffered write that follows reports any failure that is not about direct I/O.
-      return;
+      // The buffered file reports any failure that is not about direct I/O.
+      return null;
     }
-    long blockOffset = AppendRing.alignDown(size);
-    ring.startFile(getName(), size, disk.read(getName(), blockOffset, (int) (size - blockOffset)));
   }
 
   /** The option is exported by jdk.unsupported, but javac warns of any reference to it. */
@@ -102,11 +95,7 @@ final class DirectFile implements DiskFile {
 
   private void writeBlocks(ByteBuffer blocks, long offset) throws IOException {
     while (blocks.hasRemaining()) {
-      Objects.requireNonNull(channel).write(blocks, offset + blocks.position());
+      channel.write(blocks, offset + blocks.position());
     }
-  }
-
-  private String getName() {
-    return path.getFileName().toString();
   }
 }

@@ -16,6 +16,18 @@ public interface Disk {
     void close();
   }
 
+  /** How an open file is written. */
+  enum Access {
+    /** At any offset. */
+    RANDOM,
+
+    /**
+     * At its end only, without truncation. A disk has at most one such file open. Until it is
+     * closed, and after a crash, zeros may follow its end.
+     */
+    APPEND
+  }
+
   /** Creates the directory if it is missing and locks it, or fails if it is already locked. */
   Lock acquireLock();
 
@@ -31,7 +43,11 @@ public interface Disk {
   Bytes read(String name, long offset, int length);
 
   /** Opens a file for writing, and creates it if it is missing. */
-  DiskFile openFile(String name);
+  DiskFile openFile(String name, Access access);
+
+  default DiskFile openFile(String name) {
+    return openFile(name, Access.RANDOM);
+  }
 
   /** Atomically renames a file, replacing any file named {@code target}. */
   void renameFile(String source, String target);

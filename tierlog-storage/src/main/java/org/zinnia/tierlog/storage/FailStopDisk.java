@@ -38,8 +38,8 @@ final class FailStopDisk extends ForwardingDisk {
   }
 
   @Override
-  public DiskFile openFile(String name) {
-    DiskFile file = callChange(() -> disk.openFile(name));
+  public DiskFile openFile(String name, Access access) {
+    DiskFile file = callChange(() -> disk.openFile(name, access));
     return new DiskFile() {
       @Override
       public void write(long offset, List<Bytes> parts) {

@@ -68,10 +68,7 @@ public final class FileDisk implements Disk {
     this.ring = new AppendRing(ringBytes);
   }
 
-  /**
-   * Returns a disk that writes segments under a draft's name, so that reading them back reaches the
-   * medium.
-   */
+  /** Returns a disk with a small ring, since nothing reads an archive's draft. */
   public static FileDisk createForArchive(Path directory) {
     return new FileDisk(directory, ARCHIVE_RING_BYTES);
   }
@@ -151,10 +148,10 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public DiskFile openFile(String name) {
+  public DiskFile openFile(String name, Access access) {
     Path path = directory.resolve(name);
-    return Positions.isSegmentName(name.replace(Archiver.DRAFT_SUFFIX, "")) && !IS_BUFFERED
-        ? new DirectFile(this, path, ring)
+    return access == Access.APPEND && !IS_BUFFERED
+        ? DirectFile.open(this, path, ring)
         : new BufferedFile(path);
   }
 

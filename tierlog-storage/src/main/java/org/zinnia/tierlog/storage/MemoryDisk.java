@@ -96,7 +96,7 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public synchronized DiskFile openFile(String name) {
+  public synchronized DiskFile openFile(String name, Access access) {
     if (!hasFile(name)) {
       MemoryFile file = new MemoryFile();
       changeNames(names -> names.put(name, file));

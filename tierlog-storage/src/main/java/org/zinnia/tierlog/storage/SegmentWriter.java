@@ -144,7 +144,7 @@ final class SegmentWriter implements AutoCloseable {
       segment = null;
     }
     if (segment == null) {
-      segment = disk.openFile(Positions.getFileName(position));
+      segment = disk.openFile(Positions.getFileName(position), Disk.Access.APPEND);
       disk.syncDirectory();
     }
     return segment;

@@ -98,8 +98,8 @@ public final class TieredDisk extends ForwardingDisk {
 
   /** Opens an archived segment in the archive, for the repair of a batch. */
   @Override
-  public synchronized DiskFile openFile(String name) {
-    return (isArchived(name) ? Objects.requireNonNull(archive) : local).openFile(name);
+  public synchronized DiskFile openFile(String name, Access access) {
+    return (isArchived(name) ? Objects.requireNonNull(archive) : local).openFile(name, access);
   }
 
   @Override

@@ -9,6 +9,7 @@ import static org.zinnia.tierlog.storage.ModelReplica.openStore;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -357,6 +359,7 @@ class DamageTest {
       int size = (int) before.getSize(name);
       assertThat(disk.read(name, 0, size)).as(name).isEqualTo(before.read(name, 0, size));
     }
+    checkAttachedBlocks(store, isLost);
     for (CommittedBlock block : model.getBlocks()) {
       long height = block.getHeight();
       assertThat(
@@ -382,6 +385,23 @@ class DamageTest {
       assertThat(state.engineStates().contains(latest) || store.getSalvage().getTipLag() > 0)
           .isTrue();
     }
+  }
+
+  /** The log ends before the first block that has lost a record, and answers every read below. */
+  private void checkAttachedBlocks(SegmentStore store, Predicate<Object> isLost) {
+    List<StoredBatch> lostBatches =
+        model.getAppended(AppendedBatch.class).stream()
+            .filter(isLost)
+            .map(AppendedBatch::stored)
+            .toList();
+    List<CommittedBlock> attached =
+        model.getBlocks().stream()
+            .takeWhile(
+                block -> !isLost.test(block) && Collections.disjoint(block.batches(), lostBatches))
+            .toList();
+    ModelReplica expected = model.copy();
+    expected.retainBlocks(attached);
+    new StoreChecker(expected).checkLog(store);
   }
 
   private StoreChecker createChecker(long intactEnd) {

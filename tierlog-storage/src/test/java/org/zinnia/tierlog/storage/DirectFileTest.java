@@ -30,7 +30,7 @@ class DirectFileTest {
     for (int opening = 0; opening < 12; opening++) {
       String name = Positions.getFileName((opening / 3L) << 32);
       Encoder content = contents.computeIfAbsent(name, _ -> new Encoder());
-      try (DiskFile file = disk.openFile(name)) {
+      try (DiskFile file = disk.openFile(name, Disk.Access.APPEND)) {
         for (int write = 0; write < 30; write++) {
           List<Bytes> parts = List.of(createBytes(), createBytes());
           file.write(content.getLength(), parts);
@@ -48,7 +48,7 @@ class DirectFileTest {
     String name = Positions.getFileName(0);
     byte[] ones = new byte[3 * RING_BYTES + 5];
     Arrays.fill(ones, (byte) 1);
-    try (DiskFile file = new FileDisk(directory, RING_BYTES).openFile(name)) {
+    try (DiskFile file = new FileDisk(directory, RING_BYTES).openFile(name, Disk.Access.APPEND)) {
       file.write(0, List.of(Bytes.wrap(ones)));
 
       byte[] stored = Files.readAllBytes(directory.resolve(name));

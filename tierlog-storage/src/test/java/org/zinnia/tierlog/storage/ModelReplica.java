@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,6 +98,16 @@ final class ModelReplica {
   /** Forgets the appends that end above {@code position}. */
   void truncateHistory(long position) {
     history.removeIf(append -> append.endPosition() > position);
+  }
+
+  /** Forgets all appends but {@code blocks} and their batches. */
+  void retainBlocks(List<CommittedBlock> blocks) {
+    Set<Object> retained = new HashSet<>(blocks);
+    blocks.forEach(block -> retained.addAll(block.batches()));
+    history.removeIf(
+        append ->
+            !retained.contains(
+                append.value() instanceof AppendedBatch batch ? batch.stored() : append.value()));
   }
 
   List<Long> getEndPositions() {

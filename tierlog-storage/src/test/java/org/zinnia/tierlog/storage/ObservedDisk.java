@@ -37,8 +37,8 @@ final class ObservedDisk extends ForwardingDisk {
   }
 
   @Override
-  public DiskFile openFile(String name) {
-    DiskFile file = disk.openFile(name);
+  public DiskFile openFile(String name, Access access) {
+    DiskFile file = disk.openFile(name, access);
     return new DiskFile() {
       @Override
       public void write(long offset, List<Bytes> parts) {

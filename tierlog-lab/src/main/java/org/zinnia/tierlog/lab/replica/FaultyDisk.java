@@ -32,8 +32,8 @@ final class FaultyDisk extends ForwardingDisk {
   }
 
   @Override
-  public DiskFile openFile(String name) {
-    DiskFile file = disk.openFile(name);
+  public DiskFile openFile(String name, Access access) {
+    DiskFile file = disk.openFile(name, access);
     try {
       return new FaultyFile(name, file, syncedSizes.trackFile(name));
     } catch (IOException e) {

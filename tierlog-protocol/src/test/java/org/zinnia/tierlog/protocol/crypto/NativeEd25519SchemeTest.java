@@ -4,14 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.zinnia.tierlog.protocol.codec.CodecAssertions.flipBit;
 
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 class NativeEd25519SchemeTest {
+  private static final BigInteger FIELD_ORDER =
+      BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+  private static final BigInteger GROUP_ORDER =
+      BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
   private static final Ed25519Scheme SCHEME = new NativeEd25519Scheme();
   private static final Bytes MESSAGE = Bytes.encodeUtf8("message");
   private static final Signer SIGNER = createSigner(0);
@@ -85,6 +94,36 @@ class NativeEd25519SchemeTest {
   }
 
   @Test
+  void aSignatureWithAnUnreducedScalarIsRejected() {
+    BigInteger unreduced = decodeInteger(SIGNATURE.slice(32, 32).toArray()).add(GROUP_ORDER);
+
+    assertThat(SCHEME.verify(KEY, MESSAGE, join(SIGNATURE.slice(0, 32), encodeInteger(unreduced))))
+        .isFalse();
+  }
+
+  /**
+   * RFC 8032 allows two equations, which differ for a key with a component of small order. Replicas
+   * that used different ones would disagree on such a member's bundles.
+   */
+  @Test
+  void verificationIsCofactorless() throws GeneralSecurityException {
+    // Adding the point of order 2 negates both coordinates.
+    BigInteger point = decodeInteger(KEY.toArray());
+    BigInteger negatedY = FIELD_ORDER.subtract(point.clearBit(255));
+    Bytes mixedKey = encodeInteger(point.testBit(255) ? negatedY : negatedY.setBit(255));
+    for (int index = 1; index <= 32; index++) {
+      Bytes commitment = createSigner(index).getPublicKey();
+      BigInteger challenge =
+          decodeInteger(computeSha512(join(commitment, mixedKey, MESSAGE))).mod(GROUP_ORDER);
+      BigInteger response =
+          deriveScalar(index).add(challenge.multiply(deriveScalar(0))).mod(GROUP_ORDER);
+
+      assertThat(SCHEME.verify(mixedKey, MESSAGE, join(commitment, encodeInteger(response))))
+          .isEqualTo(!challenge.testBit(0));
+    }
+  }
+
+  @Test
   void threadsCanShareSignersAndTheScheme() {
     List<Signer> signers = List.of(SIGNER, createSigner(1));
     assertThat(
@@ -97,5 +136,38 @@ class NativeEd25519SchemeTest {
                       return SCHEME.verify(signer.getPublicKey(), message, signer.sign(message));
                     }))
         .isTrue();
+  }
+
+  /** Returns the private scalar of {@code createSigner(index)}. */
+  private static BigInteger deriveScalar(int index) throws GeneralSecurityException {
+    byte[] digest = computeSha512(new Hash(0, 0, 0, index).toBytes());
+    BigInteger scalar = decodeInteger(Arrays.copyOf(digest, 32));
+    return scalar.shiftRight(3).shiftLeft(3).clearBit(255).setBit(254);
+  }
+
+  private static byte[] computeSha512(Bytes input) throws GeneralSecurityException {
+    return MessageDigest.getInstance("SHA-512").digest(input.toArray());
+  }
+
+  private static BigInteger decodeInteger(byte[] littleEndian) {
+    BigInteger value = BigInteger.ZERO;
+    for (int index = littleEndian.length - 1; index >= 0; index--) {
+      value = value.shiftLeft(Byte.SIZE).or(BigInteger.valueOf(littleEndian[index] & 0xff));
+    }
+    return value;
+  }
+
+  private static Bytes encodeInteger(BigInteger value) {
+    byte[] littleEndian = new byte[32];
+    for (int index = 0; index < littleEndian.length; index++) {
+      littleEndian[index] = value.shiftRight(Byte.SIZE * index).byteValue();
+    }
+    return Bytes.wrap(littleEndian);
+  }
+
+  private static Bytes join(Bytes... parts) {
+    Encoder encoder = new Encoder();
+    Arrays.stream(parts).forEach(encoder::writeFixedBytes);
+    return encoder.toBytes();
   }
 }
