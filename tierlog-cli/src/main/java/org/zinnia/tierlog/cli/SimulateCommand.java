@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     sortOptions = false,
-    subcommands = SimulateLiarsCommand.class,
+    subcommands = {SimulateLiarsCommand.class, SimulateLoadCommand.class},
     description = "Run replicas in virtual time under seeded faults, and check every invariant.")
 final class SimulateCommand implements Callable<Integer> {
   private static final int MAX_THREADS = 1024;

@@ -44,9 +44,11 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
 
   /** Returns the liars. {@code random} decides which lanes count as the busiest. */
   List<Integer> chooseMembers(Epoch epoch, RandomGenerator random) {
-    if (lies.isEmpty()) {
-      return List.of();
-    }
+    return lies.isEmpty() ? List.of() : placeMembers(placement, epoch, random);
+  }
+
+  /** Returns up to f members. */
+  static List<Integer> placeMembers(Placement placement, Epoch epoch, RandomGenerator random) {
     List<ValidatorSet> committees = epoch.getCommittees();
     int memberCount = epoch.getMembers().size();
     if (placement == Placement.RANDOM) {

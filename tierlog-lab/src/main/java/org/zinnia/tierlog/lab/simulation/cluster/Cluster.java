@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -35,6 +38,8 @@ public final class Cluster {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<EngineId, Boolean> corruptedEngines = new HashMap<>();
   private final SimulatedNetwork network;
+  private final List<LoadClient> loadClients = new ArrayList<>();
+  private @Nullable BatchCache batchCache;
   private long committedHeight;
 
   /** Creates machines with formatted disks. None is running yet. */
@@ -64,6 +69,27 @@ public final class Cluster {
     clients.add(client);
     client.startSubmitting();
     return client;
+  }
+
+  /**
+   * Prepares a run at a real byte rate, before any machine starts. Each machine gets a {@link
+   * Processor}, which replaces its bandwidth, and all share one {@link BatchCache}.
+   */
+  public void limitProcessors(DoubleSupplier megabytesPerS) {
+    batchCache = new BatchCache();
+    machines.forEach(
+        machine -> machine.setProcessor(new Processor(scheduler, megabytesPerS.getAsDouble())));
+  }
+
+  /** Adds a client that reports the creation time of each instruction when it is saved. */
+  public LoadClient addLoadClient(int member, LongConsumer savedListener) {
+    loadClients.add(new LoadClient(this, member, savedListener));
+    return loadClients.getLast();
+  }
+
+  /** Returns null unless processors are limited. */
+  @Nullable BatchCache getBatchCache() {
+    return batchCache;
   }
 
   public void reportMilestone(String description) {
@@ -146,5 +172,6 @@ public final class Cluster {
 
   void onSaved(Machine entry, LogStore store, SavedCheckpoint checkpoint) {
     clients.forEach(client -> client.onSaved(entry, store, checkpoint));
+    loadClients.forEach(client -> client.onSaved(entry, store, checkpoint));
   }
 }

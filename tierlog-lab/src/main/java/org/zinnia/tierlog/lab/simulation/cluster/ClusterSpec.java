@@ -50,21 +50,22 @@ public record ClusterSpec(
   }
 
   public ClusterSpec withEpochDurationMs(long durationMs) {
-    return new ClusterSpec(
-        memberCount,
-        committeeCount,
-        network,
-        parameters.withEpochDurationMs(durationMs),
-        storeOptions,
-        syncOptions,
-        machines);
+    return withParameters(parameters.withEpochDurationMs(durationMs));
+  }
+
+  /** Draws the first leaders from the best connected region, as a lab does. */
+  public ClusterSpec withLeaderRegion() {
+    return withParameters(parameters.withLeaderRegion(network.findLeaderRegion(memberCount)));
   }
 
   /** Uses the lane window of a cluster with very many committees. */
   public ClusterSpec withSmallestLaneWindow() {
-    Parameters next =
+    return withParameters(
         deriveParameters(memberCount, Limits.MAX_COMMITTEES, network)
-            .withEpochDurationMs(parameters.epochDurationMs());
+            .withEpochDurationMs(parameters.epochDurationMs()));
+  }
+
+  private ClusterSpec withParameters(Parameters next) {
     return new ClusterSpec(
         memberCount, committeeCount, network, next, storeOptions, syncOptions, machines);
   }

@@ -25,6 +25,7 @@ public final class Machine {
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk backup;
   private @Nullable ReplicaProcess process;
+  private @Nullable Processor processor;
   private long clockSkewMs;
   private int extraSyncMs;
   private int extraExecutionMs;
@@ -107,6 +108,25 @@ public final class Machine {
     if (process != null) {
       process.setPaused(isPaused);
     }
+    if (processor != null) {
+      processor.setPaused(isPaused);
+    }
+  }
+
+  /** Tells the replica that its connection to {@code member} has failed. */
+  public void reportConnectionLost(int member) {
+    if (process != null) {
+      process.callReplica(replica -> replica.onConnectionLost(member));
+    }
+  }
+
+  /** Returns the CPU model, which exists after {@link Cluster#limitProcessors}. */
+  public Processor getProcessor() {
+    return Objects.requireNonNull(processor, "the machine's CPU is not limited");
+  }
+
+  void setProcessor(Processor processor) {
+    this.processor = processor;
   }
 
   public void wipeDisk() {

@@ -22,7 +22,8 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** A replica's store that reports each engine state and proposal that is appended to it. */
-record ObservedStore(ReplicaStore store, Machine machine) implements ReplicaStore {
+record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache cache)
+    implements ReplicaStore {
   @Override
   public void appendEngineState(EngineState state) {
     store.appendEngineState(state);
@@ -41,7 +42,8 @@ record ObservedStore(ReplicaStore store, Machine machine) implements ReplicaStor
 
   @Override
   public long appendBatch(Proposal proposal, Bytes body) {
-    long position = store.appendBatch(proposal, body);
+    long position =
+        store.appendBatch(proposal, cache == null ? body : cache.addBody(proposal, body));
     machine.getObserver().onProposalAppended(machine, proposal);
     return position;
   }
@@ -84,7 +86,8 @@ record ObservedStore(ReplicaStore store, Machine machine) implements ReplicaStor
 
   @Override
   public BatchRecord readBatch(long position) {
-    return store.readBatch(position);
+    BatchRecord stored = store.readBatch(position);
+    return cache == null ? stored : cache.restoreBody(stored);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -29,6 +31,9 @@ final class ReplicaProcess implements ReplicaListener {
   private static final int MAX_READ_MS = 3;
   private static final long MAX_CLOCK_ORIGIN_MS = 1L << 40;
 
+  /** With limited processors, events wait for a time slice, and one poll follows many of them. */
+  private static final int SLICE_PERIOD_MS = 8;
+
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -43,6 +48,7 @@ final class ReplicaProcess implements ReplicaListener {
   private final long clockOriginMs;
 
   private final List<Runnable> pausedEvents = new ArrayList<>();
+  private final Deque<Runnable> sliceEvents = new ArrayDeque<>();
   private boolean isStopped;
   private boolean isPaused;
   private boolean isDiskFailureExpected;
@@ -64,10 +70,11 @@ final class ReplicaProcess implements ReplicaListener {
     this.observer = machine.getObserver();
     this.store = store;
     this.clockOriginMs = random.nextLong(-MAX_CLOCK_ORIGIN_MS, MAX_CLOCK_ORIGIN_MS);
+    ObservedStore observedStore = new ObservedStore(store, machine, cluster.getBatchCache());
     this.executor =
         new LogExecutor(
             firstEpoch.getGenesis(),
-            store,
+            observedStore,
             store,
             () -> new SettlementLedger(firstEpoch.getGenesis()),
             this::onExecuted);
@@ -79,7 +86,7 @@ final class ReplicaProcess implements ReplicaListener {
         new Replica(
             epochs,
             new SimulatedKeys.AllGenerations(machine.getMember()),
-            new ObservedStore(store, machine),
+            observedStore,
             machine
                 .getHooks()
                 .decorateNetwork(
@@ -283,10 +290,33 @@ final class ReplicaProcess implements ReplicaListener {
   }
 
   private void scheduleEvent(long delayMs, Runnable event) {
-    scheduler.scheduleAfter(delayMs, () -> runEvent(event));
+    if (delayMs == 0 && !sliceEvents.isEmpty()) {
+      sliceEvents.add(event);
+    } else {
+      scheduler.scheduleAfter(delayMs, () -> runEvent(event));
+    }
   }
 
   private void runEvent(Runnable event) {
+    if (cluster.getBatchCache() == null) {
+      executeEvent(event);
+      return;
+    }
+    if (sliceEvents.isEmpty()) {
+      scheduler.scheduleAfter(
+          Math.floorMod(machine.getIndex() - scheduler.getNowMs(), SLICE_PERIOD_MS),
+          this::runSlice);
+    }
+    sliceEvents.add(event);
+  }
+
+  private void runSlice() {
+    for (; !sliceEvents.isEmpty(); sliceEvents.removeFirst()) {
+      executeEvent(sliceEvents.getFirst());
+    }
+  }
+
+  private void executeEvent(Runnable event) {
     if (isPaused && !isStopped) {
       pausedEvents.add(event);
     } else if (!isStopped) {

@@ -23,6 +23,7 @@ final class SharedLink {
   private long budgetBytes;
 
   private long budgetMs = -1;
+  private boolean isPaused;
 
   private static final class Backlog {
     final Deque<Transfer> transfers = new ArrayDeque<>();
@@ -42,6 +43,10 @@ final class SharedLink {
   SharedLink(Scheduler scheduler, double bandwidthMbitS) {
     this.scheduler = scheduler;
     this.bytesPerMs = Math.round(bandwidthMbitS * 1000 / Byte.SIZE);
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
   }
 
   /** Runs {@code onCompleted} when the bytes have passed: at once, later or never. */
@@ -95,7 +100,7 @@ final class SharedLink {
   private void refillBudget() {
     if (budgetMs != scheduler.getNowMs()) {
       budgetMs = scheduler.getNowMs();
-      budgetBytes = bytesPerMs;
+      budgetBytes = isPaused ? 0 : bytesPerMs;
     }
   }
 }

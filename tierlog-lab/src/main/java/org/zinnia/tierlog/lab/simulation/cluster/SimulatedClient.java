@@ -13,13 +13,9 @@ import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
-import org.zinnia.tierlog.protocol.log.Bundle;
-import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -230,16 +226,11 @@ public final class SimulatedClient {
   }
 
   private VerifiedBundle createBundle(int firstSequence, int count) {
-    Epoch epoch = cluster.getLatestEpoch();
-    Signer signer = SimulatedKeys.findClientSigner(stream.member(), epoch.getConfiguration());
-    int keyIndex =
-        epoch.getConfiguration().findClientKeyIndex(stream.member(), signer.getPublicKey());
     List<Bytes> instructions =
         IntStream.range(firstSequence, firstSequence + count)
             .mapToObj(this::getInstruction)
             .toList();
-    BundleHeader header = Bundle.createHeader(stream, firstSequence, instructions);
-    Bytes signature = signer.sign(header.createMessage(epoch.getClusterId()));
-    return VerifiedBundle.verify(Bundle.assemble(header, keyIndex, signature, instructions), epoch);
+    return SimulatedKeys.createBundle(
+        cluster.getLatestEpoch(), stream, firstSequence, instructions);
   }
 }

@@ -9,12 +9,17 @@ import org.zinnia.tierlog.lab.simulation.crypto.FakeBlsScheme;
 import org.zinnia.tierlog.lab.simulation.crypto.FakeEd25519Scheme;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
  * The keys and the genesis of a simulated cluster. Each key follows from its member id and its
@@ -63,8 +68,18 @@ public final class SimulatedKeys {
     return CRYPTO.ed25519().createSigner(createSecret("client", member, generation));
   }
 
+  static VerifiedBundle createBundle(
+      Epoch epoch, StreamId stream, long firstSequence, List<Bytes> instructions) {
+    Signer signer = findClientSigner(stream.member(), epoch.getConfiguration());
+    int keyIndex =
+        epoch.getConfiguration().findClientKeyIndex(stream.member(), signer.getPublicKey());
+    BundleHeader header = Bundle.createHeader(stream, firstSequence, instructions);
+    Bytes signature = signer.sign(header.createMessage(epoch.getClusterId()));
+    return VerifiedBundle.verify(Bundle.assemble(header, keyIndex, signature, instructions), epoch);
+  }
+
   /** Returns the member's oldest client key that {@code configuration} lists. */
-  static Signer findClientSigner(int member, Configuration configuration) {
+  private static Signer findClientSigner(int member, Configuration configuration) {
     return LongStream.rangeClosed(0, configuration.number())
         .mapToObj(generation -> createClientSigner(member, generation))
         .filter(signer -> configuration.findClientKeyIndex(member, signer.getPublicKey()) >= 0)

@@ -26,6 +26,8 @@ public final class SimulatedNetwork {
   /** Without a shared bandwidth, each connection transmits 1 Gbit/s. */
   private static final int BYTES_PER_MS = 125_000;
 
+  private static final int PACKET_BYTES = 1448;
+
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -102,10 +104,13 @@ public final class SimulatedNetwork {
   /** Encodes and reads the message once. All receivers share the result, which is immutable. */
   void multicast(Machine from, Collection<Integer> members, PeerMessage message) {
     from.getObserver().onMessageSent(from, members, message);
-    Bytes frame = message.toBytes();
-    InboundMessage inbound;
+    BatchCache cache = cluster.getBatchCache();
+    BatchCache.Frame frame;
     try {
-      inbound = reader.readMessage(frame);
+      frame =
+          cache == null
+              ? BatchCache.Frame.create(message, reader)
+              : cache.createFrame(message, reader);
     } catch (DecodeException e) {
       if (from.isHonest()) {
         throw e;
@@ -116,7 +121,7 @@ public final class SimulatedNetwork {
       Checks.checkState(
           member != from.getMember(), "a replica sends to itself through the network");
       for (Machine to : Objects.requireNonNull(machinesByMember.get(member), "unknown receiver")) {
-        sendMessage(from, to, inbound, frame);
+        sendMessage(from, to, frame.message(), frame.encoding());
       }
     }
   }
@@ -136,7 +141,9 @@ public final class SimulatedNetwork {
             arrival.run();
           }
         };
-    if (uplinks.isEmpty()) {
+    if (cluster.getBatchCache() != null) {
+      sendThroughProcessors(from, to, message.getMessage(), byteCount, delivery);
+    } else if (uplinks.isEmpty()) {
       propagateMessage(link, connection, byteCount / BYTES_PER_MS, delivery);
     } else {
       Runnable download =
@@ -144,6 +151,39 @@ public final class SimulatedNetwork {
       uplinks
           .get(from.getIndex())
           .transmit(connection, byteCount, () -> propagateMessage(link, connection, 0, download));
+    }
+  }
+
+  /**
+   * A message costs nothing if its receiver is down, and dies with its sender while it is queued.
+   */
+  private void sendThroughProcessors(
+      Machine from, Machine to, PeerMessage message, int byteCount, Runnable delivery) {
+    if (to.getProcess() == null) {
+      return;
+    }
+    int link = getLink(from, to);
+    int connection = getConnection(link, message.getTrafficClass());
+    Runnable download =
+        () -> to.getProcessor().receiveMessage(connection, byteCount, message, delivery);
+    Runnable propagation =
+        () -> {
+          if (from.getProcess() != null) {
+            delayLostPackets(link, connection, byteCount);
+            propagateMessage(link, connection, 0, download);
+          }
+        };
+    from.getProcessor().sendMessage(connection, byteCount, propagation);
+  }
+
+  /**
+   * A lost packet holds up its connection for a round trip. Congestion windows are not modelled.
+   */
+  private void delayLostPackets(int link, int connection, int byteCount) {
+    double packetLossProbability = cluster.getSpec().network().lossPercent() / 100;
+    if (random.nextDouble() < packetLossProbability * Math.ceilDiv(byteCount, PACKET_BYTES)) {
+      lastArrivalsMs[connection] =
+          Math.max(lastArrivalsMs[connection], scheduler.getNowMs() + 3L * delaysMs[link]);
     }
   }
 

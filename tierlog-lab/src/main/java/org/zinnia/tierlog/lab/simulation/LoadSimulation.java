@@ -1,0 +1,268 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.lab.bench.ZipfDistribution;
+import org.zinnia.tierlog.lab.liar.Lie;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.cluster.Processor;
+import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
+import org.zinnia.tierlog.lab.simulation.invariant.LogsAgree;
+import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+
+/** Runs a {@link LoadScenario}, and measures latency and the traffic of each honest replica. */
+public final class LoadSimulation {
+  private static final int START_MS = 2000;
+
+  /** The rate rises during the first half of this time. */
+  private static final int WARM_UP_MS = 7000;
+
+  /** The load goes on after the measurement until all of that is saved, for this long at most. */
+  private static final int MAX_DRAIN_MS = 5000;
+
+  private static final double ZIPF_EXPONENT = 1.2;
+
+  /** A machine's capacity differs from the mean by up to this fraction. */
+  private static final double CAPACITY_SPREAD = 0.15;
+
+  private static final int MEAN_PAUSE_GAP_MS = 5000;
+  private static final int MAX_PAUSE_MS = 100;
+
+  /** One pause in this many can be {@link #MAX_LONG_PAUSE_MS} long. */
+  private static final int LONG_PAUSE_PERIOD = 50;
+
+  private static final int MAX_LONG_PAUSE_MS = 700;
+  private static final int MAX_DETECTION_MS = 100;
+
+  private final LoadScenario scenario;
+  private final long seed;
+  private final SimulatedLiars liars;
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+
+  /** Apart from the cluster's, so that load and pauses do not depend on the protocol. */
+  private final RandomGenerator random;
+
+  private final ZipfDistribution memberRanks;
+  private final List<LoadClient> clients = new ArrayList<>();
+  private final Map<Machine, Long> storedBytes = new HashMap<>();
+
+  /** By creation time: how many measured instructions are unsaved. */
+  private final NavigableMap<Long, Integer> unsavedCounts = new TreeMap<>();
+
+  /** By the second of the measurement in which the instruction was created. */
+  private final List<Histogram> latenciesMs;
+
+  private double instructionCredit;
+
+  /**
+   * The least, the median, the 90th percentile and the greatest, of the running honest replicas.
+   */
+  public record Spread(double min, double p50, double p90, double max) {}
+
+  /**
+   * What one run measured.
+   *
+   * @param p99BySecondMs of the instructions created in each second after the fault
+   * @param unsavedPercent of the instructions; each has its age at the end as its latency
+   * @param duplicatePercent the batch bytes that were received and not stored, of those stored
+   * @param pulledPercent the batch bytes that were pulled, of those stored
+   */
+  public record Result(
+      LoadScenario.Fault fault,
+      long seed,
+      long p50Ms,
+      long p99Ms,
+      List<Long> p99BySecondMs,
+      double unsavedPercent,
+      double duplicatePercent,
+      double pulledPercent,
+      Spread uploadMegabytesPerS,
+      Spread cpuPercent) {}
+
+  public LoadSimulation(LoadScenario scenario, long seed) {
+    ClusterSpec spec =
+        ClusterSpec.create(scenario.memberCount(), scenario.committeeCount(), scenario.network())
+            .withLeaderRegion();
+    this.scenario = scenario;
+    this.seed = seed;
+    this.liars = new SimulatedLiars(createLiarPlan(scenario.fault()), spec, seed);
+    this.cluster = new Cluster(liars.getSpec(), seed);
+    this.scheduler = cluster.getScheduler();
+    this.random = new SplittableRandom(-seed);
+    this.memberRanks = new ZipfDistribution(scenario.memberCount(), ZIPF_EXPONENT);
+    this.latenciesMs =
+        IntStream.range(0, scenario.durationS()).mapToObj(_ -> new Histogram(3)).toList();
+    cluster.limitProcessors(
+        () ->
+            scenario.capacityMegabytesPerS()
+                * random.nextDouble(1 - CAPACITY_SPREAD, 1 + CAPACITY_SPREAD));
+    cluster.addObserver(new LogsAgree());
+    cluster.addObserver(new NoFalseAccusation());
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onProposalAppended(Machine machine, Proposal proposal) {
+            if (!proposal.getEngine().isTopLayer()
+                && cluster.getValidators(proposal.getEngine()).getLeader(proposal.getView())
+                    != machine.getMember()) {
+              storedBytes.merge(machine, (long) proposal.getBatch().byteCount(), Long::sum);
+            }
+          }
+        });
+  }
+
+  private static LiarPlan createLiarPlan(LoadScenario.Fault fault) {
+    return switch (fault) {
+      case WITHHOLD_THIRD -> new LiarPlan(List.of(Lie.WITHHOLD_DATA), LiarPlan.Placement.EVEN);
+      case EQUIVOCATE_PACKED -> new LiarPlan(List.of(Lie.EQUIVOCATE), LiarPlan.Placement.PACKED);
+      default -> LiarPlan.NONE;
+    };
+  }
+
+  public Cluster getCluster() {
+    return cluster;
+  }
+
+  public Result runLoad() {
+    cluster.getMachines().forEach(Machine::startProcess);
+    scheduler.runFor(START_MS);
+    for (Machine machine : cluster.getMachines()) {
+      clients.add(cluster.addLoadClient(machine.getMember(), this::onSaved));
+      schedulePause(machine);
+    }
+    createInstructions();
+    scheduler.runFor(WARM_UP_MS);
+
+    applyFault();
+    List<Machine> measured =
+        cluster.getHonestMachines().stream().filter(each -> each.getStatus() != null).toList();
+    List<Processor.Usage> before =
+        measured.stream().map(machine -> machine.getProcessor().getUsage()).toList();
+    storedBytes.clear();
+    scheduler.runFor(1000L * scenario.durationS());
+    List<Processor.Usage> usages =
+        IntStream.range(0, measured.size())
+            .mapToObj(i -> measured.get(i).getProcessor().getUsage().subtract(before.get(i)))
+            .toList();
+    long storedByteCount = measured.stream().mapToLong(m -> storedBytes.getOrDefault(m, 0L)).sum();
+    scheduler.runUntil(unsavedCounts::isEmpty, MAX_DRAIN_MS);
+    return createResult(usages, Math.max(1, storedByteCount));
+  }
+
+  private void applyFault() {
+    ReplicaStatus status = Objects.requireNonNull(cluster.getMachines().getFirst().getStatus());
+    List<Integer> victims =
+        switch (scenario.fault()) {
+          case KILL_TOP_LEADER -> List.of(status.topLayerLeader());
+          case KILL_LANE_LEADERS -> status.laneLeaders();
+          case KILL_THIRD, SILENCE_THIRD ->
+              LiarPlan.placeMembers(LiarPlan.Placement.EVEN, cluster.getLatestEpoch(), random);
+          case NONE, WITHHOLD_THIRD, EQUIVOCATE_PACKED -> List.of();
+        };
+    liars.setLying(true);
+    cluster.reportMilestone(scenario.fault() + " " + victims);
+    for (int victim : victims) {
+      cluster.getMachines().get(victim).killProcess();
+      if (scenario.fault() != LoadScenario.Fault.SILENCE_THIRD) {
+        for (Machine peer : cluster.getMachines()) {
+          scheduler.scheduleAfter(
+              random.nextInt(MAX_DETECTION_MS / 2, MAX_DETECTION_MS),
+              () -> peer.reportConnectionLost(victim));
+        }
+      }
+    }
+  }
+
+  /** Creates the instructions of one millisecond. */
+  private void createInstructions() {
+    long nowMs = scheduler.getNowMs();
+    double rateFraction = Math.min(1, 2.0 * (nowMs - START_MS) / WARM_UP_MS);
+    instructionCredit +=
+        rateFraction * scenario.loadMegabytesPerS() * 1000 / LoadClient.INSTRUCTION_BYTES;
+    for (; instructionCredit >= 1; instructionCredit--) {
+      clients.get(memberRanks.drawRank(random)).createInstruction();
+      if (isMeasured(nowMs)) {
+        unsavedCounts.merge(nowMs, 1, Integer::sum);
+      }
+    }
+    scheduler.scheduleAfter(1, this::createInstructions);
+  }
+
+  private void schedulePause(Machine machine) {
+    long gapMs = (long) (MEAN_PAUSE_GAP_MS * random.nextExponential());
+    int pauseMs =
+        random.nextInt(random.nextInt(LONG_PAUSE_PERIOD) == 0 ? MAX_LONG_PAUSE_MS : MAX_PAUSE_MS);
+    scheduler.scheduleAfter(gapMs, () -> machine.setPaused(true));
+    scheduler.scheduleAfter(
+        gapMs + pauseMs,
+        () -> {
+          machine.setPaused(false);
+          schedulePause(machine);
+        });
+  }
+
+  private void onSaved(long creationMs) {
+    if (isMeasured(creationMs)) {
+      unsavedCounts.computeIfPresent(creationMs, (_, count) -> count == 1 ? null : count - 1);
+      recordLatency(creationMs, 1);
+    }
+  }
+
+  private void recordLatency(long creationMs, int count) {
+    latenciesMs
+        .get((int) getSecond(creationMs))
+        .recordValueWithCount(scheduler.getNowMs() - creationMs, count);
+  }
+
+  private boolean isMeasured(long creationMs) {
+    return getSecond(creationMs) >= 0 && getSecond(creationMs) < scenario.durationS();
+  }
+
+  private static long getSecond(long timeMs) {
+    return Math.floorDiv(timeMs - START_MS - WARM_UP_MS, 1000);
+  }
+
+  private Result createResult(List<Processor.Usage> usages, long storedByteCount) {
+    unsavedCounts.forEach(this::recordLatency);
+    Histogram total = new Histogram(3);
+    latenciesMs.forEach(total::add);
+    long receivedBytes = usages.stream().mapToLong(Processor.Usage::receivedBatchBytes).sum();
+    return new Result(
+        scenario.fault(),
+        seed,
+        total.getValueAtPercentile(50),
+        total.getValueAtPercentile(99),
+        latenciesMs.stream().map(second -> second.getValueAtPercentile(99)).toList(),
+        100.0 * unsavedCounts.values().stream().mapToInt(n -> n).sum() / total.getTotalCount(),
+        100.0 * Math.max(0, receivedBytes - storedByteCount) / storedByteCount,
+        100.0 * usages.stream().mapToLong(Processor.Usage::pulledBytes).sum() / storedByteCount,
+        computeSpread(usages, usage -> usage.sentBytes() / 1e6 / scenario.durationS()),
+        computeSpread(usages, usage -> usage.busyMs() / 10.0 / scenario.durationS()));
+  }
+
+  private static Spread computeSpread(
+      List<Processor.Usage> usages, ToDoubleFunction<Processor.Usage> function) {
+    double[] values = usages.stream().mapToDouble(function).toArray();
+    Arrays.sort(values);
+    int count = values.length;
+    return new Spread(values[0], values[count / 2], values[count * 9 / 10], values[count - 1]);
+  }
+}

@@ -1,0 +1,53 @@
+package org.zinnia.tierlog.lab.simulation.cluster;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * One copy of each batch for a whole cluster, so that hundreds of replicas can run at the real byte
+ * rate. Disks then hold batches without their bodies, and no replica can restart.
+ */
+final class BatchCache {
+  private final Map<ProposalRef, Bytes> bodies = new HashMap<>();
+  private final Map<ProposalRef, Frame> pushedFrames = new HashMap<>();
+
+  /** A message as it was encoded and read. */
+  record Frame(Bytes encoding, InboundMessage message) {
+    static Frame create(PeerMessage message, MessageReader reader) {
+      Bytes encoding = message.toBytes();
+      return new Frame(encoding, reader.readMessage(encoding));
+    }
+  }
+
+  /** Returns what to store instead of {@code body}. */
+  Bytes addBody(Proposal proposal, Bytes body) {
+    bodies.putIfAbsent(proposal.getRef(), body);
+    return Bytes.EMPTY;
+  }
+
+  BatchRecord restoreBody(BatchRecord stored) {
+    return new BatchRecord(
+        stored.proposal(), Objects.requireNonNull(bodies.get(stored.proposal().getRef())));
+  }
+
+  /** Encodes and reads a pushed batch only once, however many replicas forward it. */
+  Frame createFrame(PeerMessage message, MessageReader reader) {
+    if (!(message instanceof PeerMessage.BatchDelivery batch) || batch.pulled()) {
+      return Frame.create(message, reader);
+    }
+    Frame frame = pushedFrames.get(batch.proposal().getRef());
+    if (frame == null || !frame.message().getMessage().equals(message)) {
+      frame = Frame.create(message, reader);
+      pushedFrames.put(batch.proposal().getRef(), frame);
+    }
+    return frame;
+  }
+}
