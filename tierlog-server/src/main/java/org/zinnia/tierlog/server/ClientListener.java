@@ -4,11 +4,9 @@ import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -16,7 +14,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.api.LogService;
@@ -24,13 +22,14 @@ import org.zinnia.tierlog.server.transport.TlsIdentity;
 
 /** The gRPC server. It runs on the bulk loops, and has no threads of its own. */
 final class ClientListener implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 4096;
+  private static final int BUFFER_CHECK_INTERVAL_MS = 200;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final int KEEPALIVE_S = 60;
   private static final int MIN_CLIENT_KEEPALIVE_S = 1;
   private static final int MAX_IDLE_S = 300;
 
   private final Server server;
+  private final Future<?> bufferCheck;
 
   /** Starts to listen. The service authenticates clients, so TLS asks for no certificate. */
   ClientListener(
@@ -38,15 +37,14 @@ final class ClientListener implements AutoCloseable {
       TlsIdentity identity,
       ServerServiceDefinition service,
       EventLoopGroup loops,
-      ServerHooks hooks)
+      ClientConnections connections)
       throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
-            .channelFactory(() -> createServerChannel(hooks))
+            .channelFactory(() -> createServerChannel(connections))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .withOption(ChannelOption.SO_REUSEADDR, true)
-            .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
             .sslContext(
                 GrpcSslContexts.configure(identity.createServerBuilder(), SslProvider.OPENSSL)
                     .build())
@@ -64,16 +62,22 @@ final class ClientListener implements AutoCloseable {
     } catch (IOException e) {
       throw new IOException("cannot listen for clients on " + address + ": " + e.getCause(), e);
     }
+    bufferCheck =
+        loops.scheduleWithFixedDelay(
+            connections::closeExcessConnections,
+            BUFFER_CHECK_INTERVAL_MS,
+            BUFFER_CHECK_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Cancels the calls in progress. Clients retry them at another replica. */
   @Override
   public void close() {
+    bufferCheck.cancel(false);
     server.shutdownNow();
   }
 
-  private static ServerChannel createServerChannel(ServerHooks hooks) {
-    ConnectionGate gate = new ConnectionGate(hooks);
+  private static ServerChannel createServerChannel(ClientConnections connections) {
     ServerChannel listener = new EpollServerSocketChannel();
     listener
         .pipeline()
@@ -81,31 +85,10 @@ final class ClientListener implements AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                ((Channel) accepted).pipeline().addLast(gate);
+                ((Channel) accepted).pipeline().addLast(connections);
                 context.fireChannelRead(accepted);
               }
             });
     return listener;
-  }
-
-  /** Sees each accepted connection before gRPC does, and closes those above the bound. */
-  private static final class ConnectionGate extends ChannelInitializer<Channel> {
-    private final Semaphore connections = new Semaphore(MAX_CONNECTIONS);
-    private final ServerHooks hooks;
-
-    ConnectionGate(ServerHooks hooks) {
-      this.hooks = hooks;
-    }
-
-    @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // Netty reports results to listeners.
-    protected void initChannel(Channel channel) {
-      if (connections.tryAcquire()) {
-        channel.closeFuture().addListener(_ -> connections.release());
-        hooks.onClientAccepted(channel);
-      } else {
-        channel.close();
-      }
-    }
   }
 }

@@ -138,6 +138,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       archiver =
           archive == null ? null : addResource(new ArchiveThread(disk, archive)).getArchiver();
       ServerServiceDefinition api = hooks.decorateService(service.bindService());
+      ClientConnections clients = new ClientConnections(hooks);
       endpoints =
           addResource(
               new ReplicaEndpoints(
@@ -146,7 +147,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   keyring,
                   transport,
                   (address, tls) ->
-                      new ClientListener(address, tls, api, loops.getBulkGroup(), hooks)));
+                      new ClientListener(address, tls, api, loops.getBulkGroup(), clients)));
       Runnable update =
           lifecycle.guardTask(
               "a change of the configuration",

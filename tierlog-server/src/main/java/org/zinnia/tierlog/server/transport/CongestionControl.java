@@ -6,13 +6,16 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Chooses one connection's TCP congestion control. It starts with CUBIC, which sends a batch at
- * once, where BBR spreads it over the time until the next. CUBIC cannot carry a lane over a long
- * link that loses packets, so a connection that has had to retransmit changes to BBR.
+ * once, where BBR paces it and pauses every 10 s. CUBIC cannot carry a lane over a long link that
+ * loses packets, so such a connection changes to BBR. See journal/transport.md.
  */
 final class CongestionControl {
+  private static final System.Logger LOGGER = System.getLogger(Transport.class.getName());
+  private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -24,30 +27,53 @@ final class CongestionControl {
 
   CongestionControl(Channel channel) {
     this.channel = channel;
-    selectAlgorithm("cubic");
+  }
+
+  /**
+   * Configures a socket that has yet to connect or listen. An accepted socket inherits the choice.
+   * It would be too late to make it then: a socket that has once had BBR keeps its pacing.
+   */
+  static <T extends Channel> T selectInitialAlgorithm(T channel) {
+    selectAlgorithm(channel, "cubic");
+    return channel;
+  }
+
+  /**
+   * A backlog needs only one retransmission, since CUBIC may by then send so little that the next
+   * two take many seconds.
+   */
+  static boolean needsBbr(long retransmissionCount, boolean isSendBufferFull) {
+    return retransmissionCount >= (isSendBufferFull ? 1 : LOSSY_RETRANSMISSION_COUNT);
   }
 
   /** Reads the kernel's counters. Called periodically while the connection sends bulk data. */
-  void checkLoss() {
+  void checkLoss(boolean isSendBufferFull) {
     if (!isLossy
         && channel.isActive()
         && channel instanceof EpollSocketChannel socket
-        && socket.tcpInfo().totalRetrans() >= LOSSY_RETRANSMISSION_COUNT) {
+        && needsBbr(socket.tcpInfo().totalRetrans(), isSendBufferFull)) {
       isLossy = true;
-      selectAlgorithm("bbr");
+      if (!selectAlgorithm(channel, "bbr") && !HAS_WARNED.getAndSet(true)) {
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "the connection to "
+                + channel.remoteAddress()
+                + " loses packets, and the kernel refuses BBR; apply deploy/sysctl.conf");
+      }
     }
   }
 
-  private void selectAlgorithm(String name) {
+  /** Returns false if the kernel lacks the algorithm or does not allow it. */
+  private static boolean selectAlgorithm(Channel channel, String name) {
     try {
-      channel
+      return channel
           .config()
           .setOption(
               new RawUnixChannelOption(
                   "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length()),
               ByteBuffer.wrap(name.getBytes(StandardCharsets.US_ASCII)));
     } catch (ChannelException _) {
-      // The kernel lacks the algorithm or does not allow it, and keeps the current one.
+      return false;
     }
   }
 }

@@ -96,9 +96,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
       // Backpressure: the peer's bytes wait in the kernel, and neither side is at fault.
       liveness.onDataReceived();
     }
-    if (hasSentSinceTick && link.getTrafficClass() == TrafficClass.BULK) {
+    boolean isSendBufferFull = pendingWriteCount > 0;
+    if ((hasSentSinceTick || isSendBufferFull) && link.getTrafficClass() == TrafficClass.BULK) {
       hasSentSinceTick = false;
-      congestionControl.checkLoss();
+      congestionControl.checkLoss(isSendBufferFull);
     }
     liveness.onTick();
     if (liveness.isExpired()) {

@@ -107,8 +107,7 @@ final class PeerLink {
       accepted.close(null);
     }
     // A link abandons its own handshake when it adopts a connection. So if the peer had adopted
-    // ours
-    // before this one even arrived, it has lost ours since, and this is no simultaneous open.
+    // ours before this one even arrived, it has lost ours since, and this is no simultaneous open.
     if (dialed != null && (dialed.isConnecting() || dialed.isConfirmedBefore(acceptedNs))) {
       dialed.close(null);
     }
@@ -185,7 +184,7 @@ final class PeerLink {
     }
     Channel channel;
     try {
-      channel = new EpollSocketChannel();
+      channel = CongestionControl.selectInitialAlgorithm(new EpollSocketChannel());
     } catch (ChannelException e) {
       onFailure(e);
       return;

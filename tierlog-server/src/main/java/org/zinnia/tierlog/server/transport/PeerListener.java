@@ -44,7 +44,8 @@ final class PeerListener extends ChannelInitializer<Channel> {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops)
-            .channel(EpollServerSocketChannel.class)
+            .channelFactory(
+                () -> CongestionControl.selectInitialAlgorithm(new EpollServerSocketChannel()))
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, maxHandshakeCount)
             .childHandler(this)

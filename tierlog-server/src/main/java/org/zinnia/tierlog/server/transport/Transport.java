@@ -30,7 +30,6 @@ public final class Transport implements Network {
   private static final int RESOLVER_IDLE_S = 5;
 
   private final int self;
-
   private final EventLoops loops;
   private final TrafficCounters counters = new TrafficCounters();
   private final TransportContext context;
@@ -41,10 +40,14 @@ public final class Transport implements Network {
   /** Replaced only once each of its members has links. */
   private volatile Configuration configuration;
 
-  /** The links of one traffic class, spread over its event loops by member id. */
-  private record Links(SendQueues queues, List<LinkGroup> groups) {
+  /**
+   * The links of one traffic class. A replica has one supplier in each committee, so the links are
+   * spread over the event loops by the peers' lanes in {@code epoch}. They do not move afterwards.
+   */
+  private record Links(SendQueues queues, List<LinkGroup> groups, Epoch epoch) {
     LinkGroup getGroup(int peer) {
-      return groups.get(peer % groups.size());
+      int key = epoch.getValidators().contains(peer) ? epoch.getLane(peer) : peer;
+      return groups.get(key % groups.size());
     }
 
     void requestFlush() {
@@ -68,7 +71,6 @@ public final class Transport implements Network {
     Epoch epoch = epochs.getLatestEpoch();
     EventLoop controlLoop = loops.getControlLoop();
     this.self = self;
-
     this.configuration = epoch.getConfiguration();
     this.loops = loops;
     this.context =
@@ -85,8 +87,8 @@ public final class Transport implements Network {
             hooks,
             new ConnectionLog(receiver),
             createResolver());
-    this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), receiver);
-    this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), receiver);
+    this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), epoch, receiver);
+    this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), epoch, receiver);
     this.flushAfterPoll =
         new CoalescingTask(
             controlLoop,
@@ -172,15 +174,18 @@ public final class Transport implements Network {
   }
 
   private Links createLinks(
-      TrafficClass trafficClass, List<EventLoop> eventLoops, MessageReceiver receiver) {
+      TrafficClass trafficClass,
+      List<EventLoop> eventLoops,
+      Epoch epoch,
+      MessageReceiver receiver) {
     Links links =
         new Links(
             new SendQueues(
                 configuration.memberships().size(),
                 context.settings().getBounds(trafficClass),
                 counters),
-            eventLoops.stream().map(loop -> new LinkGroup(loop, receiver)).toList());
-
+            eventLoops.stream().map(loop -> new LinkGroup(loop, receiver)).toList(),
+            epoch);
     links.groups().forEach(group -> group.startTimer(context.settings().tickMs()));
     return links;
   }

@@ -6,8 +6,8 @@ import org.zinnia.tierlog.core.message.TrafficClass;
  * The transport's timeouts and memory bounds.
  *
  * @param tickMs the period at which connections count their timeouts
- * @param networkTimeoutMs how long the peer's kernel may leave a segment unacknowledged. It does
- *     not depend on the peer's CPU, so it is short.
+ * @param networkTimeoutMs how long the peer's kernel may leave a segment unacknowledged, or its
+ *     receive window closed. Only the latter depends on the peer's CPU, so it is short.
  * @param handshakeTimeoutMs how long the peer's process may take over TLS and its hello. It covers
  *     a cold JVM on an overloaded machine.
  * @param ackDelayMs how long received data may go unanswered before an empty frame is sent
