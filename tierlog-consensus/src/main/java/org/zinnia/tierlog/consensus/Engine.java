@@ -137,7 +137,7 @@ public final class Engine {
     }
     switch (message) {
       case Propose _ -> throw new IllegalArgumentException("a proposal goes to acceptProposal");
-      case Vote vote -> onVote(sender, vote);
+      case Vote vote -> onVote(sender, vote, false);
       case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
       case Complaint complaint -> onComplaint(sender, complaint);
       case RoundStart start -> {
@@ -160,6 +160,13 @@ public final class Engine {
         onProgress(sender, answer.progress());
         recovery.onAnswer(sender, answer.nonce());
       }
+    }
+  }
+
+  /** Handles a vote that another replica attributes to {@code member}. */
+  public void onForwardedVote(int member, Vote vote) {
+    if (peers.isAccepted(member)) {
+      onVote(member, vote, true);
     }
   }
 
@@ -333,8 +340,9 @@ public final class Engine {
     }
   }
 
-  private void onVote(int sender, Vote vote) {
-    QuorumCertificate certificate = proposer == null ? null : proposer.onVote(sender, vote);
+  private void onVote(int member, Vote vote, boolean isForwarded) {
+    QuorumCertificate certificate =
+        proposer == null ? null : proposer.onVote(member, vote, isForwarded);
     if (certificate != null) {
       onVerifiedCertificate(certificate);
     }

@@ -46,6 +46,9 @@ public interface EngineHost {
   /** Reports that a vote is being sent to the leader. */
   default void onVoteSent() {}
 
+  /** Reports that a vote given to {@link Engine#onForwardedVote} is invalid. */
+  default void onInvalidForwardedVote(int member) {}
+
   /** Reports a verified commit certificate for a greater height than any before. */
   void onCommit(QuorumCertificate certificate);
 

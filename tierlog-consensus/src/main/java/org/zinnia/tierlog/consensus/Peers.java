@@ -73,6 +73,10 @@ final class Peers {
     host.onMisbehavior(member, cause + " in " + validators.getEngine());
   }
 
+  void onInvalidForwardedShare(int member) {
+    host.onInvalidForwardedVote(member);
+  }
+
   /** Verifies a certificate, and marks the sender of an invalid one as faulty. */
   boolean verify(int sender, Certificate certificate) {
     if (verifiedCertificates.contains(certificate)) {

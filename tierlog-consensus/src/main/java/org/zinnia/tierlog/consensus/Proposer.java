@@ -91,13 +91,16 @@ final class Proposer {
   }
 
   /** Collects a vote, and returns the certificate that it completes. */
-  @Nullable QuorumCertificate onVote(int sender, EngineMessage.Vote vote) {
+  @Nullable QuorumCertificate onVote(int member, EngineMessage.Vote vote, boolean isForwarded) {
     long height = vote.statement().proposal().height();
     Uncertified pending = uncertified.get(height);
     if (pending == null || !pending.statement().equals(vote.statement())) {
       return null;
     }
-    AggregateSignature signature = pending.votes().addShare(sender, vote.signature());
+    AggregateSignature signature =
+        isForwarded
+            ? pending.votes().addForwardedShare(member, vote.signature())
+            : pending.votes().addShare(member, vote.signature());
     if (signature == null) {
       return null;
     }

@@ -2,8 +2,10 @@ package org.zinnia.tierlog.consensus;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -23,6 +25,9 @@ final class SignatureCollector {
 
   /** The members whose shares have not been part of a valid sum yet. */
   private final List<Integer> uncheckedMembers = new ArrayList<>();
+
+  /** The members whose shares came through another replica, which may have altered them. */
+  private final Set<Integer> forwardedMembers = new HashSet<>();
 
   SignatureCollector(ValidatorSet validators, Peers peers, Statement statement) {
     this.validators = validators;
@@ -54,11 +59,24 @@ final class SignatureCollector {
     return shares.size() >= validators.getQuorum() ? validators.aggregate(shares) : null;
   }
 
+  /** Like {@link #addShare}, but an invalid share is not held against {@code member}. */
+  @Nullable AggregateSignature addForwardedShare(int member, Bytes signature) {
+    if (!hasShare(member)) {
+      forwardedMembers.add(member);
+    }
+    return addShare(member, signature);
+  }
+
   /** Searches {@code members}, whose sum is invalid. */
   private void removeInvalidShares(List<Integer> members) {
     if (members.size() == 1) {
-      shares.remove(members.getFirst());
-      peers.markFaulty(members.getFirst(), "invalid signature on " + statement);
+      int member = members.getFirst();
+      shares.remove(member);
+      if (forwardedMembers.remove(member)) {
+        peers.onInvalidForwardedShare(member);
+      } else {
+        peers.markFaulty(member, "invalid signature on " + statement);
+      }
       return;
     }
     List<Integer> left = members.subList(0, members.size() / 2);

@@ -160,7 +160,7 @@ public final class Replica {
    * Reports that the transport has lost {@code member}, which may have crashed. It is only a hint.
    */
   public void onConnectionLost(int member) {
-    runtime.getTopLayer().getEngine().onConnectionLost(member);
+    runtime.getTopLayer().onConnectionLost(member);
     runtime.getLanes().forEach(lane -> lane.onConnectionLost(member));
   }
 

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 
 /** A message of the agreement protocol. No certificate or signature in it has been verified. */
 public sealed interface EngineMessage extends Encodable {
@@ -33,6 +34,14 @@ public sealed interface EngineMessage extends Encodable {
 
   /** To the leader of the statement's view. */
   record Vote(VoteStatement statement, Bytes signature) implements EngineMessage {
+    public static Vote decodeFields(Decoder in) {
+      return new Vote(VoteStatement.decode(in), in.readFixedBytes(BlsScheme.SIGNATURE_BYTES));
+    }
+
+    public void encodeFields(Encoder out) {
+      out.write(statement).writeFixedBytes(signature);
+    }
+
     @Override
     public EngineId getEngine() {
       return statement.engine();

@@ -18,7 +18,6 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -47,7 +46,7 @@ final class EngineMessageCodec {
     switch (message) {
       case Propose m ->
           out.writeByte(PROPOSE).write(m.proposal()).writeOptional(m.viewCertificate());
-      case Vote m -> out.writeByte(VOTE).write(m.statement()).writeFixedBytes(m.signature());
+      case Vote m -> m.encodeFields(out.writeByte(VOTE));
       case Heartbeat m -> out.writeByte(HEARTBEAT).write(m.highest());
       case Complaint m ->
           out.writeByte(COMPLAINT)
@@ -76,7 +75,7 @@ final class EngineMessageCodec {
     int type = in.readByte();
     return switch (type) {
       case PROPOSE -> new Propose(Proposal.decode(in), in.readOptional(ViewCertificate::decode));
-      case VOTE -> new Vote(VoteStatement.decode(in), readSignature(in));
+      case VOTE -> Vote.decodeFields(in);
       case HEARTBEAT -> new Heartbeat(QuorumCertificate.decode(in));
       case COMPLAINT -> new Complaint(in.readLong(), readSignature(in), Progress.decode(in));
       case ROUND_START -> new RoundStart(Progress.decode(in));

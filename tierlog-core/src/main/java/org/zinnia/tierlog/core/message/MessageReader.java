@@ -127,7 +127,10 @@ public final class MessageReader {
       case PeerMessage.BlockRequest _,
           PeerMessage.EvidenceReport _,
           PeerMessage.GovernanceReport _,
-          PeerMessage.Status _ ->
+          PeerMessage.Status _,
+          PeerMessage.GroupBroadcast _,
+          PeerMessage.GroupReport _,
+          PeerMessage.DirectRouteRequest _ ->
           engine.isTopLayer();
       case PeerMessage.Agreement _ -> true;
       case PeerMessage.BlockResponse response ->
@@ -139,9 +142,12 @@ public final class MessageReader {
   }
 
   private static boolean hasValidLanes(Epoch epoch, PeerMessage.Scoped message) {
-    return message instanceof PeerMessage.Status status
-        ? status.lanes().size() == epoch.getLaneCount()
-        : message.engine().lane() < epoch.getLaneCount();
+    return switch (message) {
+      case PeerMessage.Status status -> status.lanes().size() == epoch.getLaneCount();
+      case PeerMessage.GroupReport report ->
+          report.statuses().values().stream().allMatch(status -> hasValidLanes(epoch, status));
+      default -> message.engine().lane() < epoch.getLaneCount();
+    };
   }
 
   private static List<VerifiedBundle> verifyBundles(PeerMessage message, Epoch epoch) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.message;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
@@ -185,6 +186,39 @@ public sealed interface PeerMessage extends Encodable {
    * hint.
    */
   record Status(EngineId engine, long executedHeight, List<LaneStatus> lanes) implements Scoped {}
+
+  /**
+   * A proposal or commit announcement of tier 2, which {@code leader} sends to {@code hub} and the
+   * hub passes unchanged to {@code members}.
+   *
+   * @param signature by the leader's reply key; it only authenticates, and promises no state
+   */
+  record GroupBroadcast(
+      int leader, int hub, List<Integer> members, EngineMessage message, Bytes signature)
+      implements Scoped {
+    public GroupBroadcast {
+      Checks.checkArgument(
+          message instanceof EngineMessage.Propose || message instanceof EngineMessage.Heartbeat,
+          "a hub does not forward %s",
+          message.getClass().getSimpleName());
+    }
+
+    @Override
+    public EngineId engine() {
+      return message.getEngine();
+    }
+  }
+
+  /**
+   * From a hub to tier 2's leader: the latest vote and status of members of its group, by member.
+   * Only the hub vouches for who sent them.
+   */
+  record GroupReport(
+      EngineId engine, Map<Integer, EngineMessage.Vote> votes, Map<Integer, Status> statuses)
+      implements Scoped {}
+
+  /** Asks tier 2's leader to bypass the sender's hub. */
+  record DirectRouteRequest(EngineId engine) implements Scoped {}
 
   /** A client's bundle on its way to a lane leader. */
   record BundleForward(EngineId engine, Route route, Bundle bundle) implements Scoped {

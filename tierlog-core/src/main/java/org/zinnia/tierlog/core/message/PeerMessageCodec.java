@@ -53,6 +53,9 @@ public final class PeerMessageCodec {
   private static final int SYNC = 15;
   private static final int GOVERNANCE_REPORT = 16;
   private static final int OVERLOAD_NOTICE = 17;
+  private static final int GROUP_BROADCAST = 18;
+  private static final int GROUP_REPORT = 19;
+  private static final int DIRECT_ROUTE_REQUEST = 20;
 
   private PeerMessageCodec() {}
 
@@ -97,11 +100,13 @@ public final class PeerMessageCodec {
               .write(m.engine())
               .writeList(m.blocks())
               .writeOptional(m.certificate());
-      case Status m ->
-          out.writeByte(STATUS)
-              .write(m.engine())
-              .writeLong(m.executedHeight())
-              .writeList(m.lanes());
+      case Status m -> writeStatus(m, out.writeByte(STATUS));
+      case PeerMessage.GroupBroadcast m ->
+          GroupMessageCodec.writeBroadcast(m, out.writeByte(GROUP_BROADCAST));
+      case PeerMessage.GroupReport m ->
+          GroupMessageCodec.writeReport(m, out.writeByte(GROUP_REPORT));
+      case PeerMessage.DirectRouteRequest m ->
+          out.writeByte(DIRECT_ROUTE_REQUEST).write(m.engine());
       case BundleForward m ->
           out.writeByte(BUNDLE_FORWARD)
               .write(m.engine())
@@ -148,11 +153,10 @@ public final class PeerMessageCodec {
               EngineId.decode(in),
               in.readList(BlockResponse.MAX_BLOCKS, Proposal::decode),
               in.readOptional(QuorumCertificate::decode));
-      case STATUS ->
-          new Status(
-              EngineId.decode(in),
-              in.readLong(),
-              in.readList(Limits.MAX_COMMITTEES, LaneStatus::decode));
+      case STATUS -> readStatus(in);
+      case GROUP_BROADCAST -> GroupMessageCodec.readBroadcast(in);
+      case GROUP_REPORT -> GroupMessageCodec.readReport(in);
+      case DIRECT_ROUTE_REQUEST -> new PeerMessage.DirectRouteRequest(EngineId.decode(in));
       case BUNDLE_FORWARD ->
           new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));
       case BUNDLE_REFUSAL ->
@@ -162,6 +166,15 @@ public final class PeerMessageCodec {
           new ReplyDelivery(in.readLong(), in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));
       default -> throw new DecodeException("unknown message type " + type);
     };
+  }
+
+  static void writeStatus(Status status, Encoder out) {
+    out.write(status.engine()).writeLong(status.executedHeight()).writeList(status.lanes());
+  }
+
+  static Status readStatus(Decoder in) {
+    return new Status(
+        EngineId.decode(in), in.readLong(), in.readList(Limits.MAX_COMMITTEES, LaneStatus::decode));
   }
 
   private static Encoder writeBatchPrefix(BatchDelivery m, Encoder out) {

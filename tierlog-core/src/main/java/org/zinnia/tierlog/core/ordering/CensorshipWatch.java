@@ -18,12 +18,14 @@ final class CensorshipWatch {
   private final int timeoutMs;
   private final List<Lane> lanes;
   private final Map<Lane, Watch> watches = new HashMap<>();
+  private final Runnable onReminder;
   private int watchedLeader = -1;
 
   private record Watch(QuorumCertificate certificate, Deadline nextReminder, Deadline overdue) {}
 
-  CensorshipWatch(ReplicaContext context, int timeoutMs, List<Lane> lanes) {
+  CensorshipWatch(ReplicaContext context, int timeoutMs, List<Lane> lanes, Runnable onReminder) {
     this.context = context;
+    this.onReminder = onReminder;
     this.timeoutMs = timeoutMs;
     this.lanes = lanes;
   }
@@ -64,6 +66,7 @@ final class CensorshipWatch {
         return false;
       }
       context.outbox().send(leader, new PeerMessage.LaneCommit(watch.certificate()));
+      onReminder.run();
     }
     return watch.overdue().hasExpired();
   }

@@ -12,6 +12,8 @@ import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.TierHost;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.sync.Puller;
 import org.zinnia.tierlog.protocol.agreement.Payload;
@@ -52,6 +54,7 @@ public final class TopLayer extends TierHost {
   private final Puller puller;
   private final BlockFollower follower;
   private final Engine engine;
+  private LeaderLink link;
   private @Nullable ProposalRef pullTarget;
   private boolean isLaneOverdue;
   private boolean isEvidenceOverdue;
@@ -90,7 +93,9 @@ public final class TopLayer extends TierHost {
             executedStates);
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.follower = new BlockFollower(context, parameters);
-    this.censorship = new CensorshipWatch(context, parameters.blockTimeoutMs(), lanes);
+    this.censorship =
+        new CensorshipWatch(
+            context, parameters.blockTimeoutMs(), lanes, () -> getLink().requestDirectRoute());
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
     this.puller =
@@ -110,6 +115,7 @@ public final class TopLayer extends TierHost {
                 .toList(),
             committee.getQuorum());
     this.engine = createEngine(config, chain, start);
+    this.link = createLink();
     CommittedBlock last = start.lastBlock();
     if (last != null && last.certificate() != null) {
       engine.onVerifiedCertificate(last.certificate());
@@ -160,18 +166,46 @@ public final class TopLayer extends TierHost {
 
   public void onMessage(int sender, PeerMessage.Scoped message) {
     switch (message) {
-      case PeerMessage.Agreement(EngineMessage.Propose propose) -> {
-        if (engine.acceptProposal(sender, propose)) {
-          inbox.addProposed(propose.proposal());
-          follower.onProposal();
-        }
-      }
+      case PeerMessage.Agreement(EngineMessage.Propose propose) ->
+          onProposal(sender, sender, propose);
+      case PeerMessage.Agreement(EngineMessage.Vote vote) -> getLink().onVote(sender, vote);
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
+      case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
+      case GroupReport report -> getLink().onReport(sender, report);
+      case PeerMessage.DirectRouteRequest _ -> getLink().onDirectRequest(sender);
       case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
-      case PeerMessage.Status status -> statuses.update(sender, status);
+      case PeerMessage.Status status -> getLink().onStatus(sender, status);
       case PeerMessage.BlockResponse response -> onBlocks(sender, response);
       default -> throw new IllegalArgumentException("not a message of tier 2: " + message);
+    }
+  }
+
+  public void onConnectionLost(int member) {
+    engine.onConnectionLost(member);
+    getLink().onConnectionLost(member);
+  }
+
+  private void onBroadcast(int sender, GroupBroadcast broadcast) {
+    if (!getLink().acceptBroadcast(sender, broadcast)) {
+      return;
+    }
+    if (broadcast.message() instanceof EngineMessage.Propose propose) {
+      onProposal(broadcast.leader(), broadcast.hub(), propose);
+    } else {
+      engine.onMessage(broadcast.leader(), broadcast.message());
+    }
+  }
+
+  /** A retransmission, which is direct, also gets its answer directly. */
+  private void onProposal(int author, int hub, EngineMessage.Propose propose) {
+    if (hub == author && author == engine.getLeader()) {
+      getLink().onProposal(author);
+    }
+    if (engine.acceptProposal(author, propose)) {
+      inbox.addProposed(propose.proposal());
+      follower.onProposal();
+      getLink().onProposal(hub);
     }
   }
 
@@ -226,8 +260,9 @@ public final class TopLayer extends TierHost {
         !isCatchingUp() && governancePool.poll(engine.getLeader(), getCheckpoint());
     engine.poll();
     if (!isCatchingUp()) {
-      reporter.poll(engine.getLeader());
+      reporter.poll(getLink());
     }
+    getLink().poll();
     ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
     pullTarget = missing == null ? null : inbox.findGap(missing);
     if (pullTarget == null) {
@@ -240,7 +275,7 @@ public final class TopLayer extends TierHost {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    return builder.createBlock(chain.getBlock(parent), isRequired);
+    return getLink().mayPropose() ? builder.createBlock(chain.getBlock(parent), isRequired) : null;
   }
 
   @Override
@@ -268,40 +303,38 @@ public final class TopLayer extends TierHost {
 
   @Override
   public void onVoteSent() {
-    reporter.reportWithVote(engine.getLeader());
+    reporter.reportWithVote(getLink());
+  }
+
+  @Override
+  public void onInvalidForwardedVote(int member) {
+    getLink().onInvalidForwardedVote(member);
   }
 
   @Override
   public void onCommit(QuorumCertificate certificate) {
     inbox.addCommit(certificate);
-    Lane ownLane =
-        lanes.size() == epoch.getLaneCount() ? lanes.get(epoch.getLane(context.getSelf())) : null;
-    if (isCommitRelayed() && ownLane != null && ownLane.getLeader() == context.getSelf()) {
-      super.multicast(
-          ownLane.getCommittee().getMembers().stream()
-              .filter(member -> member != context.getSelf())
-              .toList(),
-          new EngineMessage.Heartbeat(certificate));
-    }
   }
 
-  /**
-   * A leader of many replicas announces a commit only to the lane leaders, who tell their
-   * committees. If one does not, the next proposal carries the certificate.
-   */
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    boolean isRelayed = message instanceof EngineMessage.Heartbeat && isCommitRelayed();
-    super.multicast(
-        isRelayed
-            ? lanes.stream().map(Lane::getLeader).filter(members::contains).toList()
-            : members,
-        message);
+    getLink().multicast(members, message);
   }
 
-  private boolean isCommitRelayed() {
-    return Parameters.computeFanOutMs(epoch.getValidators().getSize())
-        > epoch.getParameters().roundTripMs() / 2;
+  private LeaderLink getLink() {
+    if (!link.getView().equals(engine.getView())) {
+      link = createLink();
+    }
+    return link;
+  }
+
+  private LeaderLink createLink() {
+    return new LeaderLink(
+        context,
+        epoch,
+        engine,
+        statuses,
+        member -> lanes.get(epoch.getLane(member)).getLeader() == member);
   }
 
   @Override

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
@@ -33,6 +35,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.BatchBody;
@@ -79,6 +83,20 @@ class MessageReaderTest {
   private final List<PeerMessage> messages =
       List.of(
           new Agreement(new Propose(block, null)),
+          new PeerMessage.DirectRouteRequest(TOP_LAYER),
+          new PeerMessage.GroupBroadcast(
+              0,
+              1,
+              List.of(2, 3),
+              new Propose(block, null),
+              Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
+          new PeerMessage.GroupReport(
+              TOP_LAYER,
+              Map.of(
+                  2,
+                  new EngineMessage.Vote(
+                      block.createVoteStatement(), AggregateSignature.NONE.signature())),
+              Map.of()),
           new BatchDelivery(batch, null, true, body.getEncoding()),
           new LaneCommit(commit),
           new EvidenceReport(evidence),

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.liar;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -32,6 +34,18 @@ final class Censor extends Behavior {
 
   Censor(LiarContext context, Network next) {
     super(context, next);
+  }
+
+  /** As a hub, it reports that its group holds nothing. */
+  @Override
+  public void multicast(Collection<Integer> members, PeerMessage message) {
+    if (message instanceof GroupReport report && !penaltiesByLane.isEmpty()) {
+      Map<Integer, PeerMessage.Status> statuses = new TreeMap<>(report.statuses());
+      statuses.replaceAll((_, status) -> hidePenalizedLanes(status));
+      next.multicast(members, new GroupReport(report.engine(), report.votes(), statuses));
+    } else {
+      next.multicast(members, message);
+    }
   }
 
   @Override
@@ -59,13 +73,7 @@ final class Censor extends Behavior {
         yield true;
       }
       case PeerMessage.Status status when !penaltiesByLane.isEmpty() -> {
-        List<LaneStatus> lanes = new ArrayList<>(status.lanes());
-        penaltiesByLane.keySet().stream()
-            .filter(lane -> lane < lanes.size())
-            .forEach(lane -> lanes.set(lane, new LaneStatus(NO_BATCH, NO_BATCH)));
-        context.injectMessage(
-            sender, new PeerMessage.Status(status.engine(), status.executedHeight(), lanes));
-        context.reportDeviation(Deviation.CENSORED_LANE);
+        context.injectMessage(sender, hidePenalizedLanes(status));
         yield false;
       }
       default -> true;
@@ -75,6 +83,15 @@ final class Censor extends Behavior {
   @Override
   void poll() {
     penaltiesByLane.values().removeIf(Deadline::hasExpired);
+  }
+
+  private PeerMessage.Status hidePenalizedLanes(PeerMessage.Status status) {
+    List<LaneStatus> lanes = new ArrayList<>(status.lanes());
+    penaltiesByLane.keySet().stream()
+        .filter(lane -> lane < lanes.size())
+        .forEach(lane -> lanes.set(lane, new LaneStatus(NO_BATCH, NO_BATCH)));
+    context.reportDeviation(Deviation.CENSORED_LANE);
+    return new PeerMessage.Status(status.engine(), status.executedHeight(), lanes);
   }
 
   private boolean countAndCheckVictim(VerifiedBundle bundle) {

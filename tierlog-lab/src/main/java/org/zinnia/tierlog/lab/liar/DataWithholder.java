@@ -4,11 +4,14 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Limits;
@@ -52,6 +55,7 @@ final class DataWithholder extends Behavior {
       case PeerMessage.BatchDelivery _,
           PeerMessage.BatchResponseEnd _,
           PeerMessage.BlockResponse _,
+          GroupBroadcast _,
           PeerMessage.Agreement(EngineMessage.Propose _),
           PeerMessage.Agreement(EngineMessage.Heartbeat _) -> {
         Set<Integer> served = findServedMembers(((PeerMessage.Scoped) message).engine());
@@ -64,6 +68,8 @@ final class DataWithholder extends Behavior {
       case PeerMessage.Agreement(EngineMessage.Vote vote)
           when vote.getEngine().isTopLayer() && getPhase() == Phase.WITHHOLD_VOTES ->
           multicastExcept(members, context::isHonest, message);
+      case GroupReport report when getPhase() == Phase.WITHHOLD_VOTES ->
+          next.multicast(members, new GroupReport(report.engine(), Map.of(), report.statuses()));
       case PeerMessage.Sync(SyncMessage answer)
           when !(answer instanceof SyncMessage.Request
               || answer instanceof SyncMessage.SnapshotOffer) ->

@@ -2,9 +2,12 @@ package org.zinnia.tierlog.lab.liar;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -38,9 +41,20 @@ final class Equivocator extends Forker {
       next.multicast(
           members, new PeerMessage.Agreement(new EngineMessage.Vote(vote.statement(), share)));
       context.reportDeviation(Deviation.INVALID_SHARE);
+    } else if (message instanceof GroupReport report && report.votes().size() > 1) {
+      next.multicast(members, swapShares(report));
+      context.reportDeviation(Deviation.INVALID_SHARE);
     } else {
       super.multicast(members, message);
     }
+  }
+
+  /** As a hub, it attributes one member's share to all, which must not get them excluded. */
+  private static GroupReport swapShares(GroupReport report) {
+    Map<Integer, EngineMessage.Vote> votes = new TreeMap<>(report.votes());
+    EngineMessage.Vote first = votes.values().iterator().next();
+    votes.replaceAll((_, _) -> first);
+    return new GroupReport(report.engine(), votes, report.statuses());
   }
 
   /** A committee's own honest members are halved separately, so that each half has voters. */

@@ -3,16 +3,20 @@ package org.zinnia.tierlog.lab.liar;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -62,10 +66,21 @@ public class Liar implements ServerHooks {
         realNetwork.multicast(members, message);
       } else {
         synchronized (lock) {
-          current.behaviors().getFirst().multicast(members, message);
+          sendThroughLies(current.behaviors().getFirst(), members, message);
         }
       }
     };
+  }
+
+  /** A lying leader uses no hubs, so that it can treat each member differently. */
+  private void sendThroughLies(Behavior first, Collection<Integer> members, PeerMessage message) {
+    if (message instanceof GroupBroadcast broadcast && broadcast.leader() == self) {
+      first.multicast(
+          Stream.concat(members.stream(), broadcast.members().stream()).toList(),
+          new PeerMessage.Agreement(broadcast.message()));
+    } else {
+      first.multicast(members, message);
+    }
   }
 
   @Override

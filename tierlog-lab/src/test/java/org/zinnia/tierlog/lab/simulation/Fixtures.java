@@ -1,11 +1,15 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -64,5 +68,13 @@ final class Fixtures {
         return (members, message) -> network.multicast(members, rewriter.apply(message));
       }
     };
+  }
+
+  static NetworkProfile readContinentalNetwork() {
+    try {
+      return NetworkProfile.readFile(Path.of("../networks/continental.json"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

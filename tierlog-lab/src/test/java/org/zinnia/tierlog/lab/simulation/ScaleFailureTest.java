@@ -2,9 +2,6 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,7 +20,6 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.StoredRun;
-import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -51,7 +47,8 @@ class ScaleFailureTest {
   private static final int SPLIT_S = Integer.getInteger("tierlog.splitS", 10);
   private static final long SEED = Long.getLong("tierlog.seed", Fixtures.SEED);
   private static final ClusterSpec SPEC =
-      ClusterSpec.create(COMMITTEE_COUNT * COMMITTEE_SIZE, COMMITTEE_COUNT, readNetwork());
+      ClusterSpec.create(
+          COMMITTEE_COUNT * COMMITTEE_SIZE, COMMITTEE_COUNT, Fixtures.readContinentalNetwork());
 
   private static final int WARM_UP_MS = 4000;
   private static final int PERIOD_MS = 2000;
@@ -279,14 +276,6 @@ class ScaleFailureTest {
 
   private List<Machine> getMachines(Collection<Integer> members) {
     return members.stream().map(cluster.getMachines()::get).toList();
-  }
-
-  private static NetworkProfile readNetwork() {
-    try {
-      return NetworkProfile.readFile(Path.of("../networks/continental.json"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static void printFigures(String figures) {

@@ -102,15 +102,15 @@ public record Parameters(
 
   /**
    * Adapts derived parameters to a large membership. Each of the four rounds that order a bundle
-   * takes longer, tier 2's leader needs time between them to receive batches, and every replica
-   * verifies the bundles of more members.
+   * takes longer, a change of leader addresses every replica directly, and every replica verifies
+   * the bundles of more members.
    */
   public Parameters scaleForMembers(int memberCount) {
     int fanOutMs = computeFanOutMs(memberCount);
     return new Parameters(
         roundTripMs,
         laneIntervalMs + fanOutMs / 10,
-        Math.max(blockIntervalMs, fanOutMs),
+        Math.max(blockIntervalMs, fanOutMs / 4),
         laneTimeoutMs + 2 * fanOutMs,
         blockTimeoutMs + 2 * fanOutMs,
         resendTimeoutMs + 4 * fanOutMs,

@@ -28,7 +28,8 @@ public enum Domain {
   STATE,
   STREAM_COUNTERS,
   GOVERNANCE,
-  CLIENT_TOKEN;
+  CLIENT_TOKEN,
+  GROUP_BROADCAST;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);
 

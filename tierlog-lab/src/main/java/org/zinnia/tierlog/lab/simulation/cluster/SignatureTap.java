@@ -2,11 +2,14 @@ package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -39,6 +42,11 @@ final class SignatureTap implements Observer {
           inspectCertificate(machine, highest.getView(), highest);
       case PeerMessage.Agreement(EngineMessage.Propose propose) ->
           inspectProposal(machine, propose.proposal(), propose.viewCertificate());
+      case GroupBroadcast broadcast when broadcast.leader() == machine.getMember() ->
+          onMessageSent(machine, members, new PeerMessage.Agreement(broadcast.message()));
+      case GroupReport report when report.votes().containsKey(machine.getMember()) ->
+          observer.onSignatureSent(
+              machine, Objects.requireNonNull(report.votes().get(machine.getMember())).statement());
       case PeerMessage.BatchDelivery delivery when !delivery.pulled() ->
           inspectProposal(machine, delivery.proposal(), delivery.viewCertificate());
       default -> {}

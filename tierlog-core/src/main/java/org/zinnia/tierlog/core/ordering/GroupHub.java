@@ -1,0 +1,70 @@
+package org.zinnia.tierlog.core.ordering;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+
+/**
+ * Forwards the leader's broadcasts to a group, and sends it the group's answers in few messages.
+ */
+final class GroupHub {
+  /**
+   * How long an answer waits for others. Members of one region vote within two or three of these.
+   */
+  private static final int LINGER_MS = 15;
+
+  private final ReplicaContext context;
+  private final EngineId engine;
+  private final Deadline nextReport;
+  private final Map<Integer, EngineMessage.Vote> votes = new HashMap<>();
+  private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
+  private List<Integer> members = List.of();
+
+  GroupHub(ReplicaContext context, EngineId engine) {
+    this.context = context;
+    this.engine = engine;
+    this.nextReport = context.createDeadline();
+  }
+
+  void forwardBroadcast(GroupBroadcast broadcast) {
+    members = broadcast.members();
+    context.outbox().multicast(members, broadcast);
+  }
+
+  /** Takes a vote or a status of this replica or of a member of its group. */
+  void addAnswer(int member, PeerMessage.Scoped answer) {
+    if (members.isEmpty() || (member != context.getSelf() && !members.contains(member))) {
+      return;
+    }
+    if (isEmpty()) {
+      nextReport.restart(LINGER_MS);
+    }
+    switch (answer) {
+      case PeerMessage.Agreement(EngineMessage.Vote vote) -> votes.put(member, vote);
+      case PeerMessage.Status status -> statuses.put(member, status);
+      default -> throw new IllegalArgumentException("neither a vote nor a status: " + answer);
+    }
+  }
+
+  void poll(int leader) {
+    if (!isEmpty() && (votes.size() > members.size() || nextReport.hasExpired())) {
+      context
+          .outbox()
+          .send(leader, new GroupReport(engine, new TreeMap<>(votes), new TreeMap<>(statuses)));
+      votes.clear();
+      statuses.clear();
+    }
+  }
+
+  private boolean isEmpty() {
+    return votes.isEmpty() && statuses.isEmpty();
+  }
+}

@@ -1,0 +1,228 @@
+package org.zinnia.tierlog.core.ordering;
+
+import java.util.Collection;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+
+/**
+ * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
+ * commit announcements down, votes and statuses up. In a large membership they pass through one hub
+ * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md.
+ */
+final class LeaderLink {
+  private final ReplicaContext context;
+  private final Epoch epoch;
+  private final Engine engine;
+  private final StatusTable statuses;
+  private final View view;
+  private final int leader;
+  private final GroupHub groupHub;
+  private final Deadline nextProposal;
+  private final Deadline leaderSilence;
+  private final Deadline nextDirectRequest;
+
+  /** Exists if this replica leads through hubs. */
+  private final @Nullable HubTable hubs;
+
+  /** The replica that passed on the latest proposal, and so takes the answers. */
+  private int upstream;
+
+  private long proposedHeight;
+
+  /** Creates the link of the current view. A member for which {@code isBusy} holds is no hub. */
+  LeaderLink(
+      ReplicaContext context,
+      Epoch epoch,
+      Engine engine,
+      StatusTable statuses,
+      IntPredicate isBusy) {
+    this.context = context;
+    this.epoch = epoch;
+    this.engine = engine;
+    this.statuses = statuses;
+    this.view = engine.getView();
+    this.leader = engine.getLeader();
+    this.groupHub = new GroupHub(context, epoch.getValidators().getEngine());
+    this.nextProposal = context.createDeadline();
+    this.leaderSilence = context.createDeadline();
+    this.nextDirectRequest = context.createDeadline();
+    this.hubs = usesHubs() && isLeader() ? new HubTable(context, epoch, isBusy) : null;
+    onProposal(leader);
+  }
+
+  View getView() {
+    return view;
+  }
+
+  /** Returns false while a leader that bypasses many hubs needs its time for other work. */
+  boolean mayPropose() {
+    return nextProposal.hasExpired();
+  }
+
+  /** Returns whether this replica's answers go to the leader itself. */
+  boolean isDirect() {
+    return upstream == leader;
+  }
+
+  /** Sends a message of the engine. A retransmitted proposal goes directly. */
+  void multicast(Collection<Integer> members, EngineMessage message) {
+    switch (message) {
+      case EngineMessage.Propose(Proposal proposal, _)
+          when hubs != null && proposal.getHeight() > proposedHeight -> {
+        proposedHeight = proposal.getHeight();
+        hubs.onProposal(proposal.getJustify().getProposal().height());
+        nextProposal.restart(Parameters.computeFanOutMs(hubs.countSenders()));
+        hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
+      }
+      case EngineMessage.Heartbeat _ when hubs != null -> sendAnnouncement(hubs, message);
+      case EngineMessage.Vote _ when members.contains(leader) ->
+          sendAnswer(new PeerMessage.Agreement(message));
+      default -> context.outbox().multicast(members, new PeerMessage.Agreement(message));
+    }
+  }
+
+  /** Sends this replica's vote or status toward the leader. */
+  void sendAnswer(PeerMessage.Scoped answer) {
+    if (upstream == context.getSelf() && !isLeader()) {
+      groupHub.addAnswer(upstream, answer);
+    } else {
+      context.outbox().send(upstream, answer);
+    }
+  }
+
+  void onVote(int sender, EngineMessage.Vote vote) {
+    groupHub.addAnswer(sender, new PeerMessage.Agreement(vote));
+    if (hubs != null) {
+      hubs.onDirectVote(sender);
+    }
+    engine.onMessage(sender, vote);
+  }
+
+  /** A replica keeps the statuses that reach it early, for a view that it is about to lead. */
+  void onStatus(int sender, PeerMessage.Status status) {
+    groupHub.addAnswer(sender, status);
+    statuses.update(sender, status);
+  }
+
+  void onReport(int sender, GroupReport report) {
+    if (hubs == null) {
+      return;
+    }
+    for (int member : hubs.onReport(sender)) {
+      PeerMessage.Status status = report.statuses().get(member);
+      if (status != null) {
+        statuses.update(member, status);
+      }
+      EngineMessage.Vote vote = report.votes().get(member);
+      if (vote != null) {
+        engine.onForwardedVote(member, vote);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the broadcast is authentic. A hub forwards it if the current leader sent it.
+   */
+  boolean acceptBroadcast(int sender, GroupBroadcast broadcast) {
+    if (broadcast.hub() != context.getSelf()) {
+      return sender == broadcast.hub()
+          && broadcast.members().contains(context.getSelf())
+          && BroadcastSignatures.verifyBroadcast(epoch, broadcast);
+    }
+    if (sender == leader && broadcast.members().stream().allMatch(this::isPeer)) {
+      groupHub.forwardBroadcast(broadcast);
+    }
+    return sender == broadcast.leader();
+  }
+
+  /** Reports a proposal that came through {@code hub}, which is the leader for a direct one. */
+  void onProposal(int hub) {
+    upstream = hub;
+    leaderSilence.restart(epoch.getParameters().blockTimeoutMs() * 3L / 4);
+  }
+
+  void onDirectRequest(int sender) {
+    if (hubs != null) {
+      hubs.onDirectRequest(sender);
+    }
+  }
+
+  void onConnectionLost(int member) {
+    if (hubs != null) {
+      hubs.onConnectionLost(member);
+    }
+  }
+
+  void onInvalidForwardedVote(int member) {
+    Objects.requireNonNull(hubs).onInvalidVote(member);
+  }
+
+  /**
+   * Asks the leader to bypass this replica's hub, which may be withholding or altering messages.
+   */
+  void requestDirectRoute() {
+    if (usesHubs()
+        && !isLeader()
+        && nextDirectRequest.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
+      upstream = leader;
+      context
+          .outbox()
+          .send(leader, new PeerMessage.DirectRouteRequest(epoch.getValidators().getEngine()));
+    }
+  }
+
+  void poll() {
+    groupHub.poll(leader);
+    if (leaderSilence.hasExpired()) {
+      requestDirectRoute();
+    }
+  }
+
+  /** The next proposal carries the certificate too, so a busy leader tells only its hubs. */
+  private void sendAnnouncement(HubTable table, EngineMessage message) {
+    boolean isBusy = exceedsFanOutBudget(table.countSenders());
+    table.listRoutes().stream()
+        .filter(route -> !isBusy || route.hub() != HubTable.NO_HUB)
+        .forEach(route -> sendOnRoute(route, message));
+  }
+
+  private void sendOnRoute(HubTable.Route route, EngineMessage message) {
+    if (route.hub() == HubTable.NO_HUB) {
+      context.outbox().multicast(route.members(), new PeerMessage.Agreement(message));
+    } else {
+      context
+          .outbox()
+          .send(
+              route.hub(),
+              BroadcastSignatures.signBroadcast(epoch, context.getKeys(epoch), route, message));
+    }
+  }
+
+  private boolean usesHubs() {
+    return exceedsFanOutBudget(epoch.getValidators().getSize());
+  }
+
+  private boolean exceedsFanOutBudget(int peerCount) {
+    return Parameters.computeFanOutMs(peerCount) > epoch.getParameters().blockIntervalMs() / 2;
+  }
+
+  private boolean isLeader() {
+    return leader == context.getSelf();
+  }
+
+  private boolean isPeer(int member) {
+    return member != context.getSelf() && epoch.getValidators().contains(member);
+  }
+}
