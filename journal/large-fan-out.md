@@ -44,3 +44,20 @@ its warm-up run had not started, and collapsed. The next, at 120,000/s on that c
   exempt from relaying. In both 120,000/s runs that fell behind, it stayed behind until the load ended. We inferred
   this from its own replica's upload, and did not confirm it.
 - The price of the longer timeouts is paid against liars: see `docs/fault-results.md`.
+
+## Hubs
+
+`5bbd660` builds the step that the previous section names, which lets the block interval return to 100 ms. In the
+simulator, a leader of 105 members exchanges 38 messages for each block instead of over 400.
+
+| Option | Why not |
+|---|---|
+| Hubs add their group's signatures | Adding 200 costs the leader only 0.2 ms, and sums that overlap cannot be combined |
+| Hubs verify the votes, and are blamed for a bad one | Two liars' errors can cancel in the hub's sum, and the leader's search would then blame an honest hub |
+| Unsigned proposals | Safe, but a hub could lead its group onto a dead branch, or get the leader blamed |
+| Route each member that falls silent directly | Up to a third of the members are slower than the certificate and skip votes, so they would all count as silent |
+| Replace a hub until an honest one is found | Lying members can frame honest hubs for ever. Only direct routes need no trust |
+
+The worst case is therefore the earlier design: liars who keep asking for direct routes bring the interval back to
+250 ms. `HubTest` fails if a forwarded vote is blamed on its member, if the signature is not checked, without the rule
+for a missing certificate, and without the request that follows an unordered batch.
