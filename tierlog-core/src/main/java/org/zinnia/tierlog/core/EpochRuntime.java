@@ -8,7 +8,7 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneWindow;
-import org.zinnia.tierlog.core.lane.RelayExemptions;
+import org.zinnia.tierlog.core.lane.RelayExemption;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
@@ -23,7 +23,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 final class EpochRuntime {
   private final Epoch epoch;
   private final TopLayer topLayer;
-  private final RelayExemptions exemptions;
+  private final RelayExemption exemption;
   private final List<Lane> lanes = new ArrayList<>();
 
   EpochRuntime(
@@ -33,8 +33,10 @@ final class EpochRuntime {
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
     this.topLayer = new TopLayer(context, start, lanes, counters, executedStates);
-    this.exemptions =
-        new RelayExemptions(epoch.getValidators().getSize(), topLayer.getEngine()::getLeader);
+    this.exemption =
+        new RelayExemption(
+            epoch.getValidators().getSize(),
+            () -> topLayer.getEngine().getLeader() == context.getSelf() || topLayer.isCatchingUp());
     List<LaneWindow> windows = LaneWindow.createAll(epoch.getParameters(), epoch.getLaneCount());
     for (int lane = 0; lane < epoch.getLaneCount(); lane++) {
       lanes.add(
@@ -42,10 +44,11 @@ final class EpochRuntime {
               context,
               start,
               lane,
+              lanes,
               windows.get(lane),
               counters,
               topLayer.getEngine()::getLeader,
-              exemptions,
+              exemption,
               topLayer::isCatchingUp));
     }
   }
@@ -56,6 +59,10 @@ final class EpochRuntime {
 
   TopLayer getTopLayer() {
     return topLayer;
+  }
+
+  RelayExemption getRelayExemption() {
+    return exemption;
   }
 
   List<Lane> getLanes() {
@@ -82,7 +89,7 @@ final class EpochRuntime {
   @Nullable CommittedBlock commitNextBlock() {
     CommittedBlock block = topLayer.commitNextBlock();
     if (block != null) {
-      exemptions.onCommitted(block);
+      exemption.onCommitted(block);
     }
     return block;
   }

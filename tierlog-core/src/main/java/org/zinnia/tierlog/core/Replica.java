@@ -172,6 +172,7 @@ public final class Replica {
           getEpoch().getParameters().roundTripMs());
     }
     replyCollector.extendInterest();
+    runtime.getRelayExemption().onSubmitted(bundle.getByteCount());
     return entry.submit(bundle);
   }
 

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneWindow;
-import org.zinnia.tierlog.core.lane.RelayExemptions;
+import org.zinnia.tierlog.core.lane.RelayExemption;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -61,10 +61,11 @@ public final class LaneFixture {
               context,
               start,
               lane,
+              lanes,
               windows.get(lane),
               counters,
               () -> 0,
-              new RelayExemptions(1, () -> 0),
+              new RelayExemption(1, () -> false),
               () -> false));
     }
   }

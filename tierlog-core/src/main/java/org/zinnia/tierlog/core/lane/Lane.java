@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.sync.Puller;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -34,12 +35,15 @@ public final class Lane {
   private final ReplicaContext context;
   private final Epoch epoch;
   private final ValidatorSet committee;
+  private final List<Lane> allLanes;
   private final LaneChain chain;
   private final LaneCertificates certificates = new LaneCertificates();
   private final OrphanBuffer orphans;
   private final EvidenceFinder evidenceFinder;
   private final LaneWindow window;
+  private final RosterHistory rosters;
   private final Relay relay;
+  private final Subscriber subscriber;
   private final Puller puller;
   private final PullDelay pullDelay;
 
@@ -81,24 +85,28 @@ public final class Lane {
       ReplicaContext context,
       EpochStart start,
       int index,
+      List<Lane> allLanes,
       LaneWindow window,
       StreamCounters counters,
       IntSupplier topLayerLeader,
-      RelayExemptions exemptions,
+      RelayExemption exemption,
       BooleanSupplier isCatchingUp) {
     this.context = context;
     this.epoch = start.epoch();
     this.committee = epoch.getCommittees().get(index);
+    this.allLanes = allLanes;
     this.chain =
         new LaneChain(start.getOrderedTip(index).batch(), epoch.getParameters().laneWindowBytes());
     this.isSuspended = start.getOrderedTip(index).isSuspended();
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
     this.window = window;
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
-    this.relay = new Relay(context, epoch, committee, exemptions);
-    int firstPeerIndex =
-        Relay.getSlot(epoch, context.getSelf()) + 1 + epoch.getLane(context.getSelf());
-    this.puller = new Puller(context, epoch, committee.getMembers(), firstPeerIndex);
+    this.rosters = new RosterHistory(context, epoch, committee);
+    this.relay = new Relay(context, epoch, committee, rosters);
+    this.subscriber =
+        new Subscriber(context, epoch.getParameters(), committee.getEngine(), rosters);
+    this.puller = new Puller(context, epoch, committee.getMembers(), 0);
+    puller.setGroup(rosters.getLatest().plan().getRelays());
     this.isCatchingUp = isCatchingUp;
     this.noticeExpiry = context.createDeadline();
     this.pullDelay = new PullDelay(context, epoch.getParameters());
@@ -106,11 +114,8 @@ public final class Lane {
     this.validator =
         committee.contains(context.getSelf())
             ? new LaneValidator(
-                context, start, committee, this, counters, topLayerLeader, exemptions)
+                context, start, committee, this, counters, topLayerLeader, exemption)
             : null;
-    if (start.lastBlock() != null) {
-      relay.renewSubscription();
-    }
   }
 
   public ValidatorSet getCommittee() {
@@ -192,6 +197,18 @@ public final class Lane {
     return isNoticeLate && isOverloaded();
   }
 
+  List<Lane> getAllLanes() {
+    return allLanes;
+  }
+
+  RosterHistory getRosters() {
+    return rosters;
+  }
+
+  Relay getRelay() {
+    return relay;
+  }
+
   LaneWindow getWindow() {
     return window;
   }
@@ -239,9 +256,13 @@ public final class Lane {
         puller.onAnswerEnd(sender);
         pullDelay.onAnswerEnd();
       }
-      case PeerMessage.Subscription subscription
-          when validator != null && committee.contains(sender) ->
-          validator.getTree().onSubscription(sender, subscription.active());
+      case PeerMessage.RelayRoster roster -> {
+        rosters.addRoster(sender, roster);
+        puller.setGroup(rosters.getLatest().plan().getRelays());
+      }
+      case PeerMessage.PauseRequest _ -> relay.onPauseRequest(sender);
+      case PeerMessage.ExemptionRequest _ when validator != null ->
+          validator.getProposalSender().onExemptionRequest(sender);
       case PeerMessage.Agreement(EngineMessage.Propose header) when validator != null ->
           validator.getEngine().acceptProposal(sender, header);
       case PeerMessage.Subscription subscription ->
@@ -253,8 +274,10 @@ public final class Lane {
         }
       }
       case PeerMessage.LaneCommit commit -> offerCertificate(sender, false, commit.certificate());
-      case PeerMessage.Agreement agreement when validator != null ->
-          validator.getEngine().onMessage(sender, agreement.message());
+      case PeerMessage.Agreement agreement when validator != null -> {
+        validator.getProposalSender().onEngineMessage(sender, agreement.message());
+        validator.getEngine().onMessage(sender, agreement.message());
+      }
       case PeerMessage.BundleForward forward when validator != null ->
           validator.onBundle(sender, forward.route(), bundles.getFirst());
       default ->
@@ -267,6 +290,7 @@ public final class Lane {
   public void onConnectionLost(int member) {
     if (validator != null) {
       validator.getEngine().onConnectionLost(member);
+      validator.getProposalSender().onConnectionLost(member);
     }
   }
 
@@ -320,6 +344,7 @@ public final class Lane {
       orderedByteCount += batch.proposal().getBatch().byteCount();
     }
     puller.onOrdered();
+    rosters.removeBelow(new Rank(certificate.getView(), tip.height()));
     chain.advanceRoot(tip);
     certificates.removeUpTo(tip.height());
     waitingSinceMs = chain.hasContentAbove(tip.height()) ? context.getNowMs() : Long.MAX_VALUE;
@@ -335,7 +360,8 @@ public final class Lane {
     if (validator != null) {
       validator.poll();
     }
-    relay.poll(isCatchingUp.getAsBoolean());
+    relay.poll();
+    subscriber.poll(isCatchingUp.getAsBoolean());
     if (areCertificatesChanged) {
       areCertificatesChanged = false;
       committed = findHighestHeldCommit();
@@ -360,6 +386,9 @@ public final class Lane {
           && !verifyCertificate(awaited)) {
         awaited = null;
       } else {
+        if (validator != null && missing.equals(validator.getEngine().getMissingProposal())) {
+          puller.preferPeer(getLeader());
+        }
         puller.pull(getLeader(), () -> createRequest(orphans.findGap(missing)));
       }
     }
@@ -409,19 +438,19 @@ public final class Lane {
         pullDelay.onPulled(
             proposal.getHeight() <= pushedHeight && chain.hasReached(proposal.getRef()));
       }
-    } else if (validator != null && validator.getTree().isForwardedBy(sender, proposal)) {
-      isExpected = true;
-      validator.getTree().onForwarded(proposal, chain.getNewest());
-    } else if (validator != null) {
+    } else if (validator != null && sender == committee.getLeader(proposal.getView())) {
       isExpected =
           validator
               .getEngine()
               .acceptProposal(
                   sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()));
     } else {
-      isExpected = relay.isSupplier(sender);
-      if (!isExpected) {
-        relay.cancelSubscription(sender);
+      isExpected = subscriber.isExpected(sender);
+    }
+    if (isExpected && !delivery.pulled()) {
+      subscriber.onPushed(sender, proposal, chain.getNewest());
+      if (validator == null && isCatchingUp.getAsBoolean()) {
+        subscriber.pauseSupplier(sender);
       }
     }
     if (isExpected) {
@@ -471,17 +500,7 @@ public final class Lane {
         sender, proposal, context.store().appendBatch(proposal, arrival.body()), arrival.bundles());
     onHeld(sender, proposal);
     if (!isCatchingUp.getAsBoolean()) {
-      BatchDelivery delivery = new BatchDelivery(proposal, null, false, arrival.body());
-      if (validator != null) {
-        validator.getTree().forwardBatch(delivery);
-      }
-      // A view's first batch, although empty, tells entry replicas who leads.
-      if (proposal.getBatch().hasContent()
-          || !proposal.getView().equals(proposal.getJustify().getView())) {
-        relay.push(delivery);
-      } else {
-        relay.defer(delivery);
-      }
+      relay.pushBatch(new BatchDelivery(proposal, null, false, arrival.body()));
       reportSource(arrival);
     }
   }
@@ -490,13 +509,8 @@ public final class Lane {
     if (!arrival.isPulled()) {
       pushedHeight = arrival.proposal().getHeight();
       pullDelay.onPushed();
-      if (relay.isSupplier(arrival.sender())) {
-        relay.onPushed(lastSeenLeader);
-      }
-    } else if (validator != null) {
-      validator.getTree().onPulled(arrival.proposal());
-    } else {
-      relay.onPulled(arrival.sender());
+    } else if (subscriber.onPulled(arrival.sender(), arrival.proposal())) {
+      puller.forgetPreferredPeer();
     }
   }
 
@@ -524,7 +538,7 @@ public final class Lane {
     markCertificatesChanged();
     if (!isCatchingUp.getAsBoolean()
         && !chain.hasContentAbove(certificate.getCommitted().height())) {
-      relay.defer(new PeerMessage.LaneCommit(certificate));
+      relay.pushCommit(new PeerMessage.LaneCommit(certificate));
     }
   }
 

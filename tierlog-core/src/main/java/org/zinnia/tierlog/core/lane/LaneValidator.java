@@ -34,7 +34,7 @@ final class LaneValidator extends TierHost {
   private final IntSupplier topLayerLeader;
   private final LaneIntake intake;
   private final BundleWatch watch;
-  private final CommitteeTree tree;
+  private final ProposalSender proposalSender;
   private final BatchPacer pacer;
   private final VoteWindow voteWindow;
   private final Engine engine;
@@ -56,7 +56,7 @@ final class LaneValidator extends TierHost {
       Lane lane,
       StreamCounters counters,
       IntSupplier topLayerLeader,
-      RelayExemptions exemptions) {
+      RelayExemption exemption) {
     super(context, committee.getEngine());
     Parameters parameters = start.epoch().getParameters();
     this.context = context;
@@ -71,7 +71,7 @@ final class LaneValidator extends TierHost {
     this.pacer = new BatchPacer(lane.getWindow(), context.clock(), parameters.laneIntervalMs());
     this.watch =
         new BundleWatch(context, parameters.laneTimeoutMs(), committee.getEngine(), counters);
-    this.tree = new CommitteeTree(context, start.epoch(), committee, exemptions);
+    this.proposalSender = new ProposalSender(context, start.epoch(), lane, exemption);
     EngineConfig config =
         new EngineConfig(
             committee,
@@ -90,8 +90,8 @@ final class LaneValidator extends TierHost {
     return engine;
   }
 
-  CommitteeTree getTree() {
-    return tree;
+  ProposalSender getProposalSender() {
+    return proposalSender;
   }
 
   void onBundle(int sender, PeerMessage.BundleForward.Route route, VerifiedBundle bundle) {
@@ -116,7 +116,7 @@ final class LaneValidator extends TierHost {
     }
     intake.setView(engine.getView(), engine.getLeader());
     updateVoteWindow();
-    tree.setLeader(engine.getLeader());
+    proposalSender.poll();
     if (lane.isOverloaded()) {
       watch.extendTimeouts();
     }
@@ -156,7 +156,7 @@ final class LaneValidator extends TierHost {
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
     if (message instanceof EngineMessage.Propose propose) {
-      tree.sendProposal(members, propose, proposedBody.getEncoding());
+      proposalSender.sendProposal(members, propose, proposedBody.getEncoding());
     } else {
       super.multicast(members, message);
     }

@@ -1,215 +1,161 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
- * Who pushes one lane's batches to this replica, and to whom it pushes them.
- *
- * <p>By default slot j of the lane's committee supplies slot j of every other committee, so that
- * every replica uploads about as much as it downloads. Both ends compute that without a message. A
- * replica whose supplier fails it subscribes to a peer that has answered a pull.
+ * Pushes one lane's batches: to this replica's receivers in the batch's {@link RelayPlan}, and to
+ * the subscribers that their own supplier has failed.
  */
-public final class Relay {
-  /** A miss outweighs this many timely batches. */
-  private static final int MISS_SCORE = 8;
+final class Relay {
+  /** A batch whose copies for the whole committee are smaller than this is not worth a hub. */
+  private static final int MAX_DIRECT_BYTES = 1 << 20;
 
-  private static final int MAX_SCORE = 4 * MISS_SCORE;
-  private static final int MIN_REGIONAL_SUBSTITUTES = 4;
+  /** A replica has as many subscribers as there are lanes, or this many if that is more. */
+  private static final int MIN_SUBSCRIBER_LIMIT = 8;
 
   private final ReplicaContext context;
-  private final Epoch epoch;
+  private final Parameters parameters;
   private final ValidatorSet committee;
-  private final RelayExemptions exemptions;
-  private final SequencedSet<Integer> subscribers = new LinkedHashSet<>();
-  private final Deadline supplierSilence;
-  private final Deadline nextMove;
-  private final List<PeerMessage> deferred = new ArrayList<>();
+  private final RosterHistory rosters;
+  private final int maxSubscriberCount;
+
+  // When each request expires, by member.
+  private final SequencedMap<Integer, Long> subscriptionEndsMs = new LinkedHashMap<>();
+  private final Map<Integer, Long> pauseEndsMs = new HashMap<>();
+
+  private final List<Push> deferred = new ArrayList<>();
   private final Deadline deferralEnd;
+  private final Deadline nextAnnouncement;
+  private @Nullable RelayRoster announced;
 
-  /** The member that pushes to this replica, or -1 in this replica's own lane. */
-  private int supplier;
+  private record Push(Collection<Integer> receivers, PeerMessage message) {}
 
-  private int score;
-  private boolean isPaused;
-
-  Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee, RelayExemptions exemptions) {
+  Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee, RosterHistory rosters) {
     this.context = context;
-    this.exemptions = exemptions;
-    this.epoch = epoch;
+    this.parameters = epoch.getParameters();
     this.committee = committee;
-    this.supplierSilence = context.createDeadline();
+    this.rosters = rosters;
+    this.maxSubscriberCount = Math.max(MIN_SUBSCRIBER_LIMIT, epoch.getLaneCount());
     this.deferralEnd = context.createDeadline();
-    this.nextMove = context.createDeadline();
-    if (committee.contains(context.getSelf())) {
-      supplier = -1;
-      epoch.getValidators().getMembers().stream()
-          .filter(
-              member ->
-                  !committee.contains(member)
-                      && getFirstSupplier(epoch, committee, member) == context.getSelf())
-          .forEach(subscribers::add);
-    } else {
-      supplier = getFirstSupplier(epoch, committee, context.getSelf());
+    this.nextAnnouncement = context.createDeadline();
+  }
+
+  /** Returns how long a subscription, a pause or an exemption lasts unless it is renewed. */
+  static long getLeaseMs(Parameters parameters) {
+    return 2L * parameters.laneTimeoutMs();
+  }
+
+  /** Returns whether the batch goes through hubs. The leader sends a smaller one to all members. */
+  boolean isLarge(Proposal batch) {
+    return (long) batch.getBatch().byteCount() * (committee.getSize() - 1) > MAX_DIRECT_BYTES;
+  }
+
+  boolean isSubscriber(int member) {
+    return subscriptionEndsMs.getOrDefault(member, 0L) > context.getNowMs();
+  }
+
+  /** Passes on a batch that has just been stored. */
+  void pushBatch(PeerMessage.BatchDelivery delivery) {
+    Proposal batch = delivery.proposal();
+    RosterHistory.Route route = rosters.getRoute(batch);
+    int proposer = committee.getLeader(batch.getView());
+    Set<Integer> receivers = listReceivers(route);
+    receivers.remove(proposer);
+    if (proposer == context.getSelf() || !isLarge(batch)) {
+      receivers.removeIf(committee::contains);
+    }
+    if (proposer != context.getSelf()) {
+      announceRoster(route, route.receivers());
+    }
+    defer(receivers, delivery);
+    // A view's first batch, although empty, tells entry replicas who leads.
+    if (batch.getBatch().hasContent() || !batch.getView().equals(batch.getJustify().getView())) {
+      flush();
     }
   }
 
-  /**
-   * Returns who supplies {@code member}, which is outside {@code committee}, as an epoch starts.
-   */
-  public static int getFirstSupplier(Epoch epoch, ValidatorSet committee, int member) {
-    return getDefaultSupplier(
-        epoch,
-        committee,
-        member,
-        List.of(committee.getLeader(View.FIRST), epoch.getValidators().getLeader(View.FIRST))
-            ::contains);
+  /** Passes on a commit that no later batch will carry. */
+  void pushCommit(PeerMessage.LaneCommit commit) {
+    Set<Integer> receivers = listReceivers(rosters.getLatest());
+    receivers.removeIf(committee::contains);
+    defer(receivers, commit);
   }
 
   /**
-   * Returns the slot of {@code member} in its own committee, or 0 if it is no member of the epoch.
+   * Sends the route's roster ahead of its first batch, and again each timeout for receivers that
+   * have lost it.
    */
-  static int getSlot(Epoch epoch, int member) {
-    return Math.max(0, epoch.getCommittees().get(epoch.getLane(member)).getIndex(member));
-  }
-
-  /**
-   * The subscribers of an exempt slot are spread over the other slots, in their own region if that
-   * has enough.
-   */
-  private static int getDefaultSupplier(
-      Epoch epoch, ValidatorSet committee, int member, IntPredicate isExempt) {
-    int supplier = committee.getMembers().get(getSlot(epoch, member) % committee.getSize());
-    // A replica that only replays the epoch has no region in it.
-    if (!isExempt.test(supplier) || !epoch.getValidators().contains(member)) {
-      return supplier;
-    }
-    String region = epoch.getConfiguration().getMember(member).region();
-    List<Integer> others =
-        committee.getMembers().stream().filter(other -> !isExempt.test(other)).toList();
-    List<Integer> near =
-        others.stream()
-            .filter(other -> epoch.getConfiguration().getMember(other).region().equals(region))
-            .toList();
-    List<Integer> substitutes = near.size() >= MIN_REGIONAL_SUBSTITUTES ? near : others;
-    return substitutes.isEmpty()
-        ? supplier
-        : substitutes.get(epoch.getLane(member) % substitutes.size());
-  }
-
-  /**
-   * Tells the supplier of this replica's subscription, which an earlier incarnation may have
-   * cancelled.
-   */
-  void renewSubscription() {
-    if (supplier >= 0) {
-      sendSubscription(supplier, true);
+  void announceRoster(RosterHistory.Route route, Collection<Integer> receivers) {
+    RelayRoster roster = route.roster();
+    if (roster != null && (!roster.equals(announced) || nextAnnouncement.hasExpired())) {
+      announced = roster;
+      nextAnnouncement.restart(parameters.laneTimeoutMs());
+      context.outbox().multicast(receivers, roster);
     }
   }
 
-  boolean isSupplier(int member) {
-    return member == supplier;
+  /** At the limit the oldest subscriber is dropped, and moves on by itself. */
+  void onSubscription(int member, boolean isActive) {
+    subscriptionEndsMs.remove(member);
+    pauseEndsMs.remove(member);
+    if (isActive) {
+      subscriptionEndsMs.put(member, context.getNowMs() + getLeaseMs(parameters));
+    }
+    if (subscriptionEndsMs.size() > maxSubscriberCount) {
+      subscriptionEndsMs.pollFirstEntry();
+    }
   }
 
-  /** Sends a message to the subscribers, after those that were deferred. */
-  void push(PeerMessage message) {
-    defer(message);
-    flush();
+  void onPauseRequest(int member) {
+    pauseEndsMs.put(member, context.getNowMs() + getLeaseMs(parameters));
+  }
+
+  void poll() {
+    if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
+      flush();
+    }
+  }
+
+  private Set<Integer> listReceivers(RosterHistory.Route route) {
+    Set<Integer> receivers = new LinkedHashSet<>(route.receivers());
+    receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > context.getNowMs());
+    subscriptionEndsMs.keySet().stream().filter(this::isSubscriber).forEach(receivers::add);
+    return receivers;
   }
 
   /**
    * Keeps a message that nobody waits for until the next push, so that it costs no packet or
    * wake-up of its own.
    */
-  void defer(PeerMessage message) {
+  private void defer(Collection<Integer> receivers, PeerMessage message) {
+    if (receivers.isEmpty()) {
+      return;
+    }
     if (deferred.isEmpty()) {
-      deferralEnd.restart(epoch.getParameters().laneIntervalMs());
+      deferralEnd.restart(parameters.laneIntervalMs());
     }
-    deferred.add(message);
-  }
-
-  /**
-   * A replica that {@code isCatchingUp} cannot use the newest batches, and has no time for them.
-   */
-  void poll(boolean isCatchingUp) {
-    if (supplier >= 0 && isPaused != isCatchingUp) {
-      isPaused = isCatchingUp;
-      sendSubscription(supplier, !isPaused);
-    }
-    if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
-      flush();
-    }
+    deferred.add(new Push(receivers, message));
   }
 
   private void flush() {
-    if (!subscribers.isEmpty()) {
-      deferred.forEach(message -> context.outbox().multicast(subscribers, message));
-    }
+    deferred.forEach(push -> context.outbox().multicast(push.receivers(), push.message()));
     deferred.clear();
-  }
-
-  /**
-   * Adds or removes a subscriber. At the limit the oldest one is dropped, and will move on by
-   * itself.
-   */
-  void onSubscription(int member, boolean isActive) {
-    if (!isActive) {
-      subscribers.remove(member);
-    } else if (!committee.contains(member)
-        && subscribers.add(member)
-        && subscribers.size() > 3 * epoch.getLaneCount()) {
-      subscribers.removeFirst();
-    }
-  }
-
-  void cancelSubscription(int member) {
-    sendSubscription(member, false);
-  }
-
-  /** Reports a new batch from the supplier, in a view that {@code leader} leads. */
-  void onPushed(int leader) {
-    Parameters parameters = epoch.getParameters();
-    supplierSilence.restart(2L * parameters.roundTripMs() + parameters.laneIntervalMs());
-    score = Math.max(0, score - 1);
-    IntPredicate isExempt = member -> member == leader || exemptions.isExempt(member);
-    if (isExempt.test(supplier)) {
-      moveTo(getDefaultSupplier(epoch, committee, context.getSelf(), isExempt));
-    }
-  }
-
-  /**
-   * Reports a batch that had to be pulled from {@code member}. A silent or slow supplier is
-   * replaced by it.
-   */
-  void onPulled(int member) {
-    score += MISS_SCORE;
-    if (supplierSilence.hasExpired() || score >= MAX_SCORE) {
-      moveTo(member);
-    }
-  }
-
-  private void moveTo(int member) {
-    if (nextMove.restartIfExpired(epoch.getParameters().laneTimeoutMs())) {
-      if (member != supplier) {
-        cancelSubscription(supplier);
-      }
-      supplier = member;
-      score = 0;
-      renewSubscription();
-    }
-  }
-
-  private void sendSubscription(int member, boolean isActive) {
-    context.outbox().send(member, new PeerMessage.Subscription(committee.getEngine(), isActive));
   }
 }

@@ -11,9 +11,15 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
@@ -66,6 +72,61 @@ public sealed interface PeerMessage extends Encodable {
     @Override
     public EngineId engine() {
       return proposal.getEngine();
+    }
+
+    @Override
+    public TrafficClass getTrafficClass() {
+      return TrafficClass.BULK;
+    }
+  }
+
+  /**
+   * A lane leader's choice of the committee members that forward its batches, from {@code
+   * firstHeight} on. It travels ahead of those batches, on the same connections.
+   *
+   * @param viewCertificate proves who leads; absent in the first view
+   * @param signature of {@link #createMessage}, with the leader's reply key
+   */
+  record RelayRoster(
+      EngineId engine,
+      @Nullable ViewCertificate viewCertificate,
+      long firstHeight,
+      RelayRoles roles,
+      Bytes signature)
+      implements Scoped {
+    public RelayRoster {
+      Checks.checkRange("firstHeight", firstHeight, 0, Limits.MAX_COUNTER);
+    }
+
+    static RelayRoster decodeFields(Decoder in) {
+      return new RelayRoster(
+          EngineId.decode(in),
+          in.readOptional(ViewCertificate::decode),
+          in.readLong(),
+          RelayRoles.decode(in),
+          in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));
+    }
+
+    void encodeFields(Encoder out) {
+      out.write(engine).writeOptional(viewCertificate).writeLong(firstHeight);
+      out.write(roles).writeFixedBytes(signature);
+    }
+
+    public RelayRoster withSignature(Bytes leaderSignature) {
+      return new RelayRoster(engine, viewCertificate, firstHeight, roles, leaderSignature);
+    }
+
+    /** Returns the rank of the first batch that the roster applies to. */
+    public Rank getRank() {
+      return new Rank(
+          viewCertificate == null ? View.FIRST : viewCertificate.statement().view(), firstHeight);
+    }
+
+    /** Returns the bytes that the leader signs. */
+    public Bytes createMessage(Hash clusterId) {
+      return Domain.RELAY_ROSTER.createMessage(
+          clusterId,
+          out -> out.write(engine).write(getRank().view()).writeLong(firstHeight).write(roles));
     }
 
     @Override
@@ -132,6 +193,12 @@ public sealed interface PeerMessage extends Encodable {
 
   /** Asks a supplier to start or to stop pushing a lane's batches. */
   record Subscription(EngineId engine, boolean active) implements Scoped {}
+
+  /** Asks a supplier to push nothing, until a {@link Subscription} follows or its lease ends. */
+  record PauseRequest(EngineId engine) implements Scoped {}
+
+  /** Asks a lane's leader to leave the sender off its {@link RelayRoster} for a lease. */
+  record ExemptionRequest(EngineId engine) implements Scoped {}
 
   /**
    * Asks for a lane's chain up to {@code target}.

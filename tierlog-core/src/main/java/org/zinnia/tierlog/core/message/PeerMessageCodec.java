@@ -56,6 +56,9 @@ public final class PeerMessageCodec {
   private static final int GROUP_BROADCAST = 18;
   private static final int GROUP_REPORT = 19;
   private static final int DIRECT_ROUTE_REQUEST = 20;
+  private static final int RELAY_ROSTER = 21;
+  private static final int PAUSE_REQUEST = 22;
+  private static final int EXEMPTION_REQUEST = 23;
 
   private PeerMessageCodec() {}
 
@@ -81,6 +84,9 @@ public final class PeerMessageCodec {
       case PeerMessage.Sync m -> out.writeByte(SYNC).write(m.message());
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case Subscription m -> out.writeByte(SUBSCRIPTION).write(m.engine()).writeBoolean(m.active());
+      case PeerMessage.RelayRoster m -> m.encodeFields(out.writeByte(RELAY_ROSTER));
+      case PeerMessage.PauseRequest m -> out.writeByte(PAUSE_REQUEST).write(m.engine());
+      case PeerMessage.ExemptionRequest m -> out.writeByte(EXEMPTION_REQUEST).write(m.engine());
       case BatchRequest m ->
           out.writeByte(BATCH_REQUEST)
               .write(m.engine())
@@ -141,6 +147,9 @@ public final class PeerMessageCodec {
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case SUBSCRIPTION -> new Subscription(EngineId.decode(in), in.readBoolean());
+      case RELAY_ROSTER -> PeerMessage.RelayRoster.decodeFields(in);
+      case PAUSE_REQUEST -> new PeerMessage.PauseRequest(EngineId.decode(in));
+      case EXEMPTION_REQUEST -> new PeerMessage.ExemptionRequest(EngineId.decode(in));
       case BATCH_REQUEST ->
           new BatchRequest(
               EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));

@@ -35,7 +35,6 @@ public final class Puller {
 
   private final ReplicaContext context;
   private final Parameters parameters;
-  private final List<Integer> group;
   private final List<Integer> members;
   private final Deadline retry;
 
@@ -53,6 +52,7 @@ public final class Puller {
   private final Set<Integer> awaitedPeers = new HashSet<>();
   private final SequencedSet<Integer> recentPeers = new LinkedHashSet<>();
   private final Set<Integer> helpfulPeers = new HashSet<>();
+  private List<Integer> group;
   private int groupIndex;
   private int attemptCount;
   private int preferredPeer = -1;
@@ -69,6 +69,28 @@ public final class Puller {
     this.answerSilence = context.createDeadline();
     this.answerLimit = context.createDeadline();
     this.groupIndex = firstIndex;
+  }
+
+  /** Replaces the preferred group, and continues with a random member of it. */
+  public void setGroup(List<Integer> peers) {
+    if (!peers.equals(group)) {
+      group = peers;
+      groupIndex = context.random().nextInt(peers.size());
+    }
+  }
+
+  /** Has a new need start with {@code peer}, which is known to hold what is missing. */
+  public void preferPeer(int peer) {
+    if (attemptCount == 0 && preferredPeer < 0 && peer != context.getSelf()) {
+      preferredPeer = peer;
+      preferredRequestCount = 0;
+    }
+  }
+
+  /** Has the next request go to another peer than the one that helped last. */
+  public void forgetPreferredPeer() {
+    helpfulPeers.clear();
+    preferredPeer = -1;
   }
 
   /** Sends a request unless one is outstanding. Called in each poll while something is missing. */

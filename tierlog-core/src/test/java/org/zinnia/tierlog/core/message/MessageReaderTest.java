@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,15 @@ class MessageReaderTest {
           new EvidenceReport(evidence),
           new Subscription(LANE, true),
           new BatchRequest(LANE, 4, batch.getParent(), ref),
+          new PeerMessage.RelayRoster(
+              LANE,
+              null,
+              4,
+              new RelayRoles(
+                  BitSet.valueOf(new long[] {6}), BitSet.valueOf(new long[] {1}), new BitSet()),
+              Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
+          new PeerMessage.PauseRequest(LANE),
+          new PeerMessage.ExemptionRequest(LANE),
           new BatchResponseEnd(LANE),
           new PeerMessage.OverloadNotice(LANE, true),
           new BlockRequest(TOP_LAYER, 4, ref),

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.lane.Relay;
+import org.zinnia.tierlog.core.lane.RelayPlan;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
@@ -64,7 +64,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
           openTransport(
               committee.contains(measuredMember)
                   ? committee.getLeader(View.FIRST)
-                  : Relay.getFirstSupplier(epoch, committee, measuredMember)));
+                  : RelayPlan.createFirst(epoch, committee).getSupplier(measuredMember)));
     }
   }
 

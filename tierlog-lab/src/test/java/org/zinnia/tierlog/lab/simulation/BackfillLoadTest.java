@@ -50,7 +50,8 @@ class BackfillLoadTest {
     scheduler.runFor(MEASURED_MS);
     long healthyP99Ms = measureP99Ms();
     victim.wipeDisk();
-    scheduler.runFor(2 * MEASURED_MS);
+    // The gap must be long enough for the backfill to outlast the measurement.
+    scheduler.runFor(3 * MEASURED_MS);
     cluster.addObserver(new NoViewChange());
 
     victim.startProcess();

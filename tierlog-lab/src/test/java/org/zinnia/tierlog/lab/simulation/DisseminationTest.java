@@ -88,7 +88,7 @@ class DisseminationTest {
   }
 
   @Test
-  void membersBypassAPausedHubAndReturnToIt() {
+  void pausedHubsAreReplacedAndReturn() {
     addLargeClient();
     measureTraffic();
     double normalCopyCount = counter.countCopies(leader);
@@ -97,13 +97,14 @@ class DisseminationTest {
 
     hubs.forEach(hub -> hub.setPaused(true));
     measureTraffic();
-    assertThat(counter.countCopies(leader)).isGreaterThan(20);
+    assertThat(counter.countCopies(leader)).isLessThan(normalCopyCount + 1);
     assertThat(counter.pulledBytes).isZero();
 
     hubs.forEach(hub -> hub.setPaused(false));
     cluster.getScheduler().runFor(3000);
     measureTraffic();
     assertThat(counter.countCopies(leader)).isLessThan(normalCopyCount + 1);
+    assertThat(listHubs()).hasSameElementsAs(hubs.stream().map(Machine::getMember).toList());
   }
 
   private void addLargeClient() {

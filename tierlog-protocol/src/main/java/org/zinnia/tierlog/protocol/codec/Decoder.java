@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.codec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,14 @@ public final class Decoder {
   /** Returns the input between {@code startOffset} and the current offset. */
   public Bytes sliceFrom(int startOffset) {
     return input.slice(startOffset, getOffset() - startOffset);
+  }
+
+  public BitSet readBitmap(int maxBitCount) {
+    Bytes bitmap = readBytes(Math.ceilDiv(maxBitCount, Byte.SIZE));
+    if (!bitmap.isEmpty() && bitmap.getByte(bitmap.getLength() - 1) == 0) {
+      throw new DecodeException("bitmap ends with a zero byte");
+    }
+    return BitSet.valueOf(bitmap.asByteBuffer());
   }
 
   public String readString(int maxLength) {

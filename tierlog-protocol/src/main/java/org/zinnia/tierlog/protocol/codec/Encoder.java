@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.codec;
 
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class Encoder {
 
   public Encoder writeBytes(Bytes bytes) {
     return writeInt(bytes.getLength()).writeFixedBytes(bytes);
+  }
+
+  /** Writes bit i as bit i % 8 of byte i / 8, without trailing zero bytes. */
+  public Encoder writeBitmap(BitSet bits) {
+    return writeBytes(Bytes.wrap(bits.toByteArray()));
   }
 
   public Encoder writeString(String text) {

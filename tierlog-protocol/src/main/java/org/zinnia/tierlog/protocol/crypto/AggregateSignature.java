@@ -3,7 +3,6 @@ package org.zinnia.tierlog.protocol.crypto;
 import java.util.BitSet;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -18,16 +17,12 @@ public record AggregateSignature(BitSet signers, Bytes signature) implements Enc
       new AggregateSignature(new BitSet(), Bytes.wrap(new byte[BlsScheme.SIGNATURE_BYTES]));
 
   public static AggregateSignature decode(Decoder decoder) {
-    Bytes bitmap = decoder.readBytes(Math.ceilDiv(Limits.MAX_MEMBERS, Byte.SIZE));
-    if (!bitmap.isEmpty() && bitmap.getByte(bitmap.getLength() - 1) == 0) {
-      throw new DecodeException("signer bitmap ends with a zero byte");
-    }
     return new AggregateSignature(
-        BitSet.valueOf(bitmap.asByteBuffer()), decoder.readFixedBytes(BlsScheme.SIGNATURE_BYTES));
+        decoder.readBitmap(Limits.MAX_MEMBERS), decoder.readFixedBytes(BlsScheme.SIGNATURE_BYTES));
   }
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.writeBytes(Bytes.wrap(signers.toByteArray())).writeFixedBytes(signature);
+    encoder.writeBitmap(signers).writeFixedBytes(signature);
   }
 }

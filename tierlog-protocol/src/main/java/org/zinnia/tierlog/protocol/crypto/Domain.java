@@ -25,6 +25,7 @@ public enum Domain {
   COMPLAINT,
   NEW_VIEW,
   REPLY,
+  RELAY_ROSTER,
   STATE,
   STREAM_COUNTERS,
   GOVERNANCE,

@@ -43,6 +43,16 @@ public final class SigningCluster {
   }
 
   public SigningCluster(int memberCount, int committeeCount, long epochDurationMs) {
+    this(memberCount, committeeCount, epochDurationMs, List.of("east"));
+  }
+
+  /** Deals the members to {@code regions} in turn. */
+  public SigningCluster(int memberCount, int committeeCount, List<String> regions) {
+    this(memberCount, committeeCount, Limits.MAX_COUNTER, regions);
+  }
+
+  private SigningCluster(
+      int memberCount, int committeeCount, long epochDurationMs, List<String> regions) {
     Ed25519Scheme ed25519 = SampleCluster.CRYPTO.ed25519();
     voteSigners =
         IntStream.range(0, memberCount).mapToObj(SampleCluster::createVoteSigner).toList();
@@ -57,7 +67,9 @@ public final class SigningCluster {
             committeeCount,
             Parameters.derive(ROUND_TRIP_MS, 2, committeeCount)
                 .withEpochDurationMs(epochDurationMs),
-            IntStream.range(0, memberCount).mapToObj(this::createMember).toList());
+            IntStream.range(0, memberCount)
+                .mapToObj(id -> createMember(id, regions.get(id % regions.size())))
+                .toList());
     epoch = Epoch.createFirst(genesis, new Crypto(bls, ed25519));
   }
 
@@ -146,11 +158,11 @@ public final class SigningCluster {
     return Bundle.assemble(header, 0, signature, instructions);
   }
 
-  private Member createMember(int id) {
+  private Member createMember(int id, String region) {
     Bytes ed25519Key = getEd25519Signer(id).getPublicKey();
     return new Member(
         "bank-" + id,
-        "east",
+        region,
         new Address("127.0.0.1", 1000 + id),
         new Address("127.0.0.1", 3000 + id),
         getVoteSigner(id).getPublicKey(),

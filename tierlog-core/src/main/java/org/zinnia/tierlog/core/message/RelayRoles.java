@@ -1,0 +1,31 @@
+package org.zinnia.tierlog.core.message;
+
+import java.util.BitSet;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+
+/**
+ * What a lane's leader knows about the replicas, and all that its relay tree depends on. The
+ * bitmaps must not be modified.
+ *
+ * @param relaySlots the members that forward batches, by position in the committee
+ * @param absentMembers by id, the members of any committee that are probably down. They are still
+ *     supplied, but are no load on their suppliers.
+ * @param idleLanes the lanes whose members have no batches of their own to forward
+ */
+public record RelayRoles(BitSet relaySlots, BitSet absentMembers, BitSet idleLanes)
+    implements Encodable {
+  static RelayRoles decode(Decoder in) {
+    return new RelayRoles(
+        in.readBitmap(Limits.MAX_MEMBERS),
+        in.readBitmap(Limits.MAX_MEMBERS),
+        in.readBitmap(Limits.MAX_COMMITTEES));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeBitmap(relaySlots).writeBitmap(absentMembers).writeBitmap(idleLanes);
+  }
+}
