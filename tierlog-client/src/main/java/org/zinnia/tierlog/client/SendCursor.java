@@ -36,13 +36,12 @@ final class SendCursor {
     this.doublingIntervalMs = doublingIntervalMs;
   }
 
-  /** Takes the oldest unsent request id of the streams that are not paused. */
-  @Nullable Long pollUnsent(long nowMs) {
+  /** Takes the oldest unsent request id, up to {@code lastRequestId}, of the unpaused streams. */
+  @Nullable Long pollUnsent(long lastRequestId, long nowMs) {
     if (isPaced(nowMs)) {
       return null;
     }
-    NavigableSet<Long> window = queue.getWindowRequestIds();
-    for (long requestId : window.tailSet(nextRequestId)) {
+    for (long requestId : queue.getWindowRequestIds().tailSet(nextRequestId)) {
       unsent.add(requestId);
       nextRequestId = requestId + 1;
     }
@@ -51,7 +50,7 @@ final class SendCursor {
       PendingBundle bundle = queue.findBundle(requestId);
       if (bundle == null) {
         iterator.remove();
-      } else if (!window.contains(requestId)) {
+      } else if (requestId > lastRequestId) {
         return null;
       } else if (pausedUntilMsByStream.getOrDefault(bundle.getStream(), nowMs) <= nowMs) {
         iterator.remove();

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.RecentVolume;
 
 /**
  * The bundles that wait for a result, by request id in the order of arrival. Only the oldest, which
@@ -13,29 +14,28 @@ import org.jspecify.annotations.Nullable;
  * backlog alone is no stall, and a replica cannot postpone one by refusing or by reading slowly.
  */
 final class SendQueue {
-  private static final long MIN_WINDOW_COST = 1 << 20;
-  private static final long MAX_WINDOW_COST = 64 << 20;
+  /** Below what an entry replica holds for a member, so that a correct one refuses nothing. */
+  private static final long WINDOW_COST = 40 << 20;
 
-  /** In one round trip the window grows by at least 1/32, and at most fourfold. */
-  private static final double MIN_GROWTH = 1.0 / 32;
+  /** What a hedge may send of a queue that has had no results. */
+  private static final long MIN_HEDGE_COST = 64 << 10;
 
-  private static final double MAX_GROWTH = 3;
+  /** A hedge may send this multiple of what got results in a resend timeout. */
+  private static final int HEDGE_GAIN = 2;
 
   private record WindowEntry(PendingBundle bundle, long enteredMs) {}
 
-  private final long targetLatencyMs;
+  private final RecentVolume resolved;
   private final NavigableMap<Long, WindowEntry> window = new TreeMap<>();
 
   /** Its request ids are above those of the window. */
   private final NavigableMap<Long, PendingBundle> backlog = new TreeMap<>();
 
   private long windowCost;
-  private long maxWindowCost = MAX_WINDOW_COST;
   private long nextRequestId;
 
-  /** The window grows quickly while results take less than {@code targetLatencyMs}. */
-  SendQueue(long targetLatencyMs) {
-    this.targetLatencyMs = targetLatencyMs;
+  SendQueue(long resendTimeoutMs) {
+    this.resolved = new RecentVolume(resendTimeoutMs);
   }
 
   boolean isEmpty() {
@@ -62,22 +62,26 @@ final class SendQueue {
     WindowEntry entry = window.remove(requestId);
     if (entry != null) {
       long cost = entry.bundle().getCost();
-      double headroom = (double) targetLatencyMs / Math.max(1, nowMs - entry.enteredMs()) - 1;
-      long growth = (long) (cost * Math.clamp(headroom, MIN_GROWTH, MAX_GROWTH));
-      maxWindowCost = Math.min(MAX_WINDOW_COST, maxWindowCost + growth);
+      resolved.addCost(cost, nowMs);
       windowCost -= cost;
       fillWindow(nowMs);
     }
   }
 
-  /** Cuts the window to two thirds of what it holds. The newest bundles return to the backlog. */
-  void shrinkWindow() {
-    maxWindowCost = Math.max(MIN_WINDOW_COST, windowCost * 2 / 3);
-    while (window.size() > 1 && windowCost > maxWindowCost) {
-      Map.Entry<Long, WindowEntry> newest = window.pollLastEntry();
-      backlog.put(newest.getKey(), newest.getValue().bundle());
-      windowCost -= newest.getValue().bundle().getCost();
+  /**
+   * Returns the last request id that a hedge may send. Hedges are thus proportional to the results:
+   * they cost little while the cluster is overloaded, and multiply the rate with each commit if
+   * only the first replica is slow.
+   */
+  long findLastHedgedRequestId() {
+    long room = MIN_HEDGE_COST + HEDGE_GAIN * resolved.getCost();
+    for (Map.Entry<Long, WindowEntry> entry : window.entrySet()) {
+      room -= entry.getValue().bundle().getCost();
+      if (room <= 0) {
+        return entry.getKey();
+      }
     }
+    return Long.MAX_VALUE;
   }
 
   /** Returns how long the oldest bundle has been in the window, or 0 if there is none. */
@@ -91,7 +95,7 @@ final class SendQueue {
   }
 
   private void fillWindow(long nowMs) {
-    while (!backlog.isEmpty() && windowCost < maxWindowCost) {
+    while (!backlog.isEmpty() && windowCost < WINDOW_COST) {
       Map.Entry<Long, PendingBundle> oldest = backlog.pollFirstEntry();
       window.put(oldest.getKey(), new WindowEntry(oldest.getValue(), nowMs));
       windowCost += oldest.getValue().getCost();

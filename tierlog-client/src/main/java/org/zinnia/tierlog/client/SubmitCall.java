@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
@@ -30,10 +31,12 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
   private final SendQueue queue;
   private final SendCursor cursor;
   private final int replica;
+  private final Predicate<SubmitCall> isHedge;
   private final BiConsumer<SubmitCall, ReplicaFailure> onFailure;
   private final Consumer<SubmitCall> onProgress;
   private final ClientCall<SubmitRequest, SubmitResponse> grpcCall;
 
+  private long lastResultMs = Long.MIN_VALUE;
   private boolean isSending = true;
   private boolean isPacingTimerSet;
 
@@ -41,6 +44,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
       ClusterAccess cluster,
       SendQueue queue,
       int replica,
+      Predicate<SubmitCall> isHedge,
       BiConsumer<SubmitCall, ReplicaFailure> onFailure,
       Consumer<SubmitCall> onProgress) {
     this.onProgress = onProgress;
@@ -53,6 +57,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
             ClusterAccess.getNowMs(),
             cluster.getConfiguration().parameters().blockIntervalMs());
     this.replica = replica;
+    this.isHedge = isHedge;
     this.onFailure = onFailure;
     this.grpcCall =
         cluster
@@ -64,11 +69,17 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     return replica;
   }
 
+  /** Returns whether the replica has sent a verified checkpoint within the stall timeout. */
+  boolean hasRecentResult(long nowMs) {
+    return lastResultMs > nowMs - cluster.getStallTimeoutMs();
+  }
+
   /** Sends as much as flow control allows, so that unsent bundles are held only by the queue. */
   void sendBundles() {
+    long lastRequestId = isHedge.test(this) ? queue.findLastHedgedRequestId() : Long.MAX_VALUE;
     while (isSending && grpcCall.isReady()) {
       long nowMs = ClusterAccess.getNowMs();
-      Long requestId = cursor.pollUnsent(nowMs);
+      Long requestId = cursor.pollUnsent(lastRequestId, nowMs);
       if (requestId == null) {
         setPacingTimer(nowMs);
         return;
@@ -121,6 +132,9 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     cluster.handleResult(
         evidence,
         verified -> {
+          if (verified.isPresent()) {
+            lastResultMs = ClusterAccess.getNowMs();
+          }
           response.getResultsList().forEach(result -> applyResult(result, verified));
           grpcCall.request(1);
         },

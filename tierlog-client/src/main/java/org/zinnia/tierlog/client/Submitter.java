@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It normally has one call, along its route. A <em>stall</em> lasts while some bundle has waited
  * for the stall timeout, whatever else gets results. The client cannot tell a lying replica from a
- * slow cluster, so each round of a stall allows for both: it adds calls to other replicas, and it
- * shrinks the window. When the stall ends, one call remains.
+ * slow cluster, so each round of a stall adds <em>hedges</em>: calls to other replicas that send
+ * only the oldest bundles. When the stall ends, one call remains.
  */
 final class Submitter {
-  /**
-   * The first round adds one call and the second two. Later rounds replace the oldest two, except a
-   * call to the member's own replica, which is the least likely to censor it.
-   */
+  /** The first round adds one hedge and the second two. Later rounds replace the oldest two. */
   private static final int MAX_CALLS = 4;
+
+  /** While the oldest bundles get results, the likely cause is load, and one hedge is enough. */
+  private static final int MIN_STALL_CALLS = 2;
 
   private static final int REPLACED_CALLS_PER_ROUND = 2;
 
@@ -29,7 +29,7 @@ final class Submitter {
   private final long resendTimeoutMs;
   private final SendQueue queue;
 
-  /** The calls that send, oldest first. */
+  /** The calls that send, oldest first. All but the first are hedges. */
   private final List<SubmitCall> calls = new ArrayList<>();
 
   /** Looks for a further replica during a stall. */
@@ -37,6 +37,12 @@ final class Submitter {
 
   /** The rounds of the current stall, or 0 if there is none. */
   private int roundCount;
+
+  /** How many calls the current round keeps open. */
+  private int targetCallCount;
+
+  /** The oldest request id at the start of the current round. */
+  private long oldestRequestId;
 
   private long nextRoundMs = Long.MIN_VALUE;
 
@@ -93,7 +99,7 @@ final class Submitter {
   }
 
   private void searchForReplica() {
-    if (search == null && calls.size() < (roundCount == 1 ? 2 : MAX_CALLS)) {
+    if (search == null && calls.size() < targetCallCount) {
       search = new ReplicaSearch(cluster, this::hasCall);
       cluster.handleResult(
           search.start(),
@@ -110,6 +116,10 @@ final class Submitter {
     return calls.stream().anyMatch(call -> call.getReplica() == replica);
   }
 
+  private boolean isHedge(SubmitCall call) {
+    return calls.indexOf(call) > 0;
+  }
+
   private void openCall(int replica) {
     if (disconnectedMs != null) {
       // Time without a call does not count against the next replica, which may have just restarted.
@@ -118,7 +128,8 @@ final class Submitter {
       nextRoundMs = Math.max(nextRoundMs, nowMs + graceMs);
       disconnectedMs = null;
     }
-    SubmitCall call = new SubmitCall(cluster, queue, replica, this::onFailure, this::onProgress);
+    SubmitCall call =
+        new SubmitCall(cluster, queue, replica, this::isHedge, this::onFailure, this::onProgress);
     calls.add(call);
     call.sendBundles();
     setTimer();
@@ -145,7 +156,10 @@ final class Submitter {
     sendBundles();
   }
 
-  /** Keeps the call that ended the stall, unless its replica has stalled too often. */
+  /**
+   * Keeps the first call if that has had results too, and otherwise the one that ended the stall,
+   * unless the replica has stalled too often.
+   */
   private void endStall(SubmitCall winner) {
     roundCount = 0;
     nextRoundMs = Long.MIN_VALUE;
@@ -156,10 +170,11 @@ final class Submitter {
     if (calls.isEmpty()) {
       return;
     }
+    long nowMs = ClusterAccess.getNowMs();
+    SubmitCall best = calls.getFirst().hasRecentResult(nowMs) ? calls.getFirst() : winner;
     SubmitCall kept =
-        calls.contains(winner)
-                && cluster.getRanking().forgiveStall(winner.getReplica(), ClusterAccess.getNowMs())
-            ? winner
+        calls.contains(best) && cluster.getRanking().forgiveStall(best.getReplica(), nowMs)
+            ? best
             : calls.getLast();
     calls.remove(kept);
     calls.forEach(SubmitCall::stopSending);
@@ -184,7 +199,7 @@ final class Submitter {
 
   private void checkProgress() {
     isTimerSet = false;
-    if (!calls.isEmpty() && getRoundDelayMs() <= 0) {
+    if (!calls.isEmpty() && !queue.isEmpty() && getRoundDelayMs() <= 0) {
       startRound();
     }
     setTimer();
@@ -195,12 +210,16 @@ final class Submitter {
     nextRoundMs =
         ClusterAccess.getNowMs()
             + Math.min(roundCount, MAX_ROUND_INTERVAL_TIMEOUTS) * resendTimeoutMs;
-    queue.shrinkWindow();
+    long oldest = queue.getWindowRequestIds().first();
+    targetCallCount = roundCount > 1 && oldest == oldestRequestId ? MAX_CALLS : MIN_STALL_CALLS;
+    oldestRequestId = oldest;
     ReplicaFailure stall = ReplicaFailure.createStall(cluster.getStallTimeoutMs());
-    calls.forEach(call -> route.reportFailure(call.getReplica(), stall));
-    while (calls.size() > MAX_CALLS - REPLACED_CALLS_PER_ROUND) {
-      boolean isOwnFirst = calls.getFirst().getReplica() == cluster.getCredentials().member();
-      calls.remove(isOwnFirst ? 1 : 0).stopSending();
+    // However long a stall lasts, it counts once against the first replica.
+    calls.stream()
+        .skip(roundCount == 1 ? 0 : 1)
+        .forEach(call -> route.reportFailure(call.getReplica(), stall));
+    while (calls.size() > Math.max(1, targetCallCount - REPLACED_CALLS_PER_ROUND)) {
+      calls.remove(1).stopSending();
     }
     sendBundles();
   }

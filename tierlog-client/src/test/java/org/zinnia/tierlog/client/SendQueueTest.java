@@ -11,13 +11,13 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** The window, and the cursors over it, with explicit times. */
 class SendQueueTest {
-  private static final long TARGET_LATENCY_MS = 1000;
+  private static final long RESEND_TIMEOUT_MS = 1000;
   private static final long DOUBLING_INTERVAL_MS = 100;
 
-  /** Gives a bundle a cost just under 256 KiB: four fit the smallest window. */
+  /** Gives a bundle a cost just under 256 KiB. */
   private static final int INSTRUCTION_BYTES = 247 << 10;
 
-  private final SendQueue queue = new SendQueue(TARGET_LATENCY_MS);
+  private final SendQueue queue = new SendQueue(RESEND_TIMEOUT_MS);
 
   @Test
   void oldestBundleSetsTheWaitWhateverElseGetsResults() {
@@ -29,12 +29,9 @@ class SendQueueTest {
   }
 
   @Test
-  void stallsShrinkTheWindowToItsMinimumAndRestartTheWaitOfWhatLeavesIt() {
-    addBundles(0, 30);
-    queue.shrinkWindow();
-    assertThat(queue.getWindowRequestIds()).hasSize(20);
-    shrinkToMinimum();
-    assertThat(queue.getWindowRequestIds()).containsExactly(0L, 1L, 2L, 3L);
+  void waitOfABacklogStartsWhenItEntersTheWindow() {
+    addBundles(0, 200);
+    assertThat(queue.getWindowRequestIds()).hasSize(161);
 
     removeWindow(9000);
 
@@ -42,25 +39,26 @@ class SendQueueTest {
   }
 
   @Test
-  void windowGrowsQuicklyOnlyWhileResultsAreFast() {
-    addBundles(0, 60);
-    shrinkToMinimum();
+  void hedgeSendsOneBundleAndThenTwiceWhatHasGotResults() {
+    addBundles(0, 30);
+    SendCursor hedge = new SendCursor(queue, 0, DOUBLING_INTERVAL_MS);
+    assertThat(pollAll(hedge, queue.findLastHedgedRequestId(), 5000)).containsExactly(0L);
 
-    removeWindow(TARGET_LATENCY_MS);
-    assertThat(queue.getWindowRequestIds()).hasSize(5);
-    removeWindow(TARGET_LATENCY_MS + TARGET_LATENCY_MS / 2);
-    assertThat(queue.getWindowRequestIds()).hasSize(10);
+    queue.removeBundle(0, 5000);
+    queue.removeBundle(1, 5000);
+
+    assertThat(pollAll(hedge, queue.findLastHedgedRequestId(), 5000))
+        .containsExactly(2L, 3L, 4L, 5L, 6L);
   }
 
   @Test
-  void newCallDoublesWhatItHasSentEachIntervalAndStaysWithinTheWindow() {
+  void newCallDoublesWhatItHasSentEachInterval() {
     addBundles(0, 30);
     SendCursor cursor = new SendCursor(queue, 0, DOUBLING_INTERVAL_MS);
 
     assertThat(pollAll(cursor, 0)).containsExactly(0L, 1L);
     assertThat(pollAll(cursor, DOUBLING_INTERVAL_MS)).containsExactly(2L);
-    shrinkToMinimum();
-    assertThat(pollAll(cursor, 60_000)).containsExactly(3L);
+    assertThat(pollAll(cursor, 60_000)).hasSize(27);
   }
 
   @Test
@@ -91,19 +89,19 @@ class SendQueueTest {
     }
   }
 
-  private void shrinkToMinimum() {
-    for (int i = 0; i < 10; i++) {
-      queue.shrinkWindow();
-    }
-  }
-
   private void removeWindow(long nowMs) {
     List.copyOf(queue.getWindowRequestIds()).forEach(id -> queue.removeBundle(id, nowMs));
   }
 
   private static List<Long> pollAll(SendCursor cursor, long nowMs) {
+    return pollAll(cursor, Long.MAX_VALUE, nowMs);
+  }
+
+  private static List<Long> pollAll(SendCursor cursor, long lastId, long nowMs) {
     List<Long> requestIds = new ArrayList<>();
-    for (Long id = cursor.pollUnsent(nowMs); id != null; id = cursor.pollUnsent(nowMs)) {
+    for (Long id = cursor.pollUnsent(lastId, nowMs);
+        id != null;
+        id = cursor.pollUnsent(lastId, nowMs)) {
       requestIds.add(id);
     }
     return requestIds;

@@ -115,7 +115,11 @@ class FaultyPeerTest {
 
     assertThat(deliveredCount).isPositive();
     assertLogsAgree();
-    assertThat(cluster.getReplica(0).getStatus().epoch()).isEqualTo(2);
+    // An epoch whose lanes are suspended has too few blocks to end after one duration.
+    assertThat(cluster.getReplica(0).getStatus().epoch()).isBetween(2L, 3L);
+    assertThat(cluster.getCheckpoints(0))
+        .as("the last boundary that is due")
+        .anyMatch(last -> last.isBoundary() && last.timestampMs() >= 3 * EPOCH_DURATION_MS);
   }
 
   @Test

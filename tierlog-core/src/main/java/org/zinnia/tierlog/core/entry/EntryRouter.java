@@ -10,13 +10,16 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
+import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.lane.LaneChain;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -53,31 +56,22 @@ public final class EntryRouter {
    */
   private static final int FORWARDING_TIMEOUTS = 4;
 
-  /**
-   * A backlog is sent in bursts of this size, one each lane interval, since a refusal wastes all
-   * that follows it.
-   */
-  private static final int BURST_BYTES = Limits.MAX_BATCH_BYTES / 2;
-
   private final ReplicaContext context;
-  private final ResendBudget resendBudget;
-
-  /** Separate, so that resends cannot keep a censoring leader from being reported. */
-  private final ResendBudget escalationBudget;
-
+  private final EscalationBudget escalationBudget;
   private final Deadline nextReturn;
 
   private final StreamCounters counters;
   private final Map<StreamId, PendingStream> streams = new LinkedHashMap<>();
 
-  /**
-   * The streams that a lane leader has refused or that have sent a burst, and when each may be sent
-   * again.
-   */
+  /** The streams that a lane leader has refused, and when each may be sent again. */
   private final Map<StreamId, Deadline> pausedStreams = new LinkedHashMap<>();
 
   private final Map<Integer, Long> costByMember = new HashMap<>();
   private final List<Integer> laneLeaders = new ArrayList<>();
+
+  /** For each lane, the newest batch that has been matched against the streams. */
+  private final List<ProposalRef> scannedBatches = new ArrayList<>();
+
   private Parameters parameters;
   private LaneSelector selector;
   private long totalCost;
@@ -92,14 +86,13 @@ public final class EntryRouter {
   public EntryRouter(
       ReplicaContext context, Epoch epoch, List<Lane> lanes, StreamCounters counters) {
     this.context = context;
-    this.resendBudget = new ResendBudget(epoch.getParameters(), epoch.getValidators().getSize());
     this.escalationBudget =
-        new ResendBudget(epoch.getParameters(), epoch.getValidators().getSize());
+        new EscalationBudget(epoch.getParameters(), epoch.getValidators().getSize());
     this.nextReturn = context.createDeadline();
     this.parameters = epoch.getParameters();
     this.counters = counters;
     this.selector = new LaneSelector(context, epoch, lanes);
-    lanes.forEach(lane -> laneLeaders.add(lane.getLeader()));
+    followLanes(lanes);
   }
 
   public boolean hasPendingBundles() {
@@ -125,8 +118,7 @@ public final class EntryRouter {
             && bundle.getHeader().firstSequence() <= counters.getNextSequence(id)
             && stream.getFirstBundle().getHeader().firstSequence() > counters.getNextSequence(id);
     if (!fillsGap
-        && (memberCost >= MAX_MEMBER_COST
-            || (id.member() != context.getSelf() && foreignCost >= MAX_FOREIGN_COST))) {
+        && (memberCost >= MAX_MEMBER_COST || (isForeign(id) && foreignCost >= MAX_FOREIGN_COST))) {
       return new Admission.Refused(
           "the replica already holds " + memberCost + " unordered bytes of member " + id.member(),
           2 * parameters.blockIntervalMs());
@@ -134,7 +126,6 @@ public final class EntryRouter {
     if (stream == null) {
       stream = createStream(id);
       streams.put(id, stream);
-      slowStart(stream);
     }
     long previousCost = stream.getCost();
     stream.add(bundle);
@@ -157,8 +148,7 @@ public final class EntryRouter {
             });
     parameters = epoch.getParameters();
     selector = new LaneSelector(context, epoch, lanes);
-    laneLeaders.clear();
-    lanes.forEach(lane -> laneLeaders.add(lane.getLeader()));
+    followLanes(lanes);
     pausedStreams.clear();
     streams.forEach((id, stream) -> move(id, stream, List.of(selector.chooseLane(id))));
   }
@@ -172,13 +162,17 @@ public final class EntryRouter {
       return;
     }
     long sequence = Math.max(refusal.sequence(), counters.getNextSequence(refusal.stream()));
-    if (refusal.retryAfterMs() > 0) {
-      stream.limitInFlight(sequence);
+    if (!refusal.isDuplicate()) {
+      stream.rewind(sequence);
+      pauseStream(refusal.stream(), parameters.roundTripMs() / 2);
+      return;
     }
-    stream.rewind(sequence);
-    pauseStream(
-        refusal.stream(),
-        Math.clamp(refusal.retryAfterMs(), parameters.roundTripMs() / 4, parameters.roundTripMs()));
+    stream.skipTo(sequence);
+    if (isForeign(refusal.stream()) && !pausedStreams.containsKey(refusal.stream())) {
+      // Another entry replica is ahead, and this one yields to it.
+      stream.onLoss();
+      pauseStream(refusal.stream(), parameters.resendTimeoutMs() / 2);
+    }
   }
 
   /**
@@ -216,6 +210,7 @@ public final class EntryRouter {
       if (laneLeaders.set(lane, leader) != leader) {
         resendOnLane(lane);
       }
+      scanNewBatches(lane);
     }
     if (!pausedStreams.isEmpty()) {
       for (Map.Entry<StreamId, Deadline> paused : List.copyOf(pausedStreams.entrySet())) {
@@ -227,6 +222,39 @@ public final class EntryRouter {
     }
   }
 
+  private void followLanes(List<Lane> lanes) {
+    laneLeaders.clear();
+    scannedBatches.clear();
+    for (Lane lane : lanes) {
+      laneLeaders.add(lane.getLeader());
+      scannedBatches.add(lane.getChain().getNewest());
+    }
+  }
+
+  /** Every replica receives every batch, so a batch acknowledges its bundles without a message. */
+  private void scanNewBatches(int lane) {
+    LaneChain chain = selector.getLane(lane).getChain();
+    ProposalRef newest = chain.getNewest();
+    ProposalRef scanned = scannedBatches.set(lane, newest);
+    if (streams.isEmpty() || scanned.equals(newest)) {
+      return;
+    }
+    Map<StreamId, PendingStream> advanced = new LinkedHashMap<>();
+    for (HeldBatch batch : chain.getPath(Math.min(scanned.height(), newest.height() - 1), newest)) {
+      for (HeldBatch.Slot slot : batch.bundles()) {
+        PendingStream stream = streams.get(slot.header().stream());
+        if (stream != null && stream.onBatched(slot.header(), lane, context.getNowMs())) {
+          advanced.put(slot.header().stream(), stream);
+        }
+      }
+    }
+    advanced.forEach(this::sendUnsent);
+  }
+
+  private boolean isForeign(StreamId id) {
+    return id.member() != context.getSelf();
+  }
+
   /**
    * Another member's client comes here when its receipts are late, but its first entry replica may
    * have done its part. The stream then continues on the lane that holds it, whose leader drops
@@ -234,32 +262,33 @@ public final class EntryRouter {
    */
   private PendingStream createStream(StreamId id) {
     long sequence = counters.getNextSequence(id);
-    int lane = id.member() == context.getSelf() ? -1 : selector.findHoldingLane(id, sequence);
+    StreamWindow window = new StreamWindow(parameters.resendTimeoutMs());
+    int lane = -1;
+    if (isForeign(id)) {
+      window.onLoss();
+      lane = selector.findHoldingLane(id, sequence);
+    }
     return lane < 0
-        ? new PendingStream(selector.chooseLane(id), sequence, context.getNowMs())
+        ? new PendingStream(selector.chooseLane(id), sequence, window, context.getNowMs())
         : new PendingStream(
-            lane, selector.getLane(lane).getChain().findEndSequence(id), context.getNowMs());
+            lane,
+            selector.getLane(lane).getChain().findEndSequence(id),
+            window,
+            context.getNowMs());
   }
 
   private void onOrdered(StreamId id, PendingStream stream, int lane) {
     long previousCost = stream.getCost();
-    if (selector.isSaturated()) {
-      // The target leaves room for the leader's fair queue.
-      long timeoutMs = parameters.resendTimeoutMs();
-      long laneDelayMs = Math.max(timeoutMs, selector.getLane(lane).getOrderingDelayMs());
-      stream.adaptLimit(
-          counters.getNextSequence(id), laneDelayMs + timeoutMs * 3 / 4, context.getNowMs());
-    } else {
-      stream.growLimit(counters.getNextSequence(id));
-    }
     stream.onOrdered(counters.getNextSequence(id), lane, context.getNowMs());
-    resendBudget.onOrdered(previousCost - stream.getCost(), context.getNowMs());
     addCost(id, stream.getCost() - previousCost);
     if (stream.getLanes().contains(lane)) {
       selector.onOrdered(id, lane);
     }
     if (stream.isEmpty()) {
       remove(id, stream);
+    } else if (isForeign(id) && !stream.getLanes().contains(lane) && selector.isHealthy(lane)) {
+      // Another entry replica uses that lane, whose leader drops the copies.
+      move(id, stream, List.of(lane));
     } else {
       sendUnsent(id, stream);
     }
@@ -280,6 +309,7 @@ public final class EntryRouter {
         move(id, stream, other);
       }
     } else if (stream.getLanes().size() == 1
+        && !isForeign(id)
         && selector.mayReturnHome(id, lane)
         && nextReturn.restartIfExpired(parameters.resendTimeoutMs())) {
       // A busy stream is never empty, so it moves with copies of what is in flight.
@@ -309,9 +339,13 @@ public final class EntryRouter {
             .mapToLong(index -> selector.getLane(index).getChain().findEndSequence(id))
             .max()
             .orElseThrow();
+    long waitMs = stream.getInFlightMs(heldSequence, nowMs);
+    if (selector.getLane(lane).isOverloaded() && !selector.hasLaneWithRoom()) {
+      // No lane would serve the stream sooner, so it stays while it gets turns.
+      waitMs = Math.min(waitMs, nowMs - stream.getLastTakenMs());
+    }
     boolean isQuick = stream.getLanes().size() == 1 && selector.hasOtherActiveLane(lane);
-    return !selector.isCongested(lane)
-        && stream.getInFlightMs(heldSequence, nowMs) > (isQuick ? timeoutMs / 2 : timeoutMs);
+    return !selector.isCongested(lane) && waitMs > (isQuick ? timeoutMs / 2 : timeoutMs);
   }
 
   /**
@@ -322,7 +356,7 @@ public final class EntryRouter {
    * sends through a random member, or only the one escalated bundle would be ordered each timeout.
    */
   private void onTimeout(StreamId id, PendingStream stream, int lane) {
-    if (!selector.isStalled(lane) && escalationBudget.getByteCount(context.getNowMs()) > 0) {
+    if (!selector.isStalled(lane)) {
       escalateBundle(stream.getFirstBundle(), selector.getLane(lane).getCommittee());
     }
     stream.getLanes().forEach(selector::suspect);
@@ -331,7 +365,6 @@ public final class EntryRouter {
     List<Integer> lanes = selector.chooseOtherLanes(id, lane, laneCount);
     pausedStreams.remove(id);
     stream.moveTo(lanes, counters.getNextSequence(id), true);
-    slowStart(stream);
     if (!selector.isHealthy(lanes.getFirst()) && !selector.isCongested(lanes.getFirst())) {
       stream.setForwarderSlot(
           context.random().nextInt(Limits.MAX_MEMBERS),
@@ -341,10 +374,12 @@ public final class EntryRouter {
   }
 
   private void escalateBundle(VerifiedBundle bundle, ValidatorSet committee) {
-    context
-        .outbox()
-        .forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
-    escalationBudget.onResent(PendingStream.getCost(bundle) * committee.getSize());
+    if (escalationBudget.trySpend(
+        PendingStream.getCost(bundle) * committee.getSize(), context.getNowMs())) {
+      context
+          .outbox()
+          .forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
+    }
   }
 
   private void resendOnLane(int lane) {
@@ -360,43 +395,21 @@ public final class EntryRouter {
   private void move(StreamId id, PendingStream stream, List<Integer> lanes) {
     pausedStreams.remove(id);
     stream.moveTo(lanes, counters.getNextSequence(id), false);
-    slowStart(stream);
     sendUnsent(id, stream);
-  }
-
-  /** Keeps a new or moved stream from adding its whole backlog to an overloaded cluster. */
-  private void slowStart(PendingStream stream) {
-    if (selector.isSaturated()) {
-      stream.resetLimit();
-    }
   }
 
   private void sendUnsent(StreamId id, PendingStream stream) {
     if (pausedStreams.containsKey(id)) {
       return;
     }
-    if (selector.isSaturated() && skipCopies(id, stream)) {
-      pauseStream(id, parameters.resendTimeoutMs());
-      return;
-    }
-    PendingStream.Burst burst = stream.takeUnsent(context.getNowMs(), BURST_BYTES, resendBudget);
-    if (burst.hasMore()) {
-      pauseStream(id, parameters.laneIntervalMs());
-    }
-    for (VerifiedBundle bundle : burst.bundles()) {
+    int first = stream.getLanes().getFirst();
+    boolean isCongested = selector.isCongested(first) || selector.getLane(first).isOverloaded();
+    for (VerifiedBundle bundle : stream.takeUnsent(isCongested, context.getNowMs())) {
       for (int index : stream.getLanes()) {
         EngineId lane = selector.getLane(index).getCommittee().getEngine();
         context.outbox().forwardBundle(listReceivers(stream, index), lane, Route.ENTRY, bundle);
       }
     }
-  }
-
-  /** Returns whether the member's own replica has taken the stream further than this one. */
-  private boolean skipCopies(StreamId id, PendingStream stream) {
-    return id.member() != context.getSelf()
-        && stream.getFailureCount() == 0
-        && stream.skipTo(
-            selector.getLane(stream.getLanes().getFirst()).getChain().findEndSequence(id));
   }
 
   private List<Integer> listReceivers(PendingStream stream, int lane) {

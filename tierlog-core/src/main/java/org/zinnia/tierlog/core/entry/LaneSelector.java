@@ -31,6 +31,7 @@ final class LaneSelector {
   private final List<Lane> lanes;
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
   private long timeoutMs;
+  private long busyUntilMs = Long.MIN_VALUE;
 
   /** When tier 2 last ended a stall, which no lane is blamed for. */
   private long resumedMs;
@@ -64,7 +65,7 @@ final class LaneSelector {
   boolean isStalled(int lane) {
     return lanes.get(lane).isSuspended()
         || Math.min(lanes.get(lane).getWaitingMs(), context.getNowMs() - resumedMs)
-            > timeoutMs * 3 / 4;
+            > timeoutMs * 3 / (isBusy() ? 2 : 4);
   }
 
   /** Lists the unsuspended lanes that are stalled, or have not moved since they lost a bundle. */
@@ -86,18 +87,21 @@ final class LaneSelector {
   }
 
   /**
-   * Returns whether the leaders of half the lanes report a queue. Moving a stream then only adds
-   * copies, and a few liars cannot bring that about. Neither can many, unless the lanes hold a
-   * backlog.
+   * Returns whether the leaders of half the lanes have recently reported a queue. Moving a stream
+   * then only adds copies, and a few liars cannot bring that about. Neither can many, unless the
+   * lanes hold a backlog.
    */
   private boolean isBusy() {
-    return 2 * lanes.stream().filter(Lane::isOverloaded).count() >= lanes.size()
-        && computeMeanLoad() >= MIN_BUSY_WEIGHT;
+    return context.getNowMs() < busyUntilMs;
   }
 
-  /** Returns whether half the lanes report late batches, so that streams have to slow down. */
-  boolean isSaturated() {
-    return 2 * lanes.stream().filter(Lane::isLate).count() >= lanes.size();
+  /** Returns whether some lane could take a stream sooner than one whose leader reports a queue. */
+  boolean hasLaneWithRoom() {
+    return IntStream.range(0, lanes.size()).anyMatch(this::hasRoom);
+  }
+
+  private boolean hasRoom(int lane) {
+    return isHealthy(lane) && !lanes.get(lane).isOverloaded();
   }
 
   /** Returns whether a bundle may be waiting in a correct leader's queue, or on its way there. */
@@ -123,6 +127,10 @@ final class LaneSelector {
             .orElse(0);
     long baseMs = epoch.getParameters().resendTimeoutMs();
     timeoutMs = Math.clamp(TIMEOUT_DELAYS * fastestDelayMs, baseMs, MAX_TIMEOUT_FACTOR * baseMs);
+    if (2 * lanes.stream().filter(Lane::isOverloaded).count() >= lanes.size()
+        && computeMeanLoad() >= MIN_BUSY_WEIGHT) {
+      busyUntilMs = context.getNowMs() + 2 * baseMs;
+    }
   }
 
   /** Returns how long a bundle may take to be ordered. */
@@ -173,15 +181,18 @@ final class LaneSelector {
         .orElse(-1);
   }
 
-  /** Successive streams have successive home lanes. */
+  /**
+   * Successive streams have successive home lanes. They do not depend on the entry replica, so that
+   * one leader sees, and drops, the copies from several.
+   */
   int getHomeLane(StreamId stream) {
-    return (epoch.getLane(context.getSelf()) + stream.stream()) % lanes.size();
+    return (epoch.getLane(stream.member()) + stream.stream()) % lanes.size();
   }
 
   /** Returns whether a stream on {@code lane} has a healthy home lane with less load. */
   boolean mayReturnHome(StreamId stream, int lane) {
     int home = getHomeLane(stream);
-    return isHealthy(home) && !isBusy() && getLoad(home) < getLoad(lane);
+    return hasRoom(home) && !isBusy() && getLoad(home) < getLoad(lane);
   }
 
   private long computeMeanLoad() {
@@ -202,6 +213,7 @@ final class LaneSelector {
             .thenComparing(lane -> lane == current)
             .thenComparing(this::isCongested)
             .thenComparing(lane -> lane != proven)
+            .thenComparing(lane -> lanes.get(lane).isOverloaded())
             .thenComparing(lane -> !isActive(lane)));
     return List.copyOf(order.subList(0, Math.min(count, order.size())));
   }

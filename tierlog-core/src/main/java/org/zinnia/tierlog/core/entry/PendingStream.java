@@ -15,52 +15,45 @@ final class PendingStream {
   /** Charged for each bundle besides its bytes, which bounds the number of small ones. */
   private static final long BUNDLE_OVERHEAD_BYTES = 2048;
 
-  private static final long MAX_IN_FLIGHT_COST = 16L << 20;
-
-  /** What a stream that has failed twice may have in flight, on all its lanes together. */
-  private static final long PROBE_COST = 1L << 20;
-
-  /** Overload never holds a stream below this, so a quiet one is not delayed. */
-  private static final long MIN_OVERLOAD_COST = 128 << 10;
-
   private static final long UNSENT = Long.MAX_VALUE;
 
   private final NavigableMap<Long, Pending> bundles = new TreeMap<>();
+  private final StreamWindow window;
   private List<Integer> lanes;
   private long cost;
 
   /** The sequence up to which the current lanes have been sent the stream. */
   private long sentSequence;
 
-  /**
-   * How much may be in flight. Without it, an overloaded stream would resend its whole backlog
-   * after each refusal. It doubles each time that much is ordered, so at most half of what is sent
-   * is refused.
-   */
-  private long maxInFlightCost = MAX_IN_FLIGHT_COST;
+  /** The sequence up to which the log, or the batches of a current lane, have the stream. */
+  private long takenSequence;
 
   private int forwarderSlot;
   private long forwarderExpiryMs = Long.MIN_VALUE;
   private int failureCount;
   private long lastProgressMs;
+  private long lastTakenMs;
 
   private static final class Pending {
     final VerifiedBundle bundle;
     long sentMs = UNSENT;
-    boolean wasSent;
+
+    /** Whether this replica has sent the bundle since the last loss. */
+    boolean isInFlight;
 
     Pending(VerifiedBundle bundle) {
       this.bundle = bundle;
     }
   }
 
-  /** Bundles to send now, and whether more could follow after a pause. */
-  record Burst(List<VerifiedBundle> bundles, boolean hasMore) {}
-
-  PendingStream(int lane, long nextSequence, long nowMs) {
+  /** Creates a stream of which the log or {@code lane} has everything below {@code sequence}. */
+  PendingStream(int lane, long sequence, StreamWindow window, long nowMs) {
     this.lanes = List.of(lane);
-    this.sentSequence = nextSequence;
+    this.sentSequence = sequence;
+    this.takenSequence = sequence;
+    this.window = window;
     this.lastProgressMs = nowMs;
+    this.lastTakenMs = nowMs;
   }
 
   static long getCost(VerifiedBundle bundle) {
@@ -99,6 +92,11 @@ final class PendingStream {
     return lastProgressMs;
   }
 
+  /** Returns when a batch of a current lane last continued the stream. */
+  long getLastTakenMs() {
+    return lastTakenMs;
+  }
+
   boolean isAuthorized(Epoch epoch) {
     return bundles.values().stream().allMatch(pending -> pending.bundle.isAuthorized(epoch));
   }
@@ -125,81 +123,58 @@ final class PendingStream {
   }
 
   /**
-   * Returns the bundles that continue what has been sent, until they reach {@code maxByteCount}.
-   * One after a gap waits: it would only be dropped. Every copy but a bundle's first is charged to
-   * {@code budget}.
+   * Returns the bundles that continue what has been sent, as far as the window allows on all lanes
+   * together. One after a gap waits: it would only be dropped.
    */
-  Burst takeUnsent(long nowMs, int maxByteCount, ResendBudget budget) {
+  List<VerifiedBundle> takeUnsent(boolean isLaneCongested, long nowMs) {
     List<VerifiedBundle> unsent = new ArrayList<>();
-    long byteCount = 0;
-    long inFlightCost = 0;
+    long room = window.getCost(isLaneCongested) / lanes.size();
     for (Pending pending : bundles.values()) {
       BundleHeader header = pending.bundle.getHeader();
-      if (header.firstSequence() > sentSequence || inFlightCost > getInFlightLimit()) {
+      if (header.firstSequence() > sentSequence || room < 0) {
         break;
       }
-      boolean isUnsent = header.getEndSequence() > sentSequence;
-      int extraCopyCount = isUnsent ? lanes.size() - (pending.wasSent ? 0 : 1) : 0;
-      if (byteCount >= maxByteCount || (extraCopyCount > 0 && budget.getByteCount(nowMs) <= 0)) {
-        return new Burst(unsent, true);
-      }
-      budget.onResent(extraCopyCount * getCost(pending.bundle));
-      pending.wasSent = true;
-      inFlightCost += getCost(pending.bundle);
       pending.sentMs = Math.min(pending.sentMs, nowMs);
-      if (isUnsent) {
+      if (header.getEndSequence() > takenSequence) {
+        room -= getCost(pending.bundle);
+      }
+      if (header.getEndSequence() > sentSequence) {
         sentSequence = header.getEndSequence();
+        pending.isInFlight = true;
         unsent.add(pending.bundle);
-        byteCount += pending.bundle.getByteCount();
       }
     }
-    return new Burst(unsent, false);
+    return unsent;
   }
 
-  /**
-   * A stream that keeps failing sends less each time, down to one bundle. The cause may be load,
-   * and one bundle is enough to find a lane that works.
-   */
-  private long getInFlightLimit() {
-    return failureCount < 2
-        ? maxInFlightCost
-        : Math.min(
-            maxInFlightCost,
-            (PROBE_COST >> Math.min(2 * (failureCount - 2), Integer.SIZE)) / lanes.size());
-  }
-
-  /** Doubles the limit with each flight. Called before {@link #onOrdered} drops the bundles. */
-  void growLimit(long nextSequence) {
-    maxInFlightCost = Math.min(MAX_IN_FLIGHT_COST, maxInFlightCost + getCostBefore(nextSequence));
-  }
-
-  /**
-   * Under overload, moves the limit with each flight to what is ordered in {@code targetDelayMs}.
-   * More would wait on the way to the leader, where nothing shares it fairly, and then be refused.
-   */
-  void adaptLimit(long nextSequence, long targetDelayMs, long nowMs) {
-    Map.Entry<Long, Pending> newest = bundles.lowerEntry(nextSequence);
-    if (newest != null && newest.getValue().sentMs < nowMs) {
-      double gain = Math.min(2, (double) targetDelayMs / (nowMs - newest.getValue().sentMs));
-      long limit = Math.min(maxInFlightCost, getCostBefore(sentSequence) * 3 / 2);
-      maxInFlightCost =
-          Math.clamp(
-              limit + (long) ((gain - 1) * getCostBefore(nextSequence)),
-              MIN_OVERLOAD_COST,
-              MAX_IN_FLIGHT_COST);
+  /** Reports a bundle in a batch of {@code lane}, and returns whether it continues the stream. */
+  boolean onBatched(BundleHeader header, int lane, long nowMs) {
+    boolean isContinuation =
+        lanes.contains(lane)
+            && header.firstSequence() <= takenSequence
+            && header.getEndSequence() > takenSequence;
+    if (isContinuation) {
+      acknowledge(header.getEndSequence(), nowMs);
+      lastTakenMs = nowMs;
     }
+    return isContinuation;
   }
 
-  /** Starts over with the smallest limit. */
-  void resetLimit() {
-    maxInFlightCost = MIN_OVERLOAD_COST;
+  /** Only what this replica has sent opens the window, and not another entry replica's copies. */
+  private void acknowledge(long sequence, long nowMs) {
+    for (Pending pending : bundles.headMap(sequence).values()) {
+      if (pending.isInFlight) {
+        pending.isInFlight = false;
+        window.onTaken(getCost(pending.bundle), nowMs);
+      }
+    }
+    takenSequence = Math.max(takenSequence, sequence);
+    skipTo(sequence);
   }
 
-  /** Counts everything below {@code sequence} as sent, and returns whether some of it was not. */
-  boolean skipTo(long sequence) {
-    boolean isAhead = sequence > sentSequence;
+  /** Counts everything below {@code sequence} as sent. */
+  void skipTo(long sequence) {
     sentSequence = Math.max(sentSequence, sequence);
-    return isAhead;
   }
 
   /**
@@ -207,6 +182,7 @@ final class PendingStream {
    * alone.
    */
   void onOrdered(long nextSequence, int lane, long nowMs) {
+    acknowledge(nextSequence, nowMs);
     for (Iterator<Pending> iterator = bundles.headMap(nextSequence).values().iterator();
         iterator.hasNext(); ) {
       VerifiedBundle bundle = iterator.next().bundle;
@@ -215,7 +191,6 @@ final class PendingStream {
         iterator.remove();
       }
     }
-    sentSequence = Math.max(sentSequence, nextSequence);
     lastProgressMs = nowMs;
     if (lanes.contains(lane)) {
       lanes = List.of(lane);
@@ -229,20 +204,14 @@ final class PendingStream {
    */
   void rewind(long sequence) {
     sentSequence = Math.min(sentSequence, sequence);
+    takenSequence = Math.min(takenSequence, sequence);
+    onLoss();
   }
 
-  /**
-   * Keeps no more in flight than the leader accepted before it refused {@code sequence}, or than
-   * half of what was.
-   */
-  void limitInFlight(long sequence) {
-    maxInFlightCost = Math.max(getCostBefore(sequence), getCostBefore(sentSequence) / 2);
-  }
-
-  private long getCostBefore(long sequence) {
-    return bundles.headMap(sequence).values().stream()
-        .mapToLong(pending -> getCost(pending.bundle))
-        .sum();
+  /** Reports that what is in flight was sent in vain. */
+  void onLoss() {
+    bundles.values().forEach(pending -> pending.isInFlight = false);
+    window.onLoss();
   }
 
   /** Starts over on other lanes, from the stream's first unordered sequence. */

@@ -7,16 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
- * A lane leader's waiting bundles. Members share its capacity equally and are served by deficit
- * round robin, so a member that floods the lane delays only itself. A member with nothing queued is
- * always admitted.
+ * A lane leader's waiting bundles. Members share its capacity equally and are served by start-time
+ * fair queueing: one within its share goes first, and one that floods the lane delays only itself.
+ * A member with nothing queued is always admitted.
  */
 final class BundleQueue {
 
@@ -26,17 +28,23 @@ final class BundleQueue {
    */
   private static final int BUNDLE_OVERHEAD_BYTES = 2048;
 
-  private static final int QUANTUM_BYTES = 16 << 10;
-
   private static final Comparator<BundleHeader> SEQUENCE_ORDER =
       Comparator.comparingLong(BundleHeader::firstSequence)
           .thenComparingInt(BundleHeader::instructionCount)
           .thenComparing(BundleHeader::root);
 
-  /** The members that have bundles queued, in service order. */
-  private final SequencedMap<Integer, MemberQueue> queues = new LinkedHashMap<>();
+  /** The members that have bundles queued. */
+  private final Map<Integer, MemberQueue> queues = new LinkedHashMap<>();
+
+  /** For each member, the virtual time at which its last served bundle ends. */
+  private final Map<Integer, Long> finishTags = new HashMap<>();
+
+  /** The virtual time, in cost served per backlogged member, at which the last bundle started. */
+  private long virtualTime;
 
   private long totalCost;
+
+  private record Turn(int member, MemberQueue queue, long startTag) {}
 
   private static final class MemberQueue {
     /** Streams take turns. Each is served by sequence, in whatever order its bundles arrived. */
@@ -45,7 +53,6 @@ final class BundleQueue {
 
     final Map<StreamId, Long> costByStream = new HashMap<>();
     long cost;
-    long deficit;
 
     /**
      * Returns whether the member stays within {@code share}. It may take twice that for a stream
@@ -65,6 +72,7 @@ final class BundleQueue {
 
   void clear() {
     queues.clear();
+    finishTags.clear();
     totalCost = 0;
   }
 
@@ -94,25 +102,29 @@ final class BundleQueue {
     return true;
   }
 
-  /** Removes bundles in fair order: the first, and more up to {@code maxByteCount} in total. */
-  List<VerifiedBundle> take(long maxByteCount) {
+  /**
+   * Removes bundles in fair order: the first, and more up to {@code maxByteCount} in total. Those
+   * that are {@code isRedundant} are dropped.
+   */
+  List<VerifiedBundle> take(long maxByteCount, Predicate<BundleHeader> isRedundant) {
     List<VerifiedBundle> taken = new ArrayList<>();
     long remainingBytes = maxByteCount;
-    while (!queues.isEmpty()) {
-      int member = queues.firstEntry().getKey();
-      MemberQueue queue = queues.firstEntry().getValue();
+    PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startTag));
+    queues.forEach((member, queue) -> turns.add(createTurn(member, queue)));
+    while (!turns.isEmpty()) {
+      Turn turn = turns.remove();
+      MemberQueue queue = turn.queue();
       NavigableMap<BundleHeader, VerifiedBundle> stream = queue.streams.firstEntry().getValue();
       VerifiedBundle bundle = stream.firstEntry().getValue();
-      if (queue.deficit < getCost(bundle)) {
-        queue.deficit += QUANTUM_BYTES;
-        queues.putLast(member, queue);
-        continue;
+      if (!isRedundant.test(bundle.getHeader())) {
+        if (bundle.getByteCount() > remainingBytes && !taken.isEmpty()) {
+          return taken;
+        }
+        taken.add(bundle);
+        remainingBytes -= bundle.getByteCount();
+        virtualTime = turn.startTag();
+        finishTags.put(turn.member(), virtualTime + getCost(bundle));
       }
-      if (bundle.getByteCount() > remainingBytes && !taken.isEmpty()) {
-        break;
-      }
-      taken.add(bundle);
-      remainingBytes -= bundle.getByteCount();
       stream.pollFirstEntry();
       queue.streams.pollFirstEntry();
       StreamId id = bundle.getHeader().stream();
@@ -122,14 +134,20 @@ final class BundleQueue {
         queue.streams.putLast(id, stream);
         queue.costByStream.merge(id, (long) -getCost(bundle), Long::sum);
       }
-      queue.deficit -= getCost(bundle);
       queue.cost -= getCost(bundle);
       totalCost -= getCost(bundle);
       if (queue.streams.isEmpty()) {
-        queues.remove(member);
+        queues.remove(turn.member());
+      } else {
+        turns.add(createTurn(turn.member(), queue));
       }
     }
+    finishTags.clear();
     return taken;
+  }
+
+  private Turn createTurn(int member, MemberQueue queue) {
+    return new Turn(member, queue, Math.max(virtualTime, finishTags.getOrDefault(member, 0L)));
   }
 
   private static int getCost(VerifiedBundle bundle) {

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.BatchBody;
@@ -22,6 +23,9 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * passes them to the leader.
  */
 final class LaneIntake {
+  /** Has room for several streams' bursts. Only a flood, which ignores the windows, is refused. */
+  private static final long MIN_QUEUE_BYTES = 2L * Limits.MAX_BATCH_BYTES;
+
   private final ReplicaContext context;
   private final Parameters parameters;
   private final EngineId engine;
@@ -44,6 +48,12 @@ final class LaneIntake {
   private int leader = -1;
   private long lastEmptyMs;
 
+  /**
+   * For each stream, the end of what the current view inherits from earlier ones without a gap.
+   * Null until the view's first batch.
+   */
+  private @Nullable Map<StreamId, Long> inheritedSequences;
+
   LaneIntake(
       ReplicaContext context, Parameters parameters, EngineId engine, StreamCounters counters) {
     this.context = context;
@@ -57,6 +67,7 @@ final class LaneIntake {
     if (!currentView.equals(view)) {
       view = currentView;
       admittedSequences.clear();
+      inheritedSequences = null;
     }
     if (leader != currentLeader) {
       leader = currentLeader;
@@ -85,8 +96,37 @@ final class LaneIntake {
     return queue.isEmpty() ? 0 : context.getNowMs() - lastEmptyMs;
   }
 
-  BatchBody takeBatch(long preferredByteCount) {
-    return BatchBody.concatenate(queue.take(Math.min(preferredByteCount, Limits.MAX_BATCH_BYTES)));
+  /**
+   * Takes the batch that follows {@code parent}. It omits what was resent although an earlier
+   * view's batch has it, and what another lane has ordered meanwhile.
+   */
+  BatchBody takeBatch(long preferredByteCount, LaneChain chain, ProposalRef parent) {
+    if (inheritedSequences == null) {
+      inheritedSequences = findEndSequences(chain.getPath(0, parent));
+      inheritedSequences.forEach((stream, end) -> admittedSequences.merge(stream, end, Math::max));
+    }
+    Map<StreamId, Long> inherited = inheritedSequences;
+    return BatchBody.concatenate(
+        queue.take(
+            Math.min(preferredByteCount, Limits.MAX_BATCH_BYTES),
+            header -> header.getEndSequence() <= getNextSequence(header.stream(), inherited)));
+  }
+
+  private Map<StreamId, Long> findEndSequences(List<HeldBatch> batches) {
+    Map<StreamId, Long> endSequences = new HashMap<>();
+    for (HeldBatch batch : batches) {
+      for (HeldBatch.Slot slot : batch.bundles()) {
+        BundleHeader header = slot.header();
+        if (header.firstSequence() <= getNextSequence(header.stream(), endSequences)) {
+          endSequences.merge(header.stream(), header.getEndSequence(), Math::max);
+        }
+      }
+    }
+    return endSequences;
+  }
+
+  private long getNextSequence(StreamId stream, Map<StreamId, Long> unorderedSequences) {
+    return Math.max(counters.getNextSequence(stream), unorderedSequences.getOrDefault(stream, 0L));
   }
 
   /**
@@ -96,27 +136,30 @@ final class LaneIntake {
   private void admit(int sender, VerifiedBundle bundle, long queueCapacity) {
     BundleHeader header = bundle.getHeader();
     StreamId stream = header.stream();
-    long nextSequence =
-        Math.max(counters.getNextSequence(stream), admittedSequences.getOrDefault(stream, 0L));
+    long nextSequence = getNextSequence(stream, admittedSequences);
     if (header.firstSequence() > nextSequence) {
       if (context.getNowMs() >= quietUntilMs.getOrDefault(stream, Long.MIN_VALUE)) {
-        refuse(sender, stream, nextSequence, 0);
+        refuse(sender, stream, nextSequence);
       }
     } else if (header.getEndSequence() > nextSequence) {
       lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
-      if (queue.offer(bundle, queueCapacity)) {
+      if (queue.offer(bundle, Math.max(MIN_QUEUE_BYTES, queueCapacity))) {
         admittedSequences.put(stream, header.getEndSequence());
         quietUntilMs.remove(stream);
       } else {
-        refuse(sender, stream, nextSequence, 2 * parameters.laneIntervalMs());
+        refuse(sender, stream, nextSequence);
       }
+    } else {
+      context
+          .outbox()
+          .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, true));
     }
   }
 
-  private void refuse(int sender, StreamId stream, long nextSequence, int retryAfterMs) {
+  private void refuse(int sender, StreamId stream, long nextSequence) {
     quietUntilMs.put(stream, context.getNowMs() + parameters.roundTripMs());
     context
         .outbox()
-        .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, retryAfterMs));
+        .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, false));
   }
 }

@@ -46,6 +46,7 @@ final class LaneValidator extends TierHost {
   private BatchBody proposedBody = BatchBody.EMPTY;
 
   private long reportedHeight;
+  private int lastTopLayerLeader;
   private boolean isBundleOverdue;
   private boolean wasLate;
 
@@ -105,6 +106,10 @@ final class LaneValidator extends TierHost {
 
   /** Follows a commit that tier 2 has ordered, before its batches leave the chain. */
   void onOrdered(QuorumCertificate certificate) {
+    if (lastTopLayerLeader != topLayerLeader.getAsInt()) {
+      lastTopLayerLeader = topLayerLeader.getAsInt();
+      lane.getWindow().onStallEnded(context.getNowMs());
+    }
     engine.onVerifiedCertificate(certificate);
     reportCommitted(certificate.getCommitted());
   }
@@ -172,7 +177,7 @@ final class LaneValidator extends TierHost {
     if (credit <= 0) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
-    proposedBody = intake.takeBatch(credit);
+    proposedBody = intake.takeBatch(credit, chain, parent);
     int byteCount = proposedBody.getBatch().byteCount();
     pacer.spendCredit(byteCount);
     voteWindow.onProposed(parent.height() + 1, byteCount, context.getNowMs());

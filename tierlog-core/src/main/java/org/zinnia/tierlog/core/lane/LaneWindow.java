@@ -28,6 +28,15 @@ public final class LaneWindow {
 
   private static final int FULL_SPEED_INTERVAL_MS = 50;
 
+  /** The first target is at most this many timeouts of tier 2, whose leader is suspected at two. */
+  private static final double TARGET_TIMEOUTS = 1.5;
+
+  /**
+   * Until it is first reduced, a full window grows by at least this factor in each flight that is
+   * on time. A delay near the target may be the network's.
+   */
+  private static final double MIN_GROWTH = 1.25;
+
   /** The time constant of the rate's moving average, in target delays. */
   private static final double RATE_SMOOTHING = 0.3;
 
@@ -53,6 +62,7 @@ public final class LaneWindow {
 
   private final Parameters parameters;
   private final List<LaneWindow> allWindows;
+  private final double baseTargetMs;
   private final double initialWeight;
   private final int minBatchLimit;
 
@@ -60,6 +70,10 @@ public final class LaneWindow {
   private final NavigableMap<Long, Flight> flights = new TreeMap<>();
 
   private double weight;
+
+  /** The window when a batch was last on time. */
+  private double timelyWeight;
+
   private double targetDelayMs;
   private double orderedWeightPerMs;
   private long congestedUntilMs = Long.MIN_VALUE;
@@ -94,7 +108,10 @@ public final class LaneWindow {
     // With few lanes, each has to carry more from its first batch on.
     this.minBatchLimit = MIN_BATCH_LIMIT * (laneCount < MIN_INITIAL_SHARE_COUNT ? 2 : 1);
     this.weight = initialWeight;
-    this.targetDelayMs = parameters.resendTimeoutMs();
+    this.timelyWeight = initialWeight;
+    this.baseTargetMs =
+        Math.min(parameters.resendTimeoutMs(), TARGET_TIMEOUTS * parameters.blockTimeoutMs());
+    this.targetDelayMs = baseTargetMs;
   }
 
   /** Returns the windows of one epoch's lanes, which share the cluster's capacity. */
@@ -202,21 +219,26 @@ public final class LaneWindow {
 
   private void onTimelyBatch(long elapsedMs) {
     plateau = null;
-    stallEndMs = Long.MIN_VALUE;
-    targetDelayMs =
-        Math.clamp(RAISED_TARGET_FACTOR * delayMs, parameters.resendTimeoutMs(), targetDelayMs);
-    weight = Math.max(weight, computeTargetWeight());
+    if (stallEndMs != Long.MIN_VALUE) {
+      // The late batches were probably a fault's. If they were not, the window halves each time.
+      weight = Math.max(weight, timelyWeight / 2);
+      overloadedUntilMs = Long.MIN_VALUE;
+      stallEndMs = Long.MIN_VALUE;
+    }
+    targetDelayMs = Math.clamp(RAISED_TARGET_FACTOR * delayMs, baseTargetMs, targetDelayMs);
+    double growth = overloadedUntilMs == Long.MIN_VALUE ? MIN_GROWTH : 1;
+    weight = Math.max(weight, computeWeight(Math.max(targetDelayMs, growth * delayMs)));
     if (delayMs < UNLOADED_FACTOR * targetDelayMs && !isOverloaded(orderedMs)) {
       double factor = Math.pow(targetDelayMs / delayMs, (double) elapsedMs / delayMs);
       weight = Math.max(weight, Math.min(weight * factor, initialWeight));
     }
+    timelyWeight = weight;
   }
 
   /**
-   * The first target, the resend timeout, covers the slowest quorum of the declared network. Slow
-   * disks or lost packets can exceed it without any queue. That shows as a delay that stays the
-   * same while the reduced windows cost a quarter of the throughput, and the target then rises
-   * above it.
+   * The first target covers the slowest quorum of the declared network. Slow disks or lost packets
+   * can exceed it without any queue. That shows as a delay that stays the same while the reduced
+   * windows cost a quarter of the throughput, and the target then rises above it.
    */
   private void onLateBatch(Flight flight) {
     if (plateau != null && flight.backlogWeight() > MIN_WEIGHT) {
@@ -245,16 +267,16 @@ public final class LaneWindow {
 
   private void reduceWindow(long nowMs) {
     overloadedUntilMs = nowMs + (long) (OVERLOAD_TARGETS * targetDelayMs);
-    weight = Math.min(weight, Math.max(MIN_WEIGHT, DRAIN_FACTOR * computeTargetWeight()));
+    weight = Math.min(weight, Math.max(MIN_WEIGHT, computeWeight(DRAIN_FACTOR * targetDelayMs)));
     if (!flights.isEmpty()) {
       updateCongestion(flights.lastEntry().getValue().backlogWeight(), nowMs);
     }
   }
 
   /** No lane is held below the mean of all lanes, so lanes with one bottleneck converge. */
-  private double computeTargetWeight() {
+  private double computeWeight(double flightMs) {
     return Math.min(
-        targetDelayMs * Math.max(orderedWeightPerMs, computeMeanWeightPerMs()),
+        flightMs * Math.max(orderedWeightPerMs, computeMeanWeightPerMs()),
         parameters.laneWindowBytes());
   }
 

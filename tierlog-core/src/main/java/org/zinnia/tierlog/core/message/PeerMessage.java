@@ -306,12 +306,12 @@ public sealed interface PeerMessage extends Encodable {
   }
 
   /**
-   * The lane leader drops the stream's bundles until it gets the one at {@code sequence}.
+   * The lane leader has dropped a bundle, and expects the stream's one at {@code sequence}.
    *
-   * @param retryAfterMs how long to wait because the leader has no room, or 0 if it has only seen a
-   *     gap
+   * @param isDuplicate whether it had the bundle already; otherwise it has seen a gap or has no
+   *     room
    */
-  record BundleRefusal(EngineId engine, StreamId stream, long sequence, int retryAfterMs)
+  record BundleRefusal(EngineId engine, StreamId stream, long sequence, boolean isDuplicate)
       implements Scoped {}
 
   /**

@@ -123,7 +123,7 @@ public final class PeerMessageCodec {
               .write(m.engine())
               .write(m.stream())
               .writeLong(m.sequence())
-              .writeInt(m.retryAfterMs());
+              .writeBoolean(m.isDuplicate());
       case ReplyRequest m -> out.writeByte(REPLY_REQUEST).writeLong(m.height());
       case ReplyDelivery m ->
           out.writeByte(REPLY_DELIVERY).writeLong(m.height()).writeFixedBytes(m.signature());
@@ -169,7 +169,8 @@ public final class PeerMessageCodec {
       case BUNDLE_FORWARD ->
           new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));
       case BUNDLE_REFUSAL ->
-          new BundleRefusal(EngineId.decode(in), StreamId.decode(in), in.readLong(), in.readInt());
+          new BundleRefusal(
+              EngineId.decode(in), StreamId.decode(in), in.readLong(), in.readBoolean());
       case REPLY_REQUEST -> new ReplyRequest(in.readLong());
       case REPLY_DELIVERY ->
           new ReplyDelivery(in.readLong(), in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));

@@ -24,7 +24,7 @@ class BundleQueueTest {
 
     assertThat((long) admittedCount * LARGE_BYTES).isLessThanOrEqualTo(Limits.MAX_BATCH_BYTES);
     assertThat(offerBundle(other)).isTrue();
-    assertThat(queue.take(2L * LARGE_BYTES)).contains(other);
+    assertThat(takeBundles(2L * LARGE_BYTES)).contains(other);
   }
 
   @Test
@@ -33,7 +33,7 @@ class BundleQueueTest {
     fillQueue(1, 4 * LARGE_BYTES);
 
     Map<Integer, Integer> bytesByMember =
-        queue.take(3 << 20).stream()
+        takeBundles(3 << 20).stream()
             .collect(
                 Collectors.groupingBy(
                     bundle -> bundle.getHeader().stream().member(),
@@ -44,13 +44,36 @@ class BundleQueueTest {
   }
 
   @Test
+  void aMemberWithinItsShareGoesBeforeBackloggedOnes() {
+    for (int member = 0; member < 3; member++) {
+      offerBundle(createBundle(member, 0, 0, LARGE_BYTES));
+      offerBundle(createBundle(member, 0, 1, LARGE_BYTES));
+    }
+    takeBundles(3L * LARGE_BYTES + 4096);
+    VerifiedBundle quiet = createBundle(3, 0, 0, LARGE_BYTES);
+    offerBundle(quiet);
+
+    assertThat(takeBundles(1)).containsExactly(quiet);
+  }
+
+  @Test
+  void aRedundantBundleIsDroppedAndUsesNoRoomInTheBatch() {
+    VerifiedBundle second = createBundle(0, 0, 1, LARGE_BYTES);
+    offerBundle(createBundle(0, 0, 0, LARGE_BYTES));
+    offerBundle(second);
+
+    assertThat(queue.take(1, header -> header.firstSequence() == 0)).containsExactly(second);
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
   void aMembersStreamsTakeTurnsAndEachIsServedBySequence() {
     VerifiedBundle first = createBundle(0, 0, 0, 1);
     VerifiedBundle second = createBundle(0, 0, 1, 1);
     VerifiedBundle otherStream = createBundle(0, 1, 0, 1);
     List.of(second, first, otherStream).forEach(this::offerBundle);
 
-    assertThat(queue.take(Limits.MAX_BATCH_BYTES)).containsExactly(first, otherStream, second);
+    assertThat(takeBundles(Limits.MAX_BATCH_BYTES)).containsExactly(first, otherStream, second);
   }
 
   @Test
@@ -69,7 +92,7 @@ class BundleQueueTest {
     int admittedCount = fillQueue(0, LARGE_BYTES);
 
     assertThat(offerBundle(createBundle(0, 0, 0, LARGE_BYTES))).isTrue();
-    assertThat(queue.take(Long.MAX_VALUE)).hasSize(admittedCount);
+    assertThat(takeBundles(Long.MAX_VALUE)).hasSize(admittedCount);
     assertThat(queue.isEmpty()).isTrue();
   }
 
@@ -80,8 +103,8 @@ class BundleQueueTest {
     offerBundle(first);
     offerBundle(second);
 
-    assertThat(queue.take(2L * first.getByteCount() - 1)).containsExactly(first);
-    assertThat(queue.take(1)).containsExactly(second);
+    assertThat(takeBundles(2L * first.getByteCount() - 1)).containsExactly(first);
+    assertThat(takeBundles(1)).containsExactly(second);
   }
 
   /** Offers the member's bundles until one is refused, and returns how many were admitted. */
@@ -95,6 +118,10 @@ class BundleQueueTest {
 
   private VerifiedBundle createBundle(int member, int stream, long sequence, int instructionBytes) {
     return cluster.createBundle(new StreamId(member, stream), sequence, 1, instructionBytes);
+  }
+
+  private List<VerifiedBundle> takeBundles(long maxByteCount) {
+    return queue.take(maxByteCount, _ -> false);
   }
 
   private boolean offerBundle(VerifiedBundle bundle) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -16,12 +17,23 @@ class VoteWindowTest {
   private long nowMs;
 
   @Test
-  void theWindowDoublesWithFastCertificatesAndHalvesWithSlowOnes() {
-    long initialByteCount = startView(View.FIRST);
+  void theWindowDoublesWithFastCertificatesAndShrinksInProportionToSlowOnes() {
+    startView(View.FIRST);
+    long initialByteCount = certifyFullWindow(TIMEOUT_MS / 10);
 
     assertThat(certifyFullWindow(TIMEOUT_MS / 2)).isEqualTo(2 * initialByteCount);
-    assertThat(certifyFullWindow(TIMEOUT_MS * 2 / 3)).isEqualTo(2 * initialByteCount);
-    assertThat(certifyFullWindow(TIMEOUT_MS)).isEqualTo(initialByteCount);
+    assertThat(certifyFullWindow(TIMEOUT_MS)).isEqualTo(2 * initialByteCount);
+    assertThat(certifyFullWindow(TIMEOUT_MS)).isCloseTo(initialByteCount, withinPercentage(1));
+  }
+
+  @Test
+  void theWindowIsSpreadOverTheIntervalsOfACertificateDelay() {
+    startView(View.FIRST);
+    int intervalCount = TIMEOUT_MS / 2 / PARAMETERS.laneIntervalMs();
+    long byteCount = certifyFullWindow(TIMEOUT_MS / 2);
+
+    assertThat(window.getRoom())
+        .isBetween(byteCount / intervalCount, 2 * byteCount / intervalCount);
   }
 
   @Test
@@ -38,11 +50,15 @@ class VoteWindowTest {
     return window.getRoom();
   }
 
+  /** Proposes until the window is full, certifies all of that, and returns its size. */
   private long certifyFullWindow(int delayMs) {
-    window.onProposed(++height, window.getRoom(), nowMs);
-    assertThat(window.getRoom()).isZero();
+    long byteCount = 0;
+    while (window.getRoom() > 0) {
+      byteCount += window.getRoom();
+      window.onProposed(++height, window.getRoom(), nowMs);
+    }
     nowMs += delayMs;
     window.update(View.FIRST, new Rank(View.FIRST, height), nowMs);
-    return window.getRoom();
+    return byteCount;
   }
 }
