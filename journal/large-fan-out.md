@@ -48,7 +48,7 @@ its warm-up run had not started, and collapsed. The next, at 120,000/s on that c
 ## Hubs
 
 `5bbd660` builds the step that the previous section names, which lets the block interval return to 100 ms. In the
-simulator, a leader of 105 members exchanges 38 messages for each block instead of over 400.
+simulator, a leader of 105 members exchanges 38 messages for each block, where direct routes need four for each member.
 
 | Option | Why not |
 |---|---|

@@ -30,6 +30,8 @@ public record LoadScenario(
     /** The same members withhold data. */
     WITHHOLD_THIRD,
     /** The members of whole committees equivocate, so that their lanes are suspended. */
-    EQUIVOCATE_PACKED
+    EQUIVOCATE_PACKED,
+    /** The epoch ends, so that all committees are reshuffled. */
+    END_EPOCH
   }
 }

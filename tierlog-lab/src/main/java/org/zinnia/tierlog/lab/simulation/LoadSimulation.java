@@ -101,6 +101,9 @@ public final class LoadSimulation {
     ClusterSpec spec =
         ClusterSpec.create(scenario.memberCount(), scenario.committeeCount(), scenario.network())
             .withLeaderRegion();
+    if (scenario.fault() == LoadScenario.Fault.END_EPOCH) {
+      spec = spec.withEpochDurationMs(Machine.START_UNIX_TIME_MS + START_MS + WARM_UP_MS);
+    }
     this.scenario = scenario;
     this.seed = seed;
     this.liars = new SimulatedLiars(createLiarPlan(scenario.fault()), spec, seed);
@@ -175,7 +178,7 @@ public final class LoadSimulation {
           case KILL_LANE_LEADERS -> status.laneLeaders();
           case KILL_THIRD, SILENCE_THIRD ->
               LiarPlan.placeMembers(LiarPlan.Placement.EVEN, cluster.getLatestEpoch(), random);
-          case NONE, WITHHOLD_THIRD, EQUIVOCATE_PACKED -> List.of();
+          case NONE, WITHHOLD_THIRD, EQUIVOCATE_PACKED, END_EPOCH -> List.of();
         };
     liars.setLying(true);
     cluster.reportMilestone(scenario.fault() + " " + victims);

@@ -16,7 +16,7 @@ import org.zinnia.tierlog.storage.SegmentStore;
  * state, such as killing a stopped process, has no effect, so faults may overlap freely.
  */
 public final class Machine {
-  private static final long START_UNIX_TIME_MS = 1_800_000_000_000L;
+  public static final long START_UNIX_TIME_MS = 1_800_000_000_000L;
 
   private final Cluster cluster;
   private final int index;
