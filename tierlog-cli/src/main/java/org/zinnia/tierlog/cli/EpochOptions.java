@@ -32,7 +32,7 @@ final class EpochOptions {
     bootstrapEpochs(epochs);
     if (!BoundaryFetcher.fetchLatest(epochs)) {
       throw new IOException(
-          "no replica answers; if all have moved since the genesis, pass --bootstrap");
+          "no replica answers: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap");
     }
     return epochs.getLatestEpoch();
   }

@@ -32,6 +32,7 @@ final class GenesisOptions {
               + kind.name().toLowerCase(Locale.ROOT)
               + " key file");
     }
+    LabDirectory.checkLab(labDirectory);
     return kind.resolveFile(LabDirectory.resolveReplica(labDirectory, member).getKeyDirectory());
   }
 

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.Submission;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -116,7 +117,8 @@ final class SubmitCommand implements Callable<Integer> {
         stream == null || retryToken == null,
         "--retry names the stream, so --stream is not allowed");
     RetryToken firstToken = retryToken == null ? null : RetryToken.parse(retryToken);
-    List<Bytes> instructions = files.isEmpty() ? List.of(createTransfer()) : readInstructions();
+    Transfer transfer = files.isEmpty() ? createTransfer() : null;
+    List<Bytes> instructions = transfer == null ? readInstructions() : List.of(transfer.toBytes());
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
     try (StreamLock lock = lockStream(firstToken);
         ClientContext context = clientOptions.createContext()) {
@@ -126,6 +128,11 @@ final class SubmitCommand implements Callable<Integer> {
       Checks.checkArgument(
           Files.isWritable(receiptDirectory), "--receipts %s is not writable", receiptDirectory);
       TierlogClient client = builder.setMaxBufferedBytes(2 * MAX_TOTAL_BYTES).connect().get();
+      // A retry must find its instruction, even if the replicas asked so far lag behind it.
+      if (transfer != null && firstToken == null) {
+        List.of(transfer.payer(), transfer.payee())
+            .forEach(context.getEpochs().getLatestEpoch().getConfiguration()::checkAccount);
+      }
       List<Submission> submissions = submitAll(client, instructions, firstToken);
       String printedToken = submissions.getFirst().retryToken().toString();
       output.printProgress(
@@ -153,12 +160,14 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private List<Integer> listCandidateStreams(@Nullable RetryToken firstToken) {
-    if (firstToken != null) {
-      return List.of(firstToken.id().stream());
-    }
-    if (stream != null) {
-      Checks.checkRange("--stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
-      return List.of(stream);
+    Integer chosenStream = firstToken == null ? stream : Integer.valueOf(firstToken.id().stream());
+    if (chosenStream != null) {
+      Checks.checkRange("--stream", chosenStream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
+      Checks.checkArgument(
+          !StreamSet.isGatewayStream(chosenStream),
+          "stream %d is reserved for a gateway, which another writer would stop",
+          chosenStream);
+      return List.of(chosenStream);
     }
     // A random order spreads the runs of hosts that share no lock file.
     List<Integer> streams =
@@ -169,7 +178,7 @@ final class SubmitCommand implements Callable<Integer> {
     return streams;
   }
 
-  private Bytes createTransfer() throws IOException {
+  private Transfer createTransfer() throws IOException {
     if (payer == null || payee == null || amount == null) {
       throw new IllegalArgumentException(
           "expected --from, --to and --amount, or instruction files");
@@ -178,8 +187,13 @@ final class SubmitCommand implements Callable<Integer> {
         attachmentFile == null ? Bytes.EMPTY : InstructionFiles.readFile(attachmentFile);
     Checks.checkRange(
         "--attachment size in bytes", attachment.getLength(), 0, Transfer.MAX_ATTACHMENT_BYTES);
-    return new Transfer(AccountId.parse(payer), AccountId.parse(payee), amount, attachment)
-        .toBytes();
+    AccountId payerAccount = AccountId.parse(payer);
+    Checks.checkArgument(
+        payerAccount.member() == clientOptions.member,
+        "--from is %s, expected an account of --member %d",
+        payer,
+        clientOptions.member);
+    return new Transfer(payerAccount, AccountId.parse(payee), amount, attachment);
   }
 
   private List<Bytes> readInstructions() throws IOException {

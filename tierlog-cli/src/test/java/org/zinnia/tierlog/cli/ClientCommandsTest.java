@@ -173,6 +173,14 @@ class ClientCommandsTest {
   void wrongUsageExitsWith2AndNamesTheCause() {
     assertExit(submit("--from 0:0 --amount 5"), 2, "expected --from, --to and --amount");
     assertExit(submit("--from 0:0 --to 1:0 --amount 0"), 2, "amount is 0");
+    assertExit(submit("--from 1:0 --to 2:0 --amount 5"), 2, "expected an account of --member 0");
+    assertExit(submit("--from 0:0 --to 1:1 --amount 5"), 2, "account 1:1 does not exist");
+    assertExit(submit("--from 0:0 --to 77:0 --amount 5"), 2, "member of account 77:0 is 77");
+    assertExit(submit("--stream 256 @a"), 2, "reserved for a gateway");
+    assertExit(submit("--retry 0:511:0:0000000000000001 @a"), 2, "reserved for a gateway");
+    assertExit(execute("submit --lab @missing --member 0 @a"), 2, "is not a lab");
+    assertExit(execute("read --genesis @genesis.json --member 0 --key @."), 2, "is a directory");
+    assertThat(read("--json").parseJson().get("entries")).isEmpty();
     assertExit(submit("--amount 5 @a"), 2, "not both");
     assertExit(submit(TRANSFER + " --retry 0:7:0"), 2, "expected member:stream:sequence:writer");
     assertExit(submit("--lock-file @missing/lock @a"), 2, "is not writable");

@@ -81,6 +81,7 @@ class FoundingCommandsTest {
           --name e/1 --peer-address e:1 --client-address e:2 | invalid name or region
           --name e --peer-address http://e:1 --client-address e:2 | invalid host
           --name e --peer-address e:1 --client-address e:1 | both its peer and its client address
+          --name e --peer-address 0.0.0.0:1 --client-address e:2 | wildcard address 0.0.0.0:1
           --rotate replica | need --from
           --from DIRECTORY/a --opening-balance 5 | cannot change with --from
           """)

@@ -50,7 +50,9 @@ class GovernanceCommandsTest {
     Signer removedKey = cluster.readClientKey(1);
 
     cluster.generateKeys(4);
-    assertThatThrownBy(() -> cluster.startReplica(4)).hasMessage("member is 4, expected 0 to 3");
+    assertThatThrownBy(() -> cluster.startReplica(4))
+        .hasMessage(
+            "configuration 0 has no member 4; a new member starts once the record that adds it is in effect");
     cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
     cluster.startReplica(4);
     cluster.waitUntilActive(4);

@@ -197,13 +197,7 @@ public final class TierlogClient implements AutoCloseable {
     return runForMember(
         account.member(),
         () -> {
-          int accountCount = cluster.getConfiguration().getMember(account.member()).accountCount();
-          Checks.checkArgument(
-              account.index() < accountCount,
-              "account %s does not exist: member %d has %d accounts",
-              account,
-              account.member(),
-              accountCount);
+          cluster.getConfiguration().checkAccount(account);
           return reader.getBalance(account);
         });
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.nio.file.FileSystemException;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,9 @@ public final class ReplicaProcess {
       logger.log(Level.ERROR, "cannot start: " + e.getMessage());
       return EXIT_INVALID_INPUT;
     } catch (IOException | UncheckedIOException e) {
-      logger.log(Level.ERROR, "cannot start: " + e);
+      // The message of a FileSystemException is only a path: its class names the cause.
+      Object cause = e instanceof FileSystemException ? e : e.getMessage();
+      logger.log(Level.ERROR, "cannot start: " + cause);
       return EXIT_FAILED;
     }
     Thread shutdownHook = new Thread(() -> stopServer(server), "shutdown");

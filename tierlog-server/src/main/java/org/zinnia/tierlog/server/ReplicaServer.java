@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ArchiveConfig;
+import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
@@ -83,19 +84,15 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto());
     ReplicaEndpoints endpoints;
     try {
+      // A new store is bound to the member id, so a wrong id or key must fail before it is created.
+      if (DataDirectory.isEmpty(config.dataDirectory())) {
+        fetchIdentity(config, epochs, keyring);
+      }
       TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
       SegmentStore store = addResource(openStore(disk, firstEpoch, config.member()));
       epochs.addVerifiedBoundaries(store.getBoundaries());
-      Address bootstrap = config.bootstrapAddress();
-      if (bootstrap != null && !BoundaryFetcher.fetchBoundaries(epochs, bootstrap)) {
-        LOGGER.log(
-            Level.WARNING, "no replica of this cluster answers on bootstrap_address " + bootstrap);
-      }
-      // The disk of a new member, or a replaced one, lacks the record that names its keys.
-      BoundaryFetcher.fetchUntil(
-          epochs, known -> known.isRemoved(self) || keyring.findCredentials(known).isPresent());
+      TlsIdentity identity = fetchIdentity(config, epochs, keyring);
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
-      TlsIdentity identity = keyring.loadCredentials(configuration).tls();
       TransportSettings settings =
           TransportSettings.derive(
               configuration.parameters().roundTripMs(), Runtime.getRuntime().maxMemory());
@@ -236,6 +233,21 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private synchronized <T extends AutoCloseable> T addResource(T resource) {
     resources.push(resource);
     return resource;
+  }
+
+  /** Extends {@code epochs} until its latest configuration lists the replica's keys. */
+  private static TlsIdentity fetchIdentity(
+      ReplicaConfig config, EpochChain epochs, ReplicaKeyring keyring) throws IOException {
+    Address bootstrap = config.bootstrapAddress();
+    if (bootstrap != null && !BoundaryFetcher.fetchBoundaries(epochs, bootstrap)) {
+      LOGGER.log(
+          Level.WARNING, "no replica of this cluster answers on bootstrap_address " + bootstrap);
+    }
+    // The disk of a new member, or a replaced one, lacks the record that names its keys.
+    BoundaryFetcher.fetchUntil(
+        epochs,
+        known -> known.isRemoved(config.member()) || keyring.findCredentials(known).isPresent());
+    return keyring.loadCredentials(epochs.getLatestEpoch().getConfiguration()).tls();
   }
 
   private static SegmentStore openStore(Disk disk, Epoch epoch, int member) {

@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.MemoryDisk;
@@ -136,6 +137,17 @@ class ReplicaServerTest {
         .isInstanceOf(ReplicaFailureException.class);
     servers.remove(0).close();
     commitInstruction(1, 1);
+  }
+
+  @Test
+  void createsNoStoreForTheKeysOfAnotherMember(@TempDir Path dataDirectory) {
+    ReplicaConfig own = cluster.getConfig(0);
+    ReplicaConfig config =
+        new ReplicaConfig(1, own.genesisFile(), own.keyDirectory(), dataDirectory);
+
+    assertThatThrownBy(() -> ReplicaServer.start(config, ServerHooks.NONE))
+        .hasMessageContaining("does not match the member's public key");
+    assertThat(dataDirectory).isEmptyDirectory();
   }
 
   @Test

@@ -32,6 +32,12 @@ public record StreamSet(int member, int firstStream, int streamCount, int window
         WINDOW);
   }
 
+  /** Returns whether {@code stream} belongs to some instance. */
+  public static boolean isGatewayStream(int stream) {
+    return stream >= FIRST_GATEWAY_STREAM
+        && stream < FIRST_GATEWAY_STREAM + INSTANCE_COUNT * STREAMS_PER_INSTANCE;
+  }
+
   List<Integer> getStreams() {
     return IntStream.range(firstStream, firstStream + streamCount).boxed().toList();
   }

@@ -39,13 +39,17 @@ public final class LabDirectory {
     return new LabDirectory(root, readSettings(root), GenesisFile.read(root.resolve(GENESIS_FILE)));
   }
 
-  /** Reads the settings alone, for a process that does not need a second copy of the genesis. */
-  public static LabSettings readSettings(Path root) throws IOException {
+  public static void checkLab(Path root) {
     Checks.checkArgument(
         isLab(root),
         "%s is not a lab: it has no %s; create one with 'tierlog lab up'",
         root,
         SETTINGS_FILE);
+  }
+
+  /** Reads the settings alone, for a process that does not need a second copy of the genesis. */
+  public static LabSettings readSettings(Path root) throws IOException {
+    checkLab(root);
     return Json.readFile(root.resolve(SETTINGS_FILE), LabSettings.class);
   }
 

@@ -12,6 +12,7 @@ import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.json.JsonMapper;
@@ -81,6 +82,11 @@ public final class Json {
   private static String describeCause(JacksonException exception) {
     if (exception instanceof UnrecognizedPropertyException unknown) {
       return "unknown field, expected one of " + unknown.getKnownPropertyIds();
+    }
+    if (exception instanceof MismatchedInputException mismatch
+        && mismatch.getTargetType() != null
+        && mismatch.getTargetType().isArray()) {
+      return "expected a JSON list";
     }
     return exception.getCause() instanceof IllegalArgumentException invalid
         ? Objects.toString(invalid.getMessage())

@@ -42,6 +42,7 @@ class FaultScheduleTest {
           [{"at_s": 1, "action": null, "selector": "all"}] | field [0].action
           [{"at_s": 1, "action": "crash", "selector": "all", "duration": 3}] | unknown field
           [null] | the fault is null
+          {"at_s": 1, "action": "crash", "selector": "all"} | expected a JSON list
           """)
   void namesTheCauseOfAnError(String text, String expected) {
     assertThatThrownBy(() -> readSchedule(text))

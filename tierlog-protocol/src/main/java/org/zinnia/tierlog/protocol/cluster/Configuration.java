@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.governance.MemberChange;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
@@ -104,6 +105,19 @@ public record Configuration(
   public void checkActive(int id) {
     Checks.checkRange("member", id, 0, memberships.size() - 1);
     Checks.checkArgument(isActive(id), "member %d has been removed", id);
+  }
+
+  /** Rejects an account that no current or removed member has. */
+  public void checkAccount(AccountId account) {
+    Checks.checkRange(
+        "the member of account " + account, account.member(), 0, memberships.size() - 1);
+    int accountCount = getMember(account.member()).accountCount();
+    Checks.checkArgument(
+        account.index() < accountCount,
+        "account %s does not exist: member %d has %d accounts",
+        account,
+        account.member(),
+        accountCount);
   }
 
   /** Returns whether {@code id}, which may be any integer, names a current member. */

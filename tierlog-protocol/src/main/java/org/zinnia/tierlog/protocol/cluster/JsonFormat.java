@@ -77,9 +77,11 @@ public record JsonFormat<T>(String label, Class<T> type, int version, long maxFi
       return line + error.getOriginalMessage();
     }
     String path =
-        error.getPath().stream()
-            .map(step -> step.getIndex() < 0 ? step.getPropertyName() : "" + step.getIndex())
-            .collect(Collectors.joining("/", "/", ": "));
+        error.getPath().isEmpty()
+            ? ""
+            : error.getPath().stream()
+                .map(step -> step.getIndex() < 0 ? step.getPropertyName() : "" + step.getIndex())
+                .collect(Collectors.joining("/", "/", ": "));
     if (error instanceof UnrecognizedPropertyException) {
       return path + "unknown key";
     }

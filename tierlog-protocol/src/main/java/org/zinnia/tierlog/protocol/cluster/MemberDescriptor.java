@@ -20,6 +20,7 @@ public record MemberDescriptor(Member member, Bytes signature) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,253}");
+  private static final List<String> WILDCARD_HOSTS = List.of("0.0.0.0", "::", "[::]");
 
   public MemberDescriptor {
     for (String name : List.of(member.name(), member.region())) {
@@ -32,6 +33,11 @@ public record MemberDescriptor(Member member, Bytes signature) {
           HOST.matcher(address.host()).matches(),
           "an address of member %s has an invalid host, expected a DNS name or an IP address",
           member.name());
+      Checks.checkArgument(
+          !WILDCARD_HOSTS.contains(address.host()),
+          "member %s has the wildcard address %s, expected one that other members can connect to",
+          member.name(),
+          address);
     }
     Checks.checkArgument(
         !member.peerAddress().equals(member.clientAddress()),

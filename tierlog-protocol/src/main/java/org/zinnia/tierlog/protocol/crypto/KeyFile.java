@@ -75,6 +75,11 @@ public final class KeyFile {
    * @throws IllegalArgumentException if other users can access the file, or it holds no such key
    */
   public static Bytes read(Path file, Kind kind) throws IOException {
+    Checks.checkArgument(
+        !Files.isDirectory(file),
+        "key file %s is a directory, expected a file such as %s",
+        file,
+        kind.resolveFile(file));
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
     Checks.checkArgument(
         OWNER_PERMISSIONS.containsAll(permissions),

@@ -1,6 +1,10 @@
 package org.zinnia.tierlog.server.config;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -8,6 +12,15 @@ import org.zinnia.tierlog.storage.SegmentStore;
 /** Creates the data directory of a replica that has never signed anything. */
 public final class DataDirectory {
   private DataDirectory() {}
+
+  /** Returns whether {@code dataDirectory} is missing or has no entries. */
+  public static boolean isEmpty(Path dataDirectory) throws IOException {
+    try (Stream<Path> entries = Files.list(dataDirectory)) {
+      return entries.findAny().isEmpty();
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+  }
 
   /**
    * Formats a missing or empty directory, so that the replica may vote from the genesis on. Never

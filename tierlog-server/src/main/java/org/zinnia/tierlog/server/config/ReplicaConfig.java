@@ -190,11 +190,24 @@ public record ReplicaConfig(
     for (String key : table.propertyNames()) {
       Checks.checkArgument(KEYS.contains(key), "unknown key %s, expected one of %s", key, KEYS);
     }
+    int member = getInteger(table, MEMBER);
+    Path genesisFile = getPath(table, GENESIS_FILE, file);
+    Path keyDirectory = getPath(table, KEY_DIRECTORY, file);
+    Path dataDirectory = getPath(table, DATA_DIRECTORY, file);
+    // A key rotation deletes the one, and the replacement of a disk the other.
+    Checks.checkArgument(
+        !dataDirectory.normalize().startsWith(keyDirectory.normalize())
+            && !keyDirectory.normalize().startsWith(dataDirectory.normalize()),
+        "%s %s and %s %s overlap, expected separate directories",
+        DATA_DIRECTORY,
+        dataDirectory,
+        KEY_DIRECTORY,
+        keyDirectory);
     return new ReplicaConfig(
-        getInteger(table, MEMBER),
-        file.resolveSibling(getString(table, GENESIS_FILE)),
-        file.resolveSibling(getString(table, KEY_DIRECTORY)),
-        file.resolveSibling(getString(table, DATA_DIRECTORY)),
+        member,
+        genesisFile,
+        keyDirectory,
+        dataDirectory,
         findValue(table, PEER_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, CLIENT_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, MONITORING_LISTEN_ADDRESS, Address::parse).orElse(null),
@@ -209,10 +222,20 @@ public record ReplicaConfig(
       return null;
     }
     return new ArchiveConfig(
-        file.resolveSibling(getString(table, ArchiveConfig.DIRECTORY_KEY)),
+        getPath(table, ArchiveConfig.DIRECTORY_KEY, file),
         hasCount
             ? getInteger(table, ArchiveConfig.LOCAL_SEGMENTS_KEY)
             : ArchiveConfig.DEFAULT_LOCAL_SEGMENTS);
+  }
+
+  private static Path getPath(JsonNode table, String key, Path file) {
+    String text = getString(table, key);
+    Checks.checkArgument(
+        !text.startsWith("~"),
+        "%s is \"%s\", but ~ is not expanded; write the full path",
+        key,
+        text);
+    return file.resolveSibling(text);
   }
 
   private static int getInteger(JsonNode table, String key) {

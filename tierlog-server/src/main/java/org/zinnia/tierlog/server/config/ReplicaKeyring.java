@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.tierlog.core.Keyring;
 import org.zinnia.tierlog.core.ReplicaKeys;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -75,6 +76,11 @@ public final class ReplicaKeyring implements Keyring {
    */
   public synchronized ReplicaCredentials loadCredentials(Configuration configuration)
       throws IOException {
+    Checks.checkArgument(
+        member < configuration.memberships().size(),
+        "configuration %d has no member %d; a new member starts once the record that adds it is in effect",
+        configuration.number(),
+        member);
     configuration.checkActive(member);
     Member description = configuration.getMember(member);
     ReplicaCredentials credentials = loaded.get(description.listReplicaKeys());

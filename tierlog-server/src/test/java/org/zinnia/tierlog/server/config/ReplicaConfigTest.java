@@ -60,8 +60,8 @@ class ReplicaConfigTest {
         new ReplicaConfig(
             7,
             unusual,
-            unusual,
-            unusual,
+            unusual.resolve("keys"),
+            unusual.resolve("data"),
             new Address("0.0.0.0", 7000),
             new Address("node7", 7001),
             new Address("127.0.0.1", 7002),
@@ -83,6 +83,9 @@ class ReplicaConfigTest {
           member = 2 | member = "2" | member is "2", expected an integer
           member = 2 | member = -1 | member is -1, expected 0 to 999
           member = 2 | member = | line 1
+          /var/lib/tierlog | keys/data | overlap, expected separate directories
+          /var/lib/tierlog | . | overlap, expected separate directories
+          /var/lib/tierlog | ~/data | data_directory is "~/data", but ~ is not expanded
           "keys" | 5 | key_directory is 5, expected a non-empty string
           member = 2 | 'member = 2\npeer_listen_address = "x"' | peer_listen_address: address is "x"
           member = 2 | 'member = 2\nlog_format = "xml"' | log_format: "xml" is unknown
