@@ -59,7 +59,9 @@ final class RuleBreaker extends Behavior {
         switch (message) {
           case PeerMessage.BatchDelivery batch when batch.viewCertificate() != null ->
               createUnanchoredBatch(batch.proposal());
-          case PeerMessage.Agreement(EngineMessage.Propose propose) -> createInvalidBlock(propose);
+          case PeerMessage.Agreement(EngineMessage.Propose propose)
+              when propose.getEngine().isTopLayer() ->
+              createInvalidBlock(propose);
           default -> null;
         };
     if (replacement == null) {

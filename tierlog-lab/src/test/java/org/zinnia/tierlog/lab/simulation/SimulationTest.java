@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.lab.liar.Lie;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.server.ServerHooks;
 
 class SimulationTest {
@@ -32,6 +34,25 @@ class SimulationTest {
             .runScenario();
 
     assertThat(result.failure()).isNull();
+  }
+
+  /** Most members get only the header of a large batch, as a proposal without a body. */
+  @Test
+  void aRuleBreakingLeaderProposesLargeBatches() {
+    ClusterSpec spec = ClusterSpec.create(13, 1, NetworkProfile.LOCAL);
+    LiarPlan liars = new LiarPlan(List.of(Lie.BREAK_RULES), LiarPlan.Placement.EVEN);
+    Scenario scenario =
+        new Scenario(
+            2, spec, 1, 500, 96 << 10, List.of(FaultKind.SLOW_EXECUTION), 2000, 1000, false, liars);
+
+    assertThat(new Simulation(scenario, null).runScenario().failure()).isNull();
+  }
+
+  @Test
+  void theRecoveryBoundDoesNotGrowWithTheMembership() {
+    ClusterSpec spec = ClusterSpec.create(300, 12, Scenario.CONTINENTAL);
+
+    assertThat(ProgressResumes.getBoundMs(spec.parameters())).isEqualTo(5000);
   }
 
   @Test

@@ -12,11 +12,8 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
 public final class ProgressResumes implements Invariant {
   public static final int BOUND_MS = 5000;
 
-  /**
-   * The base timeout of the networks for which the bound is promised: round trips of up to about
-   * 160 ms.
-   */
-  private static final int MAX_PROMISED_TIMEOUT_MS = 750;
+  /** The longest round trip for which the bound is promised: 160 ms, plus 10% of jitter. */
+  private static final int MAX_PROMISED_ROUND_TRIP_MS = 176;
 
   /** A late run continues for this many bounds, which tells a slow cluster from a stuck one. */
   private static final int STUCK_TIMEOUT_FACTOR = 6;
@@ -27,10 +24,10 @@ public final class ProgressResumes implements Invariant {
     this.cluster = cluster;
   }
 
-  /** Returns {@link #BOUND_MS}, or on a slower network the same number of base timeouts. */
+  /** Returns {@link #BOUND_MS}, or on a slower network the same number of round trips. */
   public static long getBoundMs(Parameters parameters) {
     return Math.max(
-        BOUND_MS, (long) BOUND_MS * parameters.blockTimeoutMs() / MAX_PROMISED_TIMEOUT_MS);
+        BOUND_MS, (long) BOUND_MS * parameters.roundTripMs() / MAX_PROMISED_ROUND_TRIP_MS);
   }
 
   /**
