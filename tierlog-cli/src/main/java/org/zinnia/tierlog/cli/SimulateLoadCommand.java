@@ -104,6 +104,9 @@ final class SimulateLoadCommand implements Callable<Integer> {
             "fault",
             "p50 ms",
             "p99 ms",
+            "fair p99 ms",
+            "saved MB/s",
+            "over 2 s",
             "unsaved",
             "duplicate",
             "pulled",
@@ -115,6 +118,11 @@ final class SimulateLoadCommand implements Callable<Integer> {
           result.fault(),
           result.p50Ms(),
           result.p99Ms(),
+          result.fairP99Ms(),
+          formatDecimal(
+              result.savedMegabytesBySecond().stream()
+                  .collect(Collectors.averagingDouble(Double::doubleValue))),
+          formatDecimal(result.latePercent()) + "%",
           formatDecimal(result.unsavedPercent()) + "%",
           formatDecimal(result.duplicatePercent()) + "%",
           formatDecimal(result.pulledPercent()) + "%",

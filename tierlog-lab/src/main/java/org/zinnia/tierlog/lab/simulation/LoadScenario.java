@@ -32,6 +32,8 @@ public record LoadScenario(
     /** The members of whole committees equivocate, so that their lanes are suspended. */
     EQUIVOCATE_PACKED,
     /** The epoch ends, so that all committees are reshuffled. */
-    END_EPOCH
+    END_EPOCH,
+    /** {@link #KILL_THIRD} and an even split of 10 s, from whose end the run is measured. */
+    HEAL_SPLIT
   }
 }

@@ -5,10 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,6 +35,8 @@ public final class LoadSimulation {
   /** The load goes on after the measurement until all of that is saved, for this long at most. */
   private static final int MAX_DRAIN_MS = 5000;
 
+  private static final int SPLIT_MS = 10_000;
+  private static final int LATENCY_BOUND_MS = 2000;
   private static final double ZIPF_EXPONENT = 1.2;
 
   /** A machine's capacity differs from the mean by up to this fraction. */
@@ -64,11 +64,16 @@ public final class LoadSimulation {
   private final List<LoadClient> clients = new ArrayList<>();
   private final Map<Machine, Long> storedBytes = new HashMap<>();
 
-  /** By creation time: how many measured instructions are unsaved. */
-  private final NavigableMap<Long, Integer> unsavedCounts = new TreeMap<>();
-
   /** By the second of the measurement in which the instruction was created. */
   private final List<Histogram> latenciesMs;
+
+  /** By member: the measured instructions that are unsaved, by creation time. */
+  private final List<Map<Long, Integer>> unsavedCounts = new ArrayList<>();
+
+  private final List<Histogram> memberLatenciesMs = new ArrayList<>();
+
+  /** By the second of the measurement in which the instructions were saved. */
+  private final long[] savedCounts;
 
   private double instructionCredit;
 
@@ -81,6 +86,9 @@ public final class LoadSimulation {
    * What one run measured.
    *
    * @param p99BySecondMs of the instructions created in each second after the fault
+   * @param savedMegabytesBySecond in each second after the fault
+   * @param fairP99Ms of the members that offer at most an equal share of what is saved
+   * @param latePercent of the instructions, that took more than 2 s
    * @param unsavedPercent of the instructions; each has its age at the end as its latency
    * @param duplicatePercent the batch bytes that were received and not stored, of those stored
    * @param pulledPercent the batch bytes that were pulled, of those stored
@@ -91,6 +99,9 @@ public final class LoadSimulation {
       long p50Ms,
       long p99Ms,
       List<Long> p99BySecondMs,
+      List<Double> savedMegabytesBySecond,
+      long fairP99Ms,
+      double latePercent,
       double unsavedPercent,
       double duplicatePercent,
       double pulledPercent,
@@ -113,6 +124,7 @@ public final class LoadSimulation {
     this.memberRanks = new ZipfDistribution(scenario.memberCount(), ZIPF_EXPONENT);
     this.latenciesMs =
         IntStream.range(0, scenario.durationS()).mapToObj(_ -> new Histogram(3)).toList();
+    this.savedCounts = new long[scenario.durationS()];
     cluster.limitProcessors(
         () ->
             scenario.capacityMegabytesPerS()
@@ -148,7 +160,10 @@ public final class LoadSimulation {
     cluster.getMachines().forEach(Machine::startProcess);
     scheduler.runFor(START_MS);
     for (Machine machine : cluster.getMachines()) {
-      clients.add(cluster.addLoadClient(machine.getMember(), this::onSaved));
+      int member = machine.getMember();
+      clients.add(cluster.addLoadClient(member, creationMs -> onSaved(member, creationMs)));
+      unsavedCounts.add(new HashMap<>());
+      memberLatenciesMs.add(new Histogram(3));
       schedulePause(machine);
     }
     createInstructions();
@@ -166,7 +181,7 @@ public final class LoadSimulation {
             .mapToObj(i -> measured.get(i).getProcessor().getUsage().subtract(before.get(i)))
             .toList();
     long storedByteCount = measured.stream().mapToLong(m -> storedBytes.getOrDefault(m, 0L)).sum();
-    scheduler.runUntil(unsavedCounts::isEmpty, MAX_DRAIN_MS);
+    scheduler.runUntil(() -> unsavedCounts.stream().allMatch(Map::isEmpty), MAX_DRAIN_MS);
     return createResult(usages, Math.max(1, storedByteCount));
   }
 
@@ -176,7 +191,7 @@ public final class LoadSimulation {
         switch (scenario.fault()) {
           case KILL_TOP_LEADER -> List.of(status.topLayerLeader());
           case KILL_LANE_LEADERS -> status.laneLeaders();
-          case KILL_THIRD, SILENCE_THIRD ->
+          case KILL_THIRD, SILENCE_THIRD, HEAL_SPLIT ->
               LiarPlan.placeMembers(LiarPlan.Placement.EVEN, cluster.getLatestEpoch(), random);
           case NONE, WITHHOLD_THIRD, EQUIVOCATE_PACKED, END_EPOCH -> List.of();
         };
@@ -192,6 +207,21 @@ public final class LoadSimulation {
         }
       }
     }
+    if (scenario.fault() == LoadScenario.Fault.HEAL_SPLIT) {
+      runSplit();
+    }
+  }
+
+  private void runSplit() {
+    List<Machine> machines = cluster.getMachines();
+    List<Machine> first = machines.subList(0, machines.size() / 2);
+    List<Machine> second = machines.subList(first.size(), machines.size());
+    List<Runnable> healActions =
+        List.of(
+            cluster.getNetwork().blockLinks(first, second),
+            cluster.getNetwork().blockLinks(second, first));
+    scheduler.runFor(SPLIT_MS);
+    healActions.forEach(Runnable::run);
   }
 
   /** Creates the instructions of one millisecond. */
@@ -201,9 +231,10 @@ public final class LoadSimulation {
     instructionCredit +=
         rateFraction * scenario.loadMegabytesPerS() * 1000 / LoadClient.INSTRUCTION_BYTES;
     for (; instructionCredit >= 1; instructionCredit--) {
-      clients.get(memberRanks.drawRank(random)).createInstruction();
+      int member = memberRanks.drawRank(random);
+      clients.get(member).createInstruction();
       if (isMeasured(nowMs)) {
-        unsavedCounts.merge(nowMs, 1, Integer::sum);
+        unsavedCounts.get(member).merge(nowMs, 1, Integer::sum);
       }
     }
     scheduler.scheduleAfter(1, this::createInstructions);
@@ -222,14 +253,20 @@ public final class LoadSimulation {
         });
   }
 
-  private void onSaved(long creationMs) {
+  private void onSaved(int member, long creationMs) {
+    if (isMeasured(scheduler.getNowMs())) {
+      savedCounts[(int) getSecond(scheduler.getNowMs())]++;
+    }
     if (isMeasured(creationMs)) {
-      unsavedCounts.computeIfPresent(creationMs, (_, count) -> count == 1 ? null : count - 1);
-      recordLatency(creationMs, 1);
+      unsavedCounts
+          .get(member)
+          .computeIfPresent(creationMs, (_, count) -> count == 1 ? null : count - 1);
+      recordLatency(member, creationMs, 1);
     }
   }
 
-  private void recordLatency(long creationMs, int count) {
+  private void recordLatency(int member, long creationMs, int count) {
+    memberLatenciesMs.get(member).recordValueWithCount(scheduler.getNowMs() - creationMs, count);
     latenciesMs
         .get((int) getSecond(creationMs))
         .recordValueWithCount(scheduler.getNowMs() - creationMs, count);
@@ -239,12 +276,28 @@ public final class LoadSimulation {
     return getSecond(creationMs) >= 0 && getSecond(creationMs) < scenario.durationS();
   }
 
-  private static long getSecond(long timeMs) {
-    return Math.floorDiv(timeMs - START_MS - WARM_UP_MS, 1000);
+  private long getSecond(long timeMs) {
+    int outageMs = scenario.fault() == LoadScenario.Fault.HEAL_SPLIT ? SPLIT_MS : 0;
+    return Math.floorDiv(timeMs - START_MS - WARM_UP_MS - outageMs, 1000);
+  }
+
+  private long computeFairP99Ms() {
+    long shareCount = Arrays.stream(savedCounts).sum() / scenario.memberCount();
+    Histogram fair = new Histogram(3);
+    memberLatenciesMs.stream()
+        .filter(latencies -> latencies.getTotalCount() <= shareCount)
+        .forEach(fair::add);
+    return fair.getValueAtPercentile(99);
   }
 
   private Result createResult(List<Processor.Usage> usages, long storedByteCount) {
-    unsavedCounts.forEach(this::recordLatency);
+    long unsavedCount = 0;
+    for (int member = 0; member < unsavedCounts.size(); member++) {
+      for (Map.Entry<Long, Integer> unsaved : unsavedCounts.get(member).entrySet()) {
+        recordLatency(member, unsaved.getKey(), unsaved.getValue());
+        unsavedCount += unsaved.getValue();
+      }
+    }
     Histogram total = new Histogram(3);
     latenciesMs.forEach(total::add);
     long receivedBytes = usages.stream().mapToLong(Processor.Usage::receivedBatchBytes).sum();
@@ -254,7 +307,12 @@ public final class LoadSimulation {
         total.getValueAtPercentile(50),
         total.getValueAtPercentile(99),
         latenciesMs.stream().map(second -> second.getValueAtPercentile(99)).toList(),
-        100.0 * unsavedCounts.values().stream().mapToInt(n -> n).sum() / total.getTotalCount(),
+        Arrays.stream(savedCounts)
+            .mapToObj(count -> count * LoadClient.INSTRUCTION_BYTES / 1e6)
+            .toList(),
+        computeFairP99Ms(),
+        100 - total.getPercentileAtOrBelowValue(LATENCY_BOUND_MS),
+        100.0 * unsavedCount / total.getTotalCount(),
         100.0 * Math.max(0, receivedBytes - storedByteCount) / storedByteCount,
         100.0 * usages.stream().mapToLong(Processor.Usage::pulledBytes).sum() / storedByteCount,
         computeSpread(usages, usage -> usage.sentBytes() / 1e6 / scenario.durationS()),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.protocol.RecentVolume;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -21,8 +22,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
  * One member's open-loop load. Like the SDK, it has a stream for each lane, lingers to fill a
- * bundle, and gives it to the stream with the fewest in flight. It has no window, and leaves its
- * entry replica only if that dies, refuses it or saves nothing.
+ * bundle, and gives it to the stream with the fewest in flight. It replaces an entry replica that
+ * dies, and hedges the oldest bundles through others during a stall.
  */
 public final class LoadClient {
   /** An instruction stands for 40 of 400 B, which keeps execution out of the run time. */
@@ -30,7 +31,11 @@ public final class LoadClient {
 
   private static final int MAX_BUNDLE_INSTRUCTIONS = 16;
   private static final int CHECK_INTERVAL_MS = 100;
-  private static final int STALL_RESEND_TIMEOUTS = 3;
+  private static final double STALL_RESEND_TIMEOUTS = 1.5;
+  private static final int MAX_ROUND_INTERVAL_TIMEOUTS = 3;
+  private static final int WINDOW_BYTES = 40 << 20;
+  private static final int BUNDLE_OVERHEAD_BYTES = 2048;
+  private static final int MIN_HEDGE_BYTES = 64 << 10;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -42,14 +47,36 @@ public final class LoadClient {
   /** The creation times of the instructions that are in no bundle yet. */
   private List<Long> draft = new ArrayList<>();
 
-  private Machine entry;
-  private @Nullable ReplicaProcess connection;
-  private long lastProgressMs;
+  private final int resendTimeoutMs;
+  private final RecentVolume savedVolume;
 
-  /** When to resend everything after a refusal; {@link Long#MAX_VALUE} if there was none. */
-  private long retryMs = Long.MAX_VALUE;
+  /** All but the first are hedges. */
+  private final List<Call> calls = new ArrayList<>();
 
-  private record PendingBundle(VerifiedBundle bundle, List<Long> creationTimesMs) {}
+  /** The rounds of the current stall, or 0 if there is none. */
+  private int roundCount;
+
+  private long nextRoundMs;
+  private long roundOldestMs;
+
+  private record PendingBundle(VerifiedBundle bundle, List<Long> creationTimesMs, long sealedMs) {}
+
+  private static final class Call {
+    final Machine machine;
+
+    /** By stream number. */
+    final long[] sentSequences;
+
+    /** After a refusal, nothing is sent before this time. */
+    long retryMs;
+
+    long lastSavedMs;
+
+    Call(Machine machine, int streamCount) {
+      this.machine = machine;
+      this.sentSequences = new long[streamCount];
+    }
+  }
 
   private static final class StreamState {
     final StreamId id;
@@ -74,8 +101,9 @@ public final class LoadClient {
         IntStream.range(0, cluster.getSpec().committeeCount())
             .mapToObj(number -> new StreamState(new StreamId(member, number)))
             .toList();
-    this.entry = cluster.getMachines().get(member);
-    this.connection = entry.getProcess();
+    this.resendTimeoutMs = cluster.getSpec().parameters().resendTimeoutMs();
+    this.savedVolume = new RecentVolume(resendTimeoutMs);
+    calls.add(new Call(cluster.getMachines().get(member), streams.size()));
     scheduler.scheduleAfter(cluster.getRandom().nextInt(CHECK_INTERVAL_MS), this::checkConnection);
   }
 
@@ -91,13 +119,16 @@ public final class LoadClient {
   }
 
   void onSaved(Machine source, LogStore store, SavedCheckpoint checkpoint) {
-    if (!source.equals(entry)) {
+    Call call = findCall(source);
+    if (call == null) {
       return;
     }
     for (StreamState stream : streams) {
       while (!stream.unsaved.isEmpty() && isSaved(stream.unsaved.getFirst(), store, checkpoint)) {
-        stream.unsaved.removeFirst().creationTimesMs().forEach(savedListener::accept);
-        lastProgressMs = scheduler.getNowMs();
+        PendingBundle saved = stream.unsaved.removeFirst();
+        saved.creationTimesMs().forEach(savedListener::accept);
+        savedVolume.addCost(saved.bundle().getByteCount(), scheduler.getNowMs());
+        call.lastSavedMs = scheduler.getNowMs();
       }
     }
   }
@@ -128,48 +159,107 @@ public final class LoadClient {
             stream.nextSequence,
             Collections.nCopies(creationTimesMs.size(), instruction));
     stream.nextSequence += creationTimesMs.size();
-    stream.unsaved.add(new PendingBundle(bundle, creationTimesMs));
-    sendBundle(bundle);
+    PendingBundle pending = new PendingBundle(bundle, creationTimesMs, scheduler.getNowMs());
+    stream.unsaved.add(pending);
+    sendBundles();
+  }
+
+  private @Nullable Call findCall(Machine machine) {
+    for (Call call : calls) {
+      if (call.machine.equals(machine)) {
+        return call;
+      }
+    }
+    return null;
+  }
+
+  private List<PendingBundle> listUnsaved() {
+    return streams.stream()
+        .flatMap(stream -> stream.unsaved.stream())
+        .sorted(Comparator.comparingLong(PendingBundle::sealedMs))
+        .toList();
   }
 
   private void checkConnection() {
     long nowMs = scheduler.getNowMs();
-    if (streams.stream().allMatch(stream -> stream.unsaved.isEmpty())) {
-      lastProgressMs = nowMs;
+    calls.removeIf(call -> call.machine.getProcess() == null);
+    if (calls.isEmpty()) {
+      openCall();
     }
-    long stallMs = (long) STALL_RESEND_TIMEOUTS * cluster.getSpec().parameters().resendTimeoutMs();
-    if (entry.getProcess() == null || nowMs - lastProgressMs > stallMs) {
-      List<Machine> running =
-          cluster.getMachines().stream().filter(machine -> machine.getProcess() != null).toList();
-      entry = running.get(cluster.getRandom().nextInt(running.size()));
-      connection = entry.getProcess();
-      lastProgressMs = nowMs;
-      retryMs = nowMs;
+    List<PendingBundle> unsaved = listUnsaved();
+    long stallStartMs = nowMs - (long) (STALL_RESEND_TIMEOUTS * resendTimeoutMs);
+    if (unsaved.isEmpty() || unsaved.getFirst().sealedMs() > stallStartMs) {
+      roundCount = 0;
+      Call kept = calls.getFirst().lastSavedMs > stallStartMs ? calls.getFirst() : calls.getLast();
+      calls.retainAll(List.of(kept));
+    } else if (roundCount == 0 || nowMs >= nextRoundMs) {
+      startRound(unsaved.getFirst().sealedMs());
     }
-    if (nowMs >= retryMs) {
-      retryMs = Long.MAX_VALUE;
-      streams.forEach(stream -> stream.unsaved.forEach(pending -> sendBundle(pending.bundle())));
-    }
+    sendBundles();
     scheduler.scheduleAfter(CHECK_INTERVAL_MS, this::checkConnection);
   }
 
-  private void sendBundle(VerifiedBundle bundle) {
-    Machine machine = entry;
-    ReplicaProcess process = connection;
-    if (process == null || retryMs != Long.MAX_VALUE) {
+  /** Keeps one hedge, or three if the oldest bundle is that of the previous round. */
+  private void startRound(long oldestMs) {
+    roundCount++;
+    nextRoundMs =
+        scheduler.getNowMs()
+            + (long) Math.min(roundCount, MAX_ROUND_INTERVAL_TIMEOUTS) * resendTimeoutMs;
+    int keptCount = roundCount > 1 && oldestMs == roundOldestMs ? 2 : 1;
+    roundOldestMs = oldestMs;
+    while (calls.size() > keptCount) {
+      calls.remove(1);
+    }
+    IntStream.range(0, keptCount).forEach(_ -> openCall());
+  }
+
+  private void openCall() {
+    List<Machine> unused =
+        cluster.getMachines().stream()
+            .filter(machine -> machine.getProcess() != null && findCall(machine) == null)
+            .toList();
+    if (!unused.isEmpty()) {
+      calls.add(new Call(unused.get(cluster.getRandom().nextInt(unused.size())), streams.size()));
+    }
+  }
+
+  private void sendBundles() {
+    List<PendingBundle> unsaved = listUnsaved();
+    for (Call call : calls) {
+      long room =
+          call.equals(calls.getFirst())
+              ? WINDOW_BYTES
+              : MIN_HEDGE_BYTES + 2 * savedVolume.getCost();
+      for (int index = 0; index < unsaved.size() && room > 0; index++) {
+        VerifiedBundle bundle = unsaved.get(index).bundle();
+        room -= bundle.getByteCount() + BUNDLE_OVERHEAD_BYTES;
+        sendBundle(call, bundle);
+      }
+    }
+  }
+
+  private void sendBundle(Call call, VerifiedBundle bundle) {
+    int stream = bundle.getHeader().stream().stream();
+    ReplicaProcess process = call.machine.getProcess();
+    if (process == null
+        || scheduler.getNowMs() < call.retryMs
+        || bundle.getHeader().firstSequence() < call.sentSequences[stream]) {
       return;
     }
+    call.sentSequences[stream] = bundle.getHeader().getEndSequence();
     Runnable submit =
         () ->
             process.callReplica(
                 replica -> {
-                  if (machine.getHooks().submitBundle(replica, bundle)
+                  if (call.machine.getHooks().submitBundle(replica, bundle)
                       instanceof Admission.Refused refused) {
-                    retryMs = Math.min(retryMs, scheduler.getNowMs() + refused.retryAfterMs());
+                    call.retryMs = scheduler.getNowMs() + refused.retryAfterMs();
+                    call.sentSequences[stream] =
+                        Math.min(call.sentSequences[stream], bundle.getHeader().firstSequence());
                   }
                 });
     // Connections between replicas have numbers from 0.
-    int connectionNumber = -1 - (member * streams.size() + bundle.getHeader().stream().stream());
-    machine.getProcessor().receiveBundle(connectionNumber, bundle.getByteCount(), submit);
+    int connectionNumber = -1 - (member * streams.size() + stream);
+    call.machine.getProcessor().receiveBundle(connectionNumber, bundle.getByteCount(), submit);
   }
 }
