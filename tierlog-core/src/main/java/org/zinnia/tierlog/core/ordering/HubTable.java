@@ -61,16 +61,18 @@ final class HubTable {
     this.context = context;
     this.parameters = epoch.getParameters();
     this.isBusy = isBusy;
-    List<Integer> others =
-        epoch.getValidators().getMembers().stream()
-            .filter(member -> member != context.getSelf())
-            .toList();
-    for (List<Integer> members :
-        RegionGroups.splitMembers(epoch, others, (int) Math.ceil(Math.sqrt(others.size())))) {
+    for (List<Integer> members : listGroups(epoch, context.getSelf())) {
       Group group = new Group(members, context.random().nextInt(members.size()));
       groups.add(group);
       members.forEach(member -> groupsByMember.put(member, group));
     }
+  }
+
+  /** Returns the groups of the members other than {@code leader}. */
+  static List<List<Integer>> listGroups(Epoch epoch, int leader) {
+    List<Integer> others =
+        epoch.getValidators().getMembers().stream().filter(member -> member != leader).toList();
+    return RegionGroups.splitMembers(epoch, others, (int) Math.ceil(Math.sqrt(others.size())));
   }
 
   /** Updates the routes for a new proposal whose {@code justify} is at {@code justifyHeight}. */

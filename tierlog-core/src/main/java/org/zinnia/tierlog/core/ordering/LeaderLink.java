@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.ordering;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class LeaderLink {
   /** Exists if this replica leads through hubs. */
   private final @Nullable HubTable hubs;
 
+  /** The other members of this replica's group. */
+  private final List<Integer> groupPeers;
+
   /** The replica that passed on the latest proposal, and so takes the answers. */
   private int upstream;
 
@@ -59,6 +63,7 @@ final class LeaderLink {
     this.leaderSilence = context.createDeadline();
     this.nextDirectRequest = context.createDeadline();
     this.hubs = usesHubs() && isLeader() ? new HubTable(context, epoch, isBusy) : null;
+    this.groupPeers = usesHubs() ? listGroupPeers() : List.of();
     onProposal(leader);
   }
 
@@ -132,19 +137,24 @@ final class LeaderLink {
     }
   }
 
+  boolean isAuthentic(int sender, GroupBroadcast broadcast) {
+    return broadcast.hub() == context.getSelf()
+        ? sender == broadcast.leader()
+        : sender == broadcast.hub()
+            && broadcast.members().contains(context.getSelf())
+            && BroadcastSignatures.verifyBroadcast(epoch, broadcast);
+  }
+
   /**
-   * Returns whether the broadcast is authentic. A hub forwards it if the current leader sent it.
+   * Reports an authentic broadcast whose content was new to the engine. A hub forwards no other,
+   * and only to its own group, so a lying leader cannot make it fill its control queues.
    */
-  boolean acceptBroadcast(int sender, GroupBroadcast broadcast) {
-    if (broadcast.hub() != context.getSelf()) {
-      return sender == broadcast.hub()
-          && broadcast.members().contains(context.getSelf())
-          && BroadcastSignatures.verifyBroadcast(epoch, broadcast);
-    }
-    if (sender == leader && broadcast.members().stream().allMatch(this::isPeer)) {
+  void onNewBroadcast(GroupBroadcast broadcast) {
+    if (broadcast.hub() == context.getSelf()
+        && broadcast.leader() == leader
+        && broadcast.members().equals(groupPeers)) {
       groupHub.forwardBroadcast(broadcast);
     }
-    return sender == broadcast.leader();
   }
 
   /** Reports a proposal that came through {@code hub}, which is the leader for a direct one. */
@@ -222,7 +232,11 @@ final class LeaderLink {
     return leader == context.getSelf();
   }
 
-  private boolean isPeer(int member) {
-    return member != context.getSelf() && epoch.getValidators().contains(member);
+  private List<Integer> listGroupPeers() {
+    return HubTable.listGroups(epoch, leader).stream()
+        .filter(group -> group.contains(context.getSelf()))
+        .flatMap(List::stream)
+        .filter(member -> member != context.getSelf())
+        .toList();
   }
 }

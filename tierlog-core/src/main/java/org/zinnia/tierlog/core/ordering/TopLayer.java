@@ -167,7 +167,7 @@ public final class TopLayer extends TierHost {
   public void onMessage(int sender, PeerMessage.Scoped message) {
     switch (message) {
       case PeerMessage.Agreement(EngineMessage.Propose propose) ->
-          onProposal(sender, sender, propose);
+          acceptProposal(sender, sender, propose);
       case PeerMessage.Agreement(EngineMessage.Vote vote) -> getLink().onVote(sender, vote);
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
@@ -187,26 +187,39 @@ public final class TopLayer extends TierHost {
   }
 
   private void onBroadcast(int sender, GroupBroadcast broadcast) {
-    if (!getLink().acceptBroadcast(sender, broadcast)) {
+    if (!getLink().isAuthentic(sender, broadcast)) {
       return;
     }
-    if (broadcast.message() instanceof EngineMessage.Propose propose) {
-      onProposal(broadcast.leader(), broadcast.hub(), propose);
-    } else {
-      engine.onMessage(broadcast.leader(), broadcast.message());
+    boolean isNew =
+        broadcast.message() instanceof EngineMessage.Propose propose
+            ? acceptProposal(broadcast.leader(), broadcast.hub(), propose)
+            : acceptAnnouncement(broadcast.leader(), broadcast.message());
+    if (isNew) {
+      getLink().onNewBroadcast(broadcast);
     }
   }
 
-  /** A retransmission, which is direct, also gets its answer directly. */
-  private void onProposal(int author, int hub, EngineMessage.Propose propose) {
+  /**
+   * Returns whether the proposal is new. A retransmission, which is direct, is answered directly.
+   */
+  private boolean acceptProposal(int author, int hub, EngineMessage.Propose propose) {
     if (hub == author && author == engine.getLeader()) {
       getLink().onProposal(author);
     }
-    if (engine.acceptProposal(author, propose)) {
+    boolean isNew = engine.acceptProposal(author, propose);
+    if (isNew) {
       inbox.addProposed(propose.proposal());
       follower.onProposal();
       getLink().onProposal(hub);
     }
+    return isNew;
+  }
+
+  /** Returns whether the announcement has raised the highest certificate. */
+  private boolean acceptAnnouncement(int author, EngineMessage announcement) {
+    QuorumCertificate previous = engine.getHighestCertificate();
+    engine.onMessage(author, announcement);
+    return engine.getHighestCertificate().isAbove(previous);
   }
 
   /** Takes the verified certificate that ends this epoch. The blocks up to it are then pulled. */

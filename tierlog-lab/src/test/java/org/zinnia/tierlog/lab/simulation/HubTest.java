@@ -106,6 +106,53 @@ class HubTest {
     assertThat(faultCount).isPositive();
   }
 
+  /** The leader precedes each broadcast with a copy, which may name all members. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubForwardsEachBroadcastOnceAndOnlyToItsGroup(boolean namesAllMembers) {
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            return (receivers, message) -> {
+              if (message instanceof GroupBroadcast broadcast
+                  && faultyMembers.contains(broadcast.leader())
+                  && receivers.contains(broadcast.hub())) {
+                faultCount++;
+                network.multicast(receivers, namesAllMembers ? nameAllMembers(broadcast) : message);
+              }
+              network.multicast(receivers, message);
+            };
+          }
+        };
+    Cluster cluster = startCluster(Fixtures.addHooks(SPEC, hooks));
+    Set<GroupBroadcast> forwarded = new HashSet<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof GroupBroadcast broadcast && machine.getMember() != leader) {
+              assertThat(members).hasSizeLessThanOrEqualTo((int) Math.sqrt(MEMBER_COUNT));
+              assertThat(forwarded.add(broadcast)).as("the broadcast is new").isTrue();
+            }
+          }
+        });
+    faultyMembers.add(leader);
+    cluster.getScheduler().runFor(500);
+
+    assertThat(faultCount).isPositive();
+  }
+
+  private static GroupBroadcast nameAllMembers(GroupBroadcast broadcast) {
+    return new GroupBroadcast(
+        broadcast.leader(),
+        broadcast.hub(),
+        IntStream.range(0, MEMBER_COUNT).filter(id -> id != broadcast.hub()).boxed().toList(),
+        broadcast.message(),
+        broadcast.signature());
+  }
+
   private void assertProgress(Cluster cluster, long boundMs) {
     cluster.getScheduler().runFor(3000);
     new ProgressResumes(cluster).waitUntilSaved();
