@@ -16,6 +16,7 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 
@@ -67,6 +68,17 @@ record HistoryReader(ReplicaStore store, Network network) {
     return computeCost(answer.blocks());
   }
 
+  long sendHeldBlocks(int peer, EngineId engine, List<Proposal> blocks) {
+    int start = blocks.size();
+    long byteCount = 0;
+    while (start > 0 && byteCount < MAX_ANSWER_BYTES) {
+      byteCount += blocks.get(--start).toBytes().getLength();
+    }
+    List<Proposal> suffix = blocks.subList(start, blocks.size());
+    network.send(peer, new BlockResponse(engine, suffix, null));
+    return byteCount + (long) suffix.size() * RECORD_COST_BYTES;
+  }
+
   long sendBackfillBlocks(int peer, long height) {
     Blocks answer = readBlocks(height, BatchesRequest.MAX_BLOCKS);
     network.send(peer, new PeerMessage.Sync(answer));
@@ -102,7 +114,7 @@ record HistoryReader(ReplicaStore store, Network network) {
     return byteCount + (long) batchCount * RECORD_COST_BYTES;
   }
 
-  static long computeCost(List<Proposal> blocks) {
+  private static long computeCost(List<Proposal> blocks) {
     return blocks.stream()
         .mapToLong(block -> RECORD_COST_BYTES + block.toBytes().getLength())
         .sum();

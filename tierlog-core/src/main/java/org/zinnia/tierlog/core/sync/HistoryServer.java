@@ -75,16 +75,25 @@ public final class HistoryServer {
     getQueue(request.blockHeight()).addRead(peer, () -> reader.sendBlocks(peer, request));
   }
 
-  /** Sends blocks that are held but not committed. */
+  /**
+   * Sends a suffix of the uncommitted {@code blocks} that fits in one message. They may be
+   * unvalidated, so a lying leader chooses their sizes.
+   */
   public void serveHeldBlocks(int peer, EngineId engine, List<Proposal> blocks) {
-    sendBlocks(peer, new BlockResponse(engine, blocks, null));
+    recentReads.addRead(peer, () -> reader.sendHeldBlocks(peer, engine, blocks));
   }
 
   /** Sends the certificate that ended {@code epoch} to a peer that is still in it. */
   public void serveBoundary(int peer, long epoch) {
     QuorumCertificate certificate = store.getBoundaries().get((int) epoch).certificate();
-    sendBlocks(
-        peer, new BlockResponse(new EngineId(epoch, EngineId.TOP_LAYER), List.of(), certificate));
+    BlockResponse response =
+        new BlockResponse(new EngineId(epoch, EngineId.TOP_LAYER), List.of(), certificate);
+    recentReads.addRead(
+        peer,
+        () -> {
+          network.send(peer, response);
+          return 0;
+        });
   }
 
   /** Answers a request of snapshot transfer or of backfill. */
@@ -105,15 +114,6 @@ public final class HistoryServer {
     recentReads.poll();
     bulkReads.poll();
     snapshots.poll();
-  }
-
-  private void sendBlocks(int peer, BlockResponse response) {
-    recentReads.addRead(
-        peer,
-        () -> {
-          network.send(peer, response);
-          return HistoryReader.computeCost(response.blocks());
-        });
   }
 
   private ReadQueue getQueue(long requesterHeight) {
