@@ -15,7 +15,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -109,8 +112,7 @@ class DamageTest {
   void reachesTheSameResultWhicheverStepOfTheRepairCrashes() {
     MemoryDisk original = createClosedStore();
     long damagedPosition = model.getEndPositions().get(20) - 1;
-    original.flipByte(Positions.getFileName(damagedPosition), Positions.getOffset(damagedPosition));
-    VerifyFlag.setDurably(original);
+    damageLog(original, damagedPosition);
 
     checkInterruptedRepairs(original, damagedPosition, damagedPosition + 1);
   }
@@ -166,8 +168,7 @@ class DamageTest {
     MemoryDisk disk = createClosedStore();
     List<CommittedBlock> blocks = model.getBlocks();
     long damagedPosition = model.getEndPosition(blocks.get(4)) - 1;
-    disk.flipByte(Positions.getFileName(damagedPosition), Positions.getOffset(damagedPosition));
-    VerifyFlag.setDurably(disk);
+    damageLog(disk, damagedPosition);
     SegmentStore repaired = openStore(disk);
     assertThat(repaired.getSalvage().getTipLag()).isEqualTo(blocks.size() - 4);
 
@@ -181,6 +182,42 @@ class DamageTest {
     SegmentStore store = openStore(disk);
     assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
     new StoreChecker(model).checkOpenedStore(store);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void prefersTheCommitRecordOfAHeightWhoseBatchesAreIntact(int damagedIndex) {
+    MemoryDisk disk = createClosedStore();
+    List<CommittedBlock> blocks = model.getBlocks();
+    CommittedBlock original =
+        blocks.stream()
+            .skip(1)
+            .filter(block -> !block.batches().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    CommittedBlock parent = blocks.get(blocks.indexOf(original) - 1);
+    damageLog(disk, model.getEndPosition(parent) - 1);
+    List<CommittedBlock> records;
+    long parentEndPosition;
+    try (SegmentStore store = openStore(disk)) {
+      store.appendCommit(parent);
+      parentEndPosition = store.getAppendedPosition();
+      records = List.of(original, appendCopy(store, original));
+    }
+    CommittedBlock expected = records.get(1 - damagedIndex);
+
+    damageLog(disk, records.get(damagedIndex).batches().getFirst().position());
+    LogCursor cursor = new LogCursor(disk, CLUSTER_ID);
+    assertThat(
+            Stream.generate(cursor::readNextBlock)
+                .limit(original.getHeight())
+                .toList()
+                .getLast()
+                .block())
+        .isEqualTo(expected);
+
+    damageLog(disk, parentEndPosition - 1);
+    assertThat(openStore(disk).getSalvage().findBlock(original.getHeight())).isEqualTo(expected);
   }
 
   @Test
@@ -308,6 +345,28 @@ class DamageTest {
     }
   }
 
+  /** Flips one byte, and has the next opening verify the whole log. */
+  private static void damageLog(MemoryDisk disk, long position) {
+    disk.flipByte(Positions.getFileName(position), Positions.getOffset(position));
+    VerifyFlag.setDurably(disk);
+  }
+
+  /** Appends a block again, with new copies of its batches. */
+  private static CommittedBlock appendCopy(SegmentStore store, CommittedBlock block) {
+    List<StoredBatch> batches = new ArrayList<>();
+    for (StoredBatch stored : block.batches()) {
+      BatchRecord batch = store.readBatch(stored.position());
+      batches.add(
+          new StoredBatch(
+              stored.lane(), stored.ref(), store.appendBatch(batch.proposal(), batch.body())));
+    }
+    CommittedBlock copy =
+        new CommittedBlock(
+            block.proposal(), block.certificate(), block.descendants(), batches, block.runs());
+    store.appendCommit(copy);
+    return copy;
+  }
+
   private MemoryDisk createClosedStore() {
     MemoryDisk disk = createFormattedDisk();
     try (SegmentStore store = openStore(disk)) {
@@ -399,6 +458,10 @@ class DamageTest {
             .takeWhile(
                 block -> !isLost.test(block) && Collections.disjoint(block.batches(), lostBatches))
             .toList();
+    for (CommittedBlock block : model.getBlocks()) {
+      assertThat(store.getSalvage().hasAllBatches(block))
+          .isEqualTo(Collections.disjoint(block.batches(), lostBatches));
+    }
     ModelReplica expected = model.copy();
     expected.retainBlocks(attached);
     new StoreChecker(expected).checkLog(store);

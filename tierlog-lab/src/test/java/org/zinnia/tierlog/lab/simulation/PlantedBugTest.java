@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -208,10 +210,14 @@ class PlantedBugTest {
         () -> runCluster(Fixtures.addHooks(FOUR_MEMBERS, hooks), _ -> new SyncedBeforeSent()));
   }
 
-  @Test
-  void aDiskThatLosesSyncedWritesViolatesSyncedBeforeSent() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatLosesSyncedWritesWithoutAHoleViolatesSyncedBeforeSent(boolean wasDamaged) {
     SyncedBeforeSent invariant = new SyncedBeforeSent();
     Cluster cluster = runCluster(FOUR_MEMBERS, _ -> invariant);
+    if (wasDamaged) {
+      invariant.onDiskDamaged(cluster.getMachines().getFirst());
+    }
     MemoryDisk disk = new MemoryDisk();
     SegmentStore.format(disk, Hash.ZERO, 0);
 

@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -20,11 +20,12 @@ import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
  * No vote, view answer or reply leaves a replica before the state that it promises is synced, and a
- * restart finds all state that was synced. A damaged disk may lose blocks, and engine states only
- * if it sets the recovery marker.
+ * restart finds all state that was synced. Only a start that finds a hole in a damaged disk may
+ * lose blocks, and it may lose engine states only if it sets the recovery marker.
  */
 public final class SyncedBeforeSent implements Invariant {
   private final Map<Machine, DiskState> disks = new HashMap<>();
@@ -34,12 +35,22 @@ public final class SyncedBeforeSent implements Invariant {
     final Map<EngineId, EngineState> syncedStates = new HashMap<>();
     final List<EngineState> unsyncedStates = new ArrayList<>();
     long syncedHeight;
-    long appendedHeight;
+    final ReplicaStore store;
+    boolean hasSyncedTipLag;
+
+    /** Whether {@link #syncedStates} are those of an earlier start, and still to be found. */
+    boolean isRestoringTip = true;
+
+    DiskState(ReplicaStore store) {
+      this.store = store;
+      markSynced();
+    }
 
     void markSynced() {
       unsyncedStates.forEach(state -> syncedStates.put(state.getEngine(), state));
       unsyncedStates.clear();
-      syncedHeight = appendedHeight;
+      syncedHeight = store.getCommittedHeight();
+      hasSyncedTipLag = store.getSalvage().getTipLag() > 0;
     }
 
     boolean covers(EngineId engine, View view, @Nullable Rank vote) {
@@ -52,36 +63,29 @@ public final class SyncedBeforeSent implements Invariant {
 
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
-    DiskState previous = getDisk(machine);
-    DiskState disk = new DiskState();
-    disk.unsyncedStates.addAll(store.getRecoveredState().engineStates());
-    if (store.getSalvage().getTipLag() > 0) {
-      // The store reports its engine states only once the log has reached their epoch.
-      disk.syncedStates.putAll(previous.syncedStates);
-    }
-    disk.appendedHeight = store.getCommittedHeight() + store.getSalvage().getTipLag();
-    disk.markSynced();
-    disks.put(machine, disk);
-    boolean isDamaged = damagedMachines.contains(machine);
-    if (isDamaged && store.getRecoveredState().marker().equals(RecoveryMarker.BOTH)) {
-      return;
-    }
-    if (!isDamaged && disk.syncedHeight < previous.syncedHeight) {
+    DiskState disk = new DiskState(store);
+    DiskState previous = Objects.requireNonNullElse(disks.put(machine, disk), disk);
+    boolean hasHole = damagedMachines.contains(machine) && hasFoundHole(store);
+    if (!hasHole && disk.syncedHeight < previous.syncedHeight) {
       throw createViolation(
           "%s restarts at height %d, but had synced %d",
           machine, disk.syncedHeight, previous.syncedHeight);
     }
-    for (EngineState state : previous.syncedStates.values()) {
-      if (state.getEngine().epoch() == store.getBoundaries().size()
-          && !disk.covers(state.getEngine(), state.view(), state.lastVoted().getRank())) {
-        throw createViolation("%s restarts without the synced %s", machine, state);
-      }
+    if (!hasHole && disk.hasSyncedTipLag && !previous.hasSyncedTipLag) {
+      throw createViolation("%s restarts with a tip lag, but has no damage", machine);
     }
+    if (!hasHole || !store.getRecoveredState().marker().equals(RecoveryMarker.BOTH)) {
+      disk.syncedStates.putAll(previous.syncedStates);
+    }
+    checkRecoveredStates(machine, disk);
   }
 
   @Override
   public void onDiskLost(Machine machine, boolean isRollback) {
     disks.remove(machine);
+    if (!isRollback) {
+      damagedMachines.remove(machine);
+    }
   }
 
   @Override
@@ -95,11 +99,6 @@ public final class SyncedBeforeSent implements Invariant {
   }
 
   @Override
-  public void onCommitted(Machine machine, BlockContents contents) {
-    getDisk(machine).appendedHeight = contents.block().getHeight();
-  }
-
-  @Override
   public void onSynced(Machine machine) {
     getDisk(machine).markSynced();
   }
@@ -110,7 +109,7 @@ public final class SyncedBeforeSent implements Invariant {
         statement instanceof VoteStatement vote
             ? getDisk(machine).covers(vote.engine(), vote.view(), vote.getRank())
             : getDisk(machine).covers(statement.engine(), ((ViewStatement) statement).view(), null);
-    if (!isSynced) {
+    if (!isSynced || getDisk(machine).isRestoringTip) {
       throw createViolation("%s sends its signature of %s before syncing it", machine, statement);
     }
   }
@@ -123,7 +122,33 @@ public final class SyncedBeforeSent implements Invariant {
     }
   }
 
+  private static boolean hasFoundHole(ReplicaStore store) {
+    return ((SegmentStore) store).getRepairReport().orElse("").contains("synced data is damaged");
+  }
+
+  /** The store reports its engine states only once the log has reached their epoch. */
+  private void checkRecoveredStates(Machine machine, DiskState disk) {
+    ReplicaStore store = disk.store;
+    if (!disk.isRestoringTip || store.getSalvage().getTipLag() > 0) {
+      return;
+    }
+    disk.isRestoringTip = false;
+    List<EngineState> expectedStates = List.copyOf(disk.syncedStates.values());
+    disk.syncedStates.clear();
+    for (EngineState state : store.getRecoveredState().engineStates()) {
+      disk.syncedStates.put(state.getEngine(), state);
+    }
+    for (EngineState state : expectedStates) {
+      if (state.getEngine().epoch() >= store.getBoundaries().size()
+          && !disk.covers(state.getEngine(), state.view(), state.lastVoted().getRank())) {
+        throw createViolation("%s restarts without the synced %s", machine, state);
+      }
+    }
+  }
+
   private DiskState getDisk(Machine machine) {
-    return disks.computeIfAbsent(machine, _ -> new DiskState());
+    DiskState disk = Objects.requireNonNull(disks.get(machine));
+    checkRecoveredStates(machine, disk);
+    return disk;
   }
 }
