@@ -117,6 +117,7 @@ final class BenchIngestCommand implements Callable<Integer> {
         Locale.ROOT,
         """
         ingested    %,d instructions in %,d blocks, %,.0f/s
+        relayed     %,.0f bytes per instruction
         CPU         %.2f cores, %.2f us per instruction
         threads     %s
         live heap   %,.1f MB before, %,.1f MB after
@@ -124,6 +125,7 @@ final class BenchIngestCommand implements Callable<Integer> {
         result.instructionCount(),
         result.blockCount(),
         result.instructionsPerS(),
+        result.relayedBytesPerInstruction(),
         result.usedCores(),
         result.cpuUsPerInstruction(),
         threads,

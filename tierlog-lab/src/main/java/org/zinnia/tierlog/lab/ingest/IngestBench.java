@@ -158,6 +158,7 @@ public final class IngestBench {
       throws IOException, InterruptedException {
     long heapBeforeBytes = replica.measureLiveHeapBytes();
     Checkpoint first = lastSent;
+    long startRelayedBytes = peers.getRelayedByteCount();
     Map<String, Long> threadStartNs = replica.readThreadCpuNs();
     Duration startCpuTime = replica.readCpuTime();
     long startNs = System.nanoTime();
@@ -178,6 +179,7 @@ public final class IngestBench {
         instructionCount,
         lastSent.height() - first.height(),
         instructionCount * 1e9 / elapsedNs,
+        (double) (peers.getRelayedByteCount() - startRelayedBytes) / instructionCount,
         cpuNs / elapsedNs,
         cpuNs / 1e3 / instructionCount,
         threadCpuUs,

@@ -21,6 +21,8 @@ import org.zinnia.tierlog.protocol.Checks;
 record MeasuredProcess(ProcessId id) {
   private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
+  private static final Pattern HISTOGRAM_FILLER =
+      Pattern.compile("(\\d+) +\\S*jdk\\.internal\\.vm\\.Filler");
   private static final Pattern THREAD_NUMBER = Pattern.compile("[-#\\d ]+$");
 
   /** Returns the CPUs that the process may run on, in ascending order. */
@@ -63,11 +65,19 @@ record MeasuredProcess(ProcessId id) {
     return cpuNsByName;
   }
 
-  /** Runs a full collection, and returns the size of the objects that survive it. */
+  /**
+   * Runs a full collection, and returns the size of the objects that survive it. Filler objects are
+   * garbage that the collector has not compacted, and do not count.
+   */
   long measureLiveHeapBytes() throws IOException, InterruptedException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    return Long.parseLong(
-        findGroup(HISTOGRAM_TOTAL, runTool(jcmd, Long.toString(id.pid()), "GC.class_histogram")));
+    String histogram = runTool(jcmd, Long.toString(id.pid()), "GC.class_histogram");
+    return Long.parseLong(findGroup(HISTOGRAM_TOTAL, histogram))
+        - HISTOGRAM_FILLER
+            .matcher(histogram)
+            .results()
+            .mapToLong(row -> Long.parseLong(row.group(1)))
+            .sum();
   }
 
   private Path getDirectory() {

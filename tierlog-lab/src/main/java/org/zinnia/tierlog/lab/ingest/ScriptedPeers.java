@@ -26,12 +26,14 @@ import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.runtime.EventLoops;
 import org.zinnia.tierlog.server.transport.MessageReceiver;
 import org.zinnia.tierlog.server.transport.TlsIdentity;
+import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
 import org.zinnia.tierlog.server.transport.Transport;
 import org.zinnia.tierlog.server.transport.TransportSettings;
 
 /**
- * The members that the measured replica exchanges batches and votes with: both of its leaders, and
- * its supplier in each other lane. Each has a production transport. They answer no request.
+ * The members that the measured replica exchanges batches and votes with: both of its leaders, its
+ * supplier in each other lane, and the receivers of its relay. Each has a production transport.
+ * They answer no request.
  */
 final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(60);
@@ -50,6 +52,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
 
   private long votedHeight;
   private boolean hasLaneVote;
+  private long relayedByteCount;
   private @Nullable Throwable failure;
 
   ScriptedPeers(LabDirectory lab, Epoch epoch, int measuredMember, ScriptedLog log)
@@ -65,6 +68,13 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
               committee.contains(measuredMember)
                   ? committee.getLeader(View.FIRST)
                   : RelayPlan.createFirst(epoch, committee).getSupplier(measuredMember)));
+    }
+    RelayPlan ownPlan =
+        RelayPlan.createFirst(epoch, epoch.getCommittees().get(epoch.getLane(measuredMember)));
+    for (int member : epoch.getValidators().getMembers()) {
+      if (ownPlan.getSupplier(member) == measuredMember) {
+        openTransport(member);
+      }
     }
   }
 
@@ -86,6 +96,17 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
     for (PeerMessage.BatchDelivery batch : round.batches()) {
       laneSenders.get(batch.engine().lane()).send(measuredMember, batch);
     }
+    transportsByMember.forEach(
+        (member, transport) ->
+            Checks.checkState(
+                transport.getCounters().getCounts(Direction.DROPPED).isEmpty(),
+                "scripted member %d dropped a message, which the replica cannot pull",
+                member));
+  }
+
+  /** Returns the size of the batch bodies that the replica has pushed to its receivers. */
+  synchronized long getRelayedByteCount() {
+    return relayedByteCount;
   }
 
   /** Returns whether the replica has recovered, and so votes, in both tiers. */
@@ -112,7 +133,9 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
 
   @Override
   public synchronized void onMessage(int sender, InboundMessage inbound) {
-    if (inbound.getMessage() instanceof PeerMessage.Agreement(EngineMessage message)) {
+    if (inbound.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
+      relayedByteCount += delivery.body().getLength();
+    } else if (inbound.getMessage() instanceof PeerMessage.Agreement(EngineMessage message)) {
       if (message instanceof EngineMessage.NonceRequest request) {
         log.requestNonce(request.engine(), request.nonce());
       } else if (message instanceof EngineMessage.Vote vote) {
