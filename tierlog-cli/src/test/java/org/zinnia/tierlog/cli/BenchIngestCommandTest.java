@@ -36,6 +36,14 @@ class BenchIngestCommandTest {
     assertThat(FileTrees.listEntries(directory)).isEmpty();
   }
 
+  @Test
+  void theDefaultClusterIsIngestedAndRelayedWithoutARateLimit() {
+    JsonNode result = runIngest("--cores 1 --warm-up-s 2 --duration-s 2 --json").parseJson();
+
+    assertThat(result.get("instruction_count").asLong()).isPositive();
+    assertThat(result.get("relayed_bytes_per_instruction").asDouble()).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

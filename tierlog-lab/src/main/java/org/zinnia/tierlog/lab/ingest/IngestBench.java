@@ -58,7 +58,7 @@ public final class IngestBench {
     }
   }
 
-  private static LabOptions createLabOptions(IngestOptions options) {
+  static LabOptions createLabOptions(IngestOptions options) {
     return new LabOptions(
         options.memberCount(),
         null,

@@ -169,15 +169,38 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
           new TlsIdentity(KeyFile.read(keyFile, KeyFile.Kind.TLS), description.tlsCertificate());
       EventLoops loops = new EventLoops(1);
       eventLoops.add(loops);
-      TransportSettings settings =
-          TransportSettings.derive(
-              epoch.getParameters().roundTripMs(), Runtime.getRuntime().maxMemory());
       transport =
           new Transport(
-              new EpochChain(epoch), member, identity, settings, loops, this, ServerHooks.NONE);
+              new EpochChain(epoch),
+              member,
+              identity,
+              createSettings(),
+              loops,
+              this,
+              ServerHooks.NONE);
       transport.listen(description.peerAddress());
       transportsByMember.put(member, transport);
     }
     return transport;
+  }
+
+  /**
+   * A full send queue drops batches, and the script answers no pull. Its bulk queues therefore have
+   * no bound of their own: the replica's votes limit the rounds in flight.
+   */
+  private TransportSettings createSettings() {
+    TransportSettings defaults =
+        TransportSettings.derive(
+            epoch.getParameters().roundTripMs(), Runtime.getRuntime().maxMemory());
+    return new TransportSettings(
+        defaults.tickMs(),
+        defaults.networkTimeoutMs(),
+        defaults.handshakeTimeoutMs(),
+        defaults.ackDelayMs(),
+        defaults.silenceTimeoutMs(),
+        (int) VOTE_TIMEOUT.toMillis(),
+        defaults.controlBounds(),
+        new TransportSettings.QueueBounds(Long.MAX_VALUE, Long.MAX_VALUE),
+        defaults.maxInboundBytes());
   }
 }
