@@ -85,6 +85,26 @@ Two more came from about 17,500 further seeds:
 - 361636 is open. The only lane's lying leader served one of a member's streams and not the other,
   which ends every watch. A watch for each stream would blame a correct leader whose fair queue is long.
 
+## Five seconds at 300 members
+
+The recovery bound was a multiple of the base timeout, so it had silently become 8.1 s when timeouts began
+to grow with the membership. It now follows the round trip alone. To reach the tail with few runs, 59
+scenarios of 300 members were changed to a fault every 300 ms, with f of each committee down afterwards.
+The eight slowest all followed a mass restart, which costs two timeouts, 2.4 s.
+
+| Cause | Fix |
+|---|---|
+| A restarted replica waited three timeouts before complaining, also about a dead leader | A leader that is silent for one timeout gets no start grace |
+| A pipeline committed once with the votes of replicas that had died since. That restarted the two timeouts of a replica without which there was no quorum | Such a commit costs one timeout |
+
+Together they took three of the eight from 5.1, 4.9 and 4.6 s to 3.9, 4.2 and 3.7 s, and left the others at
+4.0 to 4.8 s. They were not measured separately. Shortening the two timeouts themselves was rejected: a
+single leader change would then make a replica trust its disk.
+
+The 18 `ClassCastException`s of a campaign of 87,500 seeds were the lab's: its rule breaker took a lane's
+header proposal for a block. A replica cannot, because the decoder selects the payload's type by the
+proposal's engine, and each message is routed by that engine or checked against it.
+
 ## Review of the three loosened checks
 
 | Check | Verdict |

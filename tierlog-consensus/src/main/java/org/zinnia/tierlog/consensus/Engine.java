@@ -281,6 +281,8 @@ public final class Engine {
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
     pacemaker.poll(
         handover.hasLeaderResigned(pacemaker.getRound()),
+        // The first leader sends nothing until it has recovered.
+        handover.isLeaderSilent(pacemaker.getRound()) && !isFirstViewUnused(),
         isNonceOverdue || host.isLeaderCensoring(),
         this::getProgress);
   }
@@ -363,6 +365,7 @@ public final class Engine {
   }
 
   private void noteLeaderAlive() {
+    handover.onLeaderAlive();
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
     if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
       pacemaker.onIdleLeader(getView());
@@ -388,6 +391,7 @@ public final class Engine {
       observeCertificate(sender, newView.highest());
       if (peers.isAccepted(sender) && !getView().isAbove(view)) {
         enterView(view);
+        handover.onLeaderAlive();
         voter.onNewView(newView.highest());
       }
     }

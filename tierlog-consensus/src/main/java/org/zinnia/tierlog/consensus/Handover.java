@@ -23,6 +23,7 @@ final class Handover {
   /** The time that this view's candidate has to bring in the validators of lower views. */
   private final Deadline claimPeriod;
 
+  private final Deadline leaderSilence;
   private final Deadline nextResignation;
   private boolean isConflictReported;
   private long resignedRound = -1;
@@ -34,7 +35,18 @@ final class Handover {
     this.leader = config.validators().getLeader(view);
     this.claimPeriod = new Deadline(clock);
     this.nextResignation = new Deadline(clock);
+    this.leaderSilence = new Deadline(clock);
     claimPeriod.restart(config.baseTimeoutMs());
+    onLeaderAlive();
+  }
+
+  void onLeaderAlive() {
+    leaderSilence.restart(config.baseTimeoutMs());
+  }
+
+  /** A running leader repeats its claim, proposal or heartbeat at least every half timeout. */
+  boolean isLeaderSilent(long round) {
+    return view.round() == round && leaderSilence.hasExpired();
   }
 
   /** Reports that {@code sender} still acts as the leader of a view below this one. */

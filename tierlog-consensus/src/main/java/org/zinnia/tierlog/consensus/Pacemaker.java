@@ -189,7 +189,12 @@ final class Pacemaker {
     return signature == null ? null : new ComplaintCertificate(statement, signature);
   }
 
-  void poll(boolean hasLeaderResigned, boolean isLeaderCensoring, Supplier<Progress> progress) {
+  /** The start grace covers a leader that waits for its voters, but not a silent one. */
+  void poll(
+      boolean hasLeaderResigned,
+      boolean isLeaderSilent,
+      boolean isLeaderCensoring,
+      Supplier<Progress> progress) {
     if (safety.getState().view().round() < round) {
       if (roundStartSweep == null) {
         roundStartSweep = new CandidateSweep(config, peers, clock, round);
@@ -197,7 +202,7 @@ final class Pacemaker {
       roundStartSweep.poll(() -> new EngineMessage.RoundStart(progress.get()));
     }
     if (hasLeaderResigned
-        || (timer.hasExpired() && startGrace.hasExpired())
+        || (timer.hasExpired() && (isLeaderSilent || startGrace.hasExpired()))
         || (isLeaderCensoring && lastCommitRound == round && censorshipGrace.hasExpired())) {
       if (complaintSweep == null) {
         complaintSweep = new CandidateSweep(config, peers, clock, round + 1);

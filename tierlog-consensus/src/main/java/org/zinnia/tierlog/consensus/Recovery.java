@@ -37,6 +37,8 @@ final class Recovery {
   private int witnessReach;
   private RecoveryStage stage;
   private long resumedMs;
+  private long lastCommitMs;
+  private long stallTimeoutMs;
 
   /** Starts a recovery at the {@code stage} that this incarnation reached in the previous epoch. */
   Recovery(
@@ -59,8 +61,10 @@ final class Recovery {
     this.nextRequest = new Deadline(clock);
     this.nextEscalation = new Deadline(clock);
     this.witnessReach = config.witnessQuorum() * 3 / 2;
+    this.lastCommitMs = clock.getNowMs();
+    this.stallTimeoutMs = getTimeoutMs(config);
     answeredWitnesses.add(config.self());
-    stallDeadline.restart(getTimeoutMs(config));
+    stallDeadline.restart(stallTimeoutMs);
     nextEscalation.restart(2 * getTimeoutMs(config));
   }
 
@@ -100,8 +104,19 @@ final class Recovery {
     nextEscalation.restart(2 * getTimeoutMs(config));
   }
 
+  /**
+   * Postpones the stall by at least one timeout from now. Only commits that follow each other
+   * within a timeout restore the second one: a stalled engine can still commit its pipeline once,
+   * with the votes of validators that have failed since.
+   */
   void onNewCommit() {
-    stallDeadline.restart(getTimeoutMs(config));
+    long intervalMs = clock.getNowMs() - lastCommitMs;
+    lastCommitMs = clock.getNowMs();
+    stallTimeoutMs =
+        intervalMs > config.baseTimeoutMs()
+            ? config.baseTimeoutMs()
+            : Math.min(stallTimeoutMs + intervalMs, getTimeoutMs(config));
+    stallDeadline.restart(stallTimeoutMs);
   }
 
   /**

@@ -132,7 +132,8 @@ class PacemakerTest {
   private boolean complainsWithin(int durationMs, boolean isLeaderCensoring) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
       fixture.clock.setTime(fixture.clock.getNowMs() + 1, 0);
-      pacemaker.poll(false, isLeaderCensoring, () -> new Progress(fixture.genesis, null, null));
+      pacemaker.poll(
+          false, false, isLeaderCensoring, () -> new Progress(fixture.genesis, null, null));
       boolean hasComplained = !fixture.host.takeSent(Complaint.class).isEmpty();
       for (EngineMessage own = peers.takeLoopback(); own != null; own = peers.takeLoopback()) {
         hasComplained |= own instanceof Complaint;

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
@@ -67,6 +68,42 @@ class RecoveryTest {
 
     fixture.runFor(1);
     assertThat(fixture.engine.isActive()).isTrue();
+  }
+
+  @Test
+  void aTimelyCommitPostponesResumingByTwoTimeouts() {
+    answerQuery(ValidatorFixture.NONCE);
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS);
+    commitNonce(fixture.genesis, new Nonce(8, 9));
+
+    fixture.runFor(STALL_MS - 1);
+    assertThat(fixture.engine.isActive()).isFalse();
+    fixture.runFor(1);
+    assertThat(fixture.engine.isActive()).isTrue();
+  }
+
+  @Test
+  void aBurstOfCommitsWithinAStallPostponesResumingByOneTimeout() {
+    answerQuery(ValidatorFixture.NONCE);
+    fixture.runFor(STALL_MS - 1);
+    commitNonce(commitNonce(fixture.genesis, new Nonce(8, 9)), new Nonce(10, 11));
+
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
+    assertThat(fixture.engine.isActive()).isFalse();
+    fixture.runFor(1);
+    assertThat(fixture.engine.isActive()).isTrue();
+  }
+
+  @Test
+  void complainsWhileRecoveringOnceTheLeaderIsSilentForATimeout() {
+    QuorumCertificate commit = commitNonce(fixture.genesis, new Nonce(8, 9));
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+    fixture.deliver(leader, fixture.createProposal(View.FIRST, commit));
+
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
+    assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+    assertThat(fixture.host.takeSent(Complaint.class)).isNotEmpty();
   }
 
   @Test
