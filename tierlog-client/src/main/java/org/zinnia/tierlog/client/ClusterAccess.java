@@ -149,7 +149,7 @@ final class ClusterAccess {
    * Runs {@code onHealthy} if the replica says that it is active and has reached the client's
    * floor.
    */
-  void probeReplica(int replica, Runnable onHealthy) {
+  void probeReplica(int replica, Consumer<GetStatusResponse> onHealthy) {
     long minLogSize = floor;
     long timeoutMs = PROBE_TIMEOUT_FACTOR * getStallTimeoutMs();
     handleResult(
@@ -158,7 +158,7 @@ final class ClusterAccess {
           if (status.getActive()
               && WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).logSize()
                   >= minLogSize) {
-            onHealthy.run();
+            onHealthy.accept(status);
           } else {
             String cause = status.getActive() ? "behind log size " + minLogSize : "not active";
             recordFailure(replica, new ReplicaFailure(ReplicaFailure.Kind.UNAVAILABLE, cause));

@@ -43,7 +43,7 @@ final class ReplicaRoute {
     }
     if (search == null) {
       selection = new CompletableFuture<>();
-      search = new ReplicaSearch(cluster, _ -> false);
+      search = new ReplicaSearch(cluster, _ -> false, _ -> true);
       cluster.handleResult(search.start(), this::useReplica, selection::completeExceptionally);
     }
     return selection;
@@ -74,7 +74,7 @@ final class ReplicaRoute {
     nextReturnProbeMs = nowMs + RETURN_PROBE_INTERVAL_MS;
     cluster.probeReplica(
         replica,
-        () -> {
+        _ -> {
           if (preferred == replica
               && !cluster.getRanking().isAvoided(replica, ClusterAccess.getNowMs())) {
             useReplica(replica);

@@ -4,6 +4,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 
 /**
  * Probes several replicas at once and takes the first healthy one to answer, so a dead or paused
@@ -16,12 +18,17 @@ final class ReplicaSearch {
 
   private final ClusterAccess cluster;
   private final IntPredicate isExcluded;
+  private final Predicate<GetStatusResponse> isUseful;
   private final CompletableFuture<Integer> result = new CompletableFuture<>();
   private final BitSet probed = new BitSet();
   private long intervalMs = MIN_ROUND_INTERVAL_MS;
+  private long earliestRoundMs = Long.MIN_VALUE;
   private boolean isEnded;
 
-  ReplicaSearch(ClusterAccess cluster, IntPredicate isExcluded) {
+  /** Once a status fails {@code isUseful}, rounds are a resend timeout apart. */
+  ReplicaSearch(
+      ClusterAccess cluster, IntPredicate isExcluded, Predicate<GetStatusResponse> isUseful) {
+    this.isUseful = isUseful;
     this.cluster = cluster;
     this.isExcluded = isExcluded;
   }
@@ -45,12 +52,19 @@ final class ReplicaSearch {
     if (isEnded) {
       return;
     }
+    long nowMs = ClusterAccess.getNowMs();
+    if (nowMs < earliestRoundMs) {
+      cluster.scheduleTask(earliestRoundMs - nowMs, this::runRound);
+      return;
+    }
     for (int replica : selectCandidates()) {
       probed.set(replica);
       cluster.probeReplica(
           replica,
-          () -> {
-            if (!isEnded) {
+          status -> {
+            if (!isUseful.test(status)) {
+              earliestRoundMs = nowMs + cluster.getConfiguration().parameters().resendTimeoutMs();
+            } else if (!isEnded) {
               isEnded = true;
               result.complete(replica);
             }

@@ -3,14 +3,15 @@ package org.zinnia.tierlog.client;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 
 /**
  * Keeps sending bundles until each has a verified result.
  *
  * <p>It normally has one call, along its route. A <em>stall</em> lasts while some bundle has waited
- * for the stall timeout, whatever else gets results. The client cannot tell a lying replica from a
- * slow cluster, so each round of a stall adds <em>hedges</em>: calls to other replicas that send
- * only the oldest bundles. When the stall ends, one call remains.
+ * for the stall timeout, whatever else gets results. The first replica may be lying, so each round
+ * of a stall adds <em>hedges</em>: calls to other replicas that send only the oldest bundles,
+ * unless those replicas say that the whole log is slow. When the stall ends, one call remains.
  */
 final class Submitter {
   /** The first round adds one hedge and the second two. Later rounds replace the oldest two. */
@@ -49,6 +50,7 @@ final class Submitter {
   /** When the last call failed, if there has been no call since. */
   private @Nullable Long disconnectedMs;
 
+  private boolean isStallReported;
   private boolean isSelecting;
   private boolean isTimerSet;
   private boolean isClosed;
@@ -100,15 +102,51 @@ final class Submitter {
 
   private void searchForReplica() {
     if (search == null && calls.size() < targetCallCount) {
-      search = new ReplicaSearch(cluster, this::hasCall);
+      search = new ReplicaSearch(cluster, this::hasCall, this::isCallUseful);
       cluster.handleResult(
           search.start(),
           replica -> {
             search = null;
+            reportFirstCallStalled();
             openCall(replica);
             sendBundles();
           },
           queue::failBundles);
+    }
+  }
+
+  /**
+   * A hedge cannot overtake a stalled or overloaded log, and would add to its backlog. A replica
+   * that lies about this only excludes itself.
+   */
+  private boolean isCallUseful(GetStatusResponse status) {
+    if (calls.isEmpty()) {
+      return true;
+    }
+    boolean isFirstCallSuspect =
+        !calls.getFirst().hasRecentResult(ClusterAccess.getNowMs())
+            || (targetCallCount == MAX_CALLS && roundCount > MAX_ROUND_INTERVAL_TIMEOUTS);
+    return !status.getLogStalled() && (!status.getLogOverloaded() || isFirstCallSuspect);
+  }
+
+  /**
+   * However long a stall lasts, it counts once against the first replica, and only with a hedge.
+   */
+  private void reportFirstCallStalled() {
+    if (!isStallReported && !calls.isEmpty()) {
+      reportStall(calls.getFirst());
+    }
+    isStallReported = true;
+  }
+
+  private void reportStall(SubmitCall call) {
+    route.reportFailure(call.getReplica(), ReplicaFailure.createStall(cluster.getStallTimeoutMs()));
+  }
+
+  private void cancelSearch() {
+    if (search != null) {
+      search.cancel();
+      search = null;
     }
   }
 
@@ -141,6 +179,8 @@ final class Submitter {
       route.reportFailure(call.getReplica(), failure);
       if (calls.isEmpty()) {
         disconnectedMs = ClusterAccess.getNowMs();
+        // A search for a hedge may be waiting between rounds.
+        cancelSearch();
       }
       sendBundles();
     } else if (failure.kind() == ReplicaFailure.Kind.INVALID) {
@@ -163,10 +203,8 @@ final class Submitter {
   private void endStall(SubmitCall winner) {
     roundCount = 0;
     nextRoundMs = Long.MIN_VALUE;
-    if (search != null) {
-      search.cancel();
-      search = null;
-    }
+    isStallReported = false;
+    cancelSearch();
     if (calls.isEmpty()) {
       return;
     }
@@ -213,11 +251,7 @@ final class Submitter {
     long oldest = queue.getWindowRequestIds().first();
     targetCallCount = roundCount > 1 && oldest == oldestRequestId ? MAX_CALLS : MIN_STALL_CALLS;
     oldestRequestId = oldest;
-    ReplicaFailure stall = ReplicaFailure.createStall(cluster.getStallTimeoutMs());
-    // However long a stall lasts, it counts once against the first replica.
-    calls.stream()
-        .skip(roundCount == 1 ? 0 : 1)
-        .forEach(call -> route.reportFailure(call.getReplica(), stall));
+    calls.stream().skip(1).forEach(this::reportStall);
     while (calls.size() > Math.max(1, targetCallCount - REPLACED_CALLS_PER_ROUND)) {
       calls.remove(1).stopSending();
     }

@@ -89,6 +89,43 @@ class FailoverTest extends ClientTestBase {
   }
 
   @Test
+  void noHedgeIsOpenedUntilAStalledLogHasResumed() throws Exception {
+    restartWithShortTimeouts();
+    TierlogClient client = connectFifoClient();
+    getOwnReplica().behavior = Behavior.CENSORING;
+    listOtherReplicas().forEach(replica -> replica.isLogStalled = true);
+    Submission submission = client.submit(Bytes.EMPTY);
+    while (listOtherReplicas().stream().anyMatch(replica -> replica.statusCount.get() == 0)) {
+      Thread.sleep(10);
+    }
+    assertThat(cluster.countArrivals()).isEqualTo(1);
+
+    listOtherReplicas().getLast().isLogStalled = false;
+
+    assertThat(submission.receipt().get().getIndex()).isZero();
+  }
+
+  @Test
+  void underOverloadOnlyAReplicaWithoutResultsIsBypassed() throws Exception {
+    restartWithShortTimeouts();
+    TierlogClient client = connectFifoClient();
+    getOwnReplica().behavior = Behavior.TRICKLING;
+    listOtherReplicas().forEach(replica -> replica.isLogOverloaded = true);
+    List<Submission> submissions =
+        IntStream.range(0, 20).mapToObj(_ -> client.submit(Bytes.wrap(new byte[140_000]))).toList();
+    submissions.getLast().receipt().get();
+    assertThat(cluster.countArrivals()).isEqualTo(getOwnReplica().arrivals.size());
+
+    getOwnReplica().behavior = Behavior.CENSORING;
+
+    assertThat(saveText(client, "a").getIndex()).isEqualTo(submissions.size());
+  }
+
+  private List<FakeReplica> listOtherReplicas() {
+    return IntStream.range(1, FakeCluster.MEMBER_COUNT).mapToObj(cluster::getReplica).toList();
+  }
+
+  @Test
   void stallOfAllReplicasLeavesFewBundles() throws Exception {
     restartWithShortTimeouts();
     TierlogClient client = connectFifoClient();

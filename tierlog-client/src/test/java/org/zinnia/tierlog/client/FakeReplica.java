@@ -81,9 +81,12 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   record Arrival(BundleHeader header, long timeNs) {}
 
   final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+  final AtomicInteger statusCount = new AtomicInteger();
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger remainingRefusals = new AtomicInteger();
   volatile int retryAfterMs;
+  volatile boolean isLogStalled;
+  volatile boolean isLogOverloaded;
   volatile Behavior behavior = Behavior.CORRECT;
 
   private final FakeLog log;
@@ -278,7 +281,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
           GetStatusResponse.newBuilder()
               .setActive(behavior != Behavior.NOT_ACTIVE)
               .setCheckpoint(checkpoint)
+              .setLogStalled(isLogStalled)
+              .setLogOverloaded(isLogOverloaded)
               .build());
+      statusCount.incrementAndGet();
       responses.onCompleted();
     }
   }

@@ -24,6 +24,7 @@ final class EpochRuntime {
   private final Epoch epoch;
   private final TopLayer topLayer;
   private final RelayExemption exemption;
+  private final List<LaneWindow> windows;
   private final List<Lane> lanes = new ArrayList<>();
 
   EpochRuntime(
@@ -37,7 +38,7 @@ final class EpochRuntime {
         new RelayExemption(
             epoch.getValidators().getSize(),
             () -> topLayer.getEngine().getLeader() == context.getSelf() || topLayer.isCatchingUp());
-    List<LaneWindow> windows = LaneWindow.createAll(epoch.getParameters(), epoch.getLaneCount());
+    this.windows = LaneWindow.createAll(epoch.getParameters(), epoch.getLaneCount());
     for (int lane = 0; lane < epoch.getLaneCount(); lane++) {
       lanes.add(
           new Lane(
@@ -67,6 +68,12 @@ final class EpochRuntime {
 
   List<Lane> getLanes() {
     return lanes;
+  }
+
+  /** Keeps what the previous epoch has measured of the load, which a reshuffle does not change. */
+  void inheritLoad(EpochRuntime previous, long nowMs) {
+    windows.forEach(window -> window.inheritShare(previous.windows, nowMs));
+    exemption.inheritLoad(previous.exemption);
   }
 
   /** Puts back what an earlier incarnation had stored of this epoch and not committed. */

@@ -256,6 +256,7 @@ public final class Replica {
             .boxed()
             .toList(),
         entry.listStalledLanes(),
+        entry.getLogCondition(),
         runtime.getTopLayer().getCheckpoint(),
         executedStates.getExecutedHeight(),
         context.store().getMissingBlockCount() + getTipLag());
@@ -364,7 +365,9 @@ public final class Replica {
             previous.getLogAccumulator(),
             List.of(),
             previous.getEngine().getRecoveryStage());
-    runtime = new EpochRuntime(context, start, counters, executedStates);
+    EpochRuntime nextRuntime = new EpochRuntime(context, start, counters, executedStates);
+    nextRuntime.inheritLoad(runtime, context.getNowMs());
+    runtime = nextRuntime;
     entry.startEpoch(epoch, runtime.getLanes());
     earlyMessages.takeAll().forEach(this::dispatch);
   }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core;
 
 import java.util.List;
+import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
@@ -27,6 +28,7 @@ public record ReplicaStatus(
     List<Long> laneOrderedBytes,
     List<Integer> suspendedLanes,
     List<Integer> stalledLanes,
+    LogCondition logCondition,
     Checkpoint checkpoint,
     long executedHeight,
     long missingBlockCount) {}

@@ -80,6 +80,12 @@ public final class EntryRouter {
   /** After a stall of tier 2, the backlog gets a full timeout to be ordered. */
   private long resumedMs;
 
+  /**
+   * Until when an ended stall is still reported. Reports are a timeout apart, so a leader that
+   * commits in bursts cannot keep clients from hedging.
+   */
+  private long stallReportEndMs = Long.MIN_VALUE;
+
   /** The blocks that have committed since timeouts were last examined. */
   private int uncheckedBlockCount;
 
@@ -102,6 +108,17 @@ public final class EntryRouter {
   /** Lists the lanes that were given bundles, and whose ordered tip has not moved since. */
   public List<Integer> listStalledLanes() {
     return selector.listStalledLanes();
+  }
+
+  public LogCondition getLogCondition() {
+    if (isTopLayerStalled() || context.getNowMs() < stallReportEndMs) {
+      return LogCondition.STALLED;
+    }
+    return selector.isBusy() ? LogCondition.OVERLOADED : LogCondition.NORMAL;
+  }
+
+  private boolean isTopLayerStalled() {
+    return context.getNowMs() - lastCommitMs > parameters.blockTimeoutMs() * 3L / 4;
   }
 
   public Admission submit(VerifiedBundle bundle) {
@@ -169,9 +186,10 @@ public final class EntryRouter {
     }
     stream.skipTo(sequence);
     if (isForeign(refusal.stream()) && !pausedStreams.containsKey(refusal.stream())) {
-      // Another entry replica is ahead, and this one yields to it.
-      stream.onLoss();
-      pauseStream(refusal.stream(), parameters.resendTimeoutMs() / 2);
+      // This replica yields to another that is ahead. A first duplicate may be of its own copy.
+      pauseStream(
+          refusal.stream(),
+          stream.recordDuplicate() ? parameters.resendTimeoutMs() / 2 : parameters.roundTripMs());
     }
   }
 
@@ -179,8 +197,11 @@ public final class EntryRouter {
    * Drops ordered bundles. {@code isCurrent} is false for a block that is only part of catching up.
    */
   public void onCommitted(CommittedBlock block, boolean isCurrent) {
-    if (!isCurrent || context.getNowMs() - lastCommitMs > parameters.blockTimeoutMs() * 3L / 4) {
+    if (!isCurrent || isTopLayerStalled()) {
       resumedMs = context.getNowMs();
+      if (resumedMs - parameters.resendTimeoutMs() > stallReportEndMs) {
+        stallReportEndMs = resumedMs + parameters.resendTimeoutMs();
+      }
     }
     lastCommitMs = context.getNowMs();
     boolean isCheckDue =
@@ -201,6 +222,9 @@ public final class EntryRouter {
     if (!block.getCheckpoint().isBoundary() && isCheckDue) {
       List.copyOf(streams.entrySet())
           .forEach(entry -> checkTimeout(entry.getKey(), entry.getValue()));
+    }
+    if (!block.getCheckpoint().isBoundary() && isCurrent) {
+      streams.values().forEach(this::sendProbe);
     }
   }
 
@@ -404,11 +428,23 @@ public final class EntryRouter {
     }
     int first = stream.getLanes().getFirst();
     boolean isCongested = selector.isCongested(first) || selector.getLane(first).isOverloaded();
-    for (VerifiedBundle bundle : stream.takeUnsent(isCongested, context.getNowMs())) {
-      for (int index : stream.getLanes()) {
-        EngineId lane = selector.getLane(index).getCommittee().getEngine();
-        context.outbox().forwardBundle(listReceivers(stream, index), lane, Route.ENTRY, bundle);
-      }
+    stream
+        .takeUnsent(isCongested, context.getNowMs())
+        .forEach(bundle -> sendBundle(stream, bundle));
+  }
+
+  /** A window that was lost with a connection looks like one that waits in a congested queue. */
+  private void sendProbe(PendingStream stream) {
+    VerifiedBundle probe = stream.takeProbe(parameters.resendTimeoutMs(), context.getNowMs());
+    if (probe != null) {
+      sendBundle(stream, probe);
+    }
+  }
+
+  private void sendBundle(PendingStream stream, VerifiedBundle bundle) {
+    for (int index : stream.getLanes()) {
+      EngineId lane = selector.getLane(index).getCommittee().getEngine();
+      context.outbox().forwardBundle(listReceivers(stream, index), lane, Route.ENTRY, bundle);
     }
   }
 

@@ -91,7 +91,7 @@ final class LaneSelector {
    * then only adds copies, and a few liars cannot bring that about. Neither can many, unless the
    * lanes hold a backlog.
    */
-  private boolean isBusy() {
+  boolean isBusy() {
     return context.getNowMs() < busyUntilMs;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -33,6 +34,12 @@ final class PendingStream {
   private int failureCount;
   private long lastProgressMs;
   private long lastTakenMs;
+  private long lastSentMs;
+
+  /** Whether a probe has followed the last bundle that the window allowed. */
+  private boolean isProbed;
+
+  private boolean hasSentDuplicate;
 
   private static final class Pending {
     final VerifiedBundle bundle;
@@ -54,6 +61,7 @@ final class PendingStream {
     this.window = window;
     this.lastProgressMs = nowMs;
     this.lastTakenMs = nowMs;
+    this.lastSentMs = nowMs;
   }
 
   static long getCost(VerifiedBundle bundle) {
@@ -142,9 +150,40 @@ final class PendingStream {
         sentSequence = header.getEndSequence();
         pending.isInFlight = true;
         unsent.add(pending.bundle);
+        lastSentMs = nowMs;
+        isProbed = false;
       }
     }
     return unsent;
+  }
+
+  /**
+   * Returns a tail loss probe, once, if bundles are outstanding and none has been sent or taken for
+   * {@code timeoutMs}: the next bundle, or else the last one again. A leader that lacks the earlier
+   * ones answers it with the sequence that it expects.
+   */
+  @Nullable VerifiedBundle takeProbe(long timeoutMs, long nowMs) {
+    Map.Entry<Long, Pending> last = bundles.floorEntry(sentSequence);
+    if (last == null
+        || isProbed
+        || sentSequence <= takenSequence
+        || nowMs - Math.max(lastSentMs, lastTakenMs) < timeoutMs) {
+      return null;
+    }
+    Pending pending = last.getValue();
+    isProbed = true;
+    pending.isInFlight = true;
+    pending.sentMs = Math.min(pending.sentMs, nowMs);
+    skipTo(pending.bundle.getHeader().getEndSequence());
+    return pending.bundle;
+  }
+
+  /** Reports that the leader already had a bundle, and returns whether that has happened before. */
+  boolean recordDuplicate() {
+    boolean isRepeated = hasSentDuplicate;
+    hasSentDuplicate = true;
+    onLoss();
+    return isRepeated;
   }
 
   /** Reports a bundle in a batch of {@code lane}, and returns whether it continues the stream. */

@@ -68,7 +68,8 @@ final class LaneValidator extends TierHost {
     this.windowBytes = parameters.laneWindowBytes();
     this.topLayerLeader = topLayerLeader;
     this.intake = new LaneIntake(context, parameters, committee.getEngine(), counters);
-    this.voteWindow = new VoteWindow(parameters);
+    this.voteWindow =
+        new VoteWindow(parameters, () -> lane.getWindow().getRecentWeightPerMs(context.getNowMs()));
     this.pacer = new BatchPacer(lane.getWindow(), context.clock(), parameters.laneIntervalMs());
     this.watch =
         new BundleWatch(context, parameters.laneTimeoutMs(), committee.getEngine(), counters);

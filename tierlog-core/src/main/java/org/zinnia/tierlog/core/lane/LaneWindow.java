@@ -23,9 +23,6 @@ public final class LaneWindow {
   /** The first windows assume this rate of all lanes together, and less of slow machines. */
   private static final double INITIAL_WEIGHT_PER_MS = 24_000;
 
-  /** Few lanes do not make one leader faster. */
-  private static final int MIN_INITIAL_SHARE_COUNT = 4;
-
   private static final int FULL_SPEED_INTERVAL_MS = 50;
 
   /** The first target is at most this many timeouts of tier 2, whose leader is suspected at two. */
@@ -56,6 +53,8 @@ public final class LaneWindow {
   private static final int MAX_BATCH_INTERVALS = 3;
 
   private static final int MIN_BATCH_LIMIT = 256 << 10;
+
+  private static final int MIN_TOTAL_BATCH_LIMIT = 1 << 20;
 
   /** An overload lasts for this many target delays after the last sign of it. */
   private static final int OVERLOAD_TARGETS = 3;
@@ -102,11 +101,11 @@ public final class LaneWindow {
     this.initialWeight =
         INITIAL_WEIGHT_PER_MS
             * parameters.resendTimeoutMs()
-            / Math.max(laneCount, MIN_INITIAL_SHARE_COUNT)
+            / laneCount
             * FULL_SPEED_INTERVAL_MS
             / Math.max(parameters.laneIntervalMs(), FULL_SPEED_INTERVAL_MS);
     // With few lanes, each has to carry more from its first batch on.
-    this.minBatchLimit = MIN_BATCH_LIMIT * (laneCount < MIN_INITIAL_SHARE_COUNT ? 2 : 1);
+    this.minBatchLimit = Math.max(MIN_BATCH_LIMIT, MIN_TOTAL_BATCH_LIMIT / laneCount);
     this.weight = initialWeight;
     this.timelyWeight = initialWeight;
     this.baseTargetMs =
@@ -121,6 +120,29 @@ public final class LaneWindow {
       windows.add(new LaneWindow(parameters, laneCount, windows));
     }
     return List.copyOf(windows);
+  }
+
+  /** Continues with an equal share of the previous epoch's windows and rates. */
+  public void inheritShare(List<LaneWindow> previousWindows, long nowMs) {
+    double totalWeight = 0;
+    for (LaneWindow previous : previousWindows) {
+      totalWeight += previous.weight;
+      orderedWeightPerMs += previous.getRecentWeightPerMs(nowMs) / allWindows.size();
+      delayMs += previous.getDelayMs(nowMs) / previousWindows.size();
+    }
+    weight =
+        Math.max(
+            initialWeight, Math.min(totalWeight / allWindows.size(), parameters.laneWindowBytes()));
+    timelyWeight = weight;
+    orderedMs = nowMs;
+  }
+
+  /**
+   * Returns the ordered rate, or 0 if the lane has ordered nothing for longer than a leader change
+   * takes.
+   */
+  double getRecentWeightPerMs(long nowMs) {
+    return nowMs - orderedMs > 2L * parameters.laneTimeoutMs() ? 0 : orderedWeightPerMs;
   }
 
   long getWeight() {

@@ -36,6 +36,13 @@ public final class RelayExemption {
     return isBusyEntry || hasOtherWork.getAsBoolean();
   }
 
+  public void inheritLoad(RelayExemption previous) {
+    submittedBytes = previous.submittedBytes;
+    orderedBytes = previous.orderedBytes;
+    periodStartMs = previous.periodStartMs;
+    isBusyEntry = previous.isBusyEntry;
+  }
+
   public void onSubmitted(int byteCount) {
     submittedBytes += byteCount;
   }

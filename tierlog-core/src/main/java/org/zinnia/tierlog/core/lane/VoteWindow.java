@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.lane;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -10,9 +11,10 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
 /**
  * How many bytes a lane's leader may have proposed without a certificate. Every replica verifies
  * and stores a batch even if its view then fails, so a leader that outruns its voters would lose
- * its view and leave them more work for the next. Each view therefore starts small. The window
- * grows, at most twofold in a round trip, while certificates take less than a target delay, and
- * shrinks in proportion when they take much longer. It is spread evenly over a round trip.
+ * its view and leave them more work for the next. Each view therefore starts small, or at the rate
+ * that the lane has just carried. The window grows, at most twofold in a round trip, while
+ * certificates take less than a target delay, and shrinks in proportion when they take much longer.
+ * It is spread evenly over a round trip.
  */
 final class VoteWindow {
   /** The first window, at the shortest lane interval. Slower machines get less. */
@@ -32,6 +34,8 @@ final class VoteWindow {
   private final long initialByteCount;
   private final int intervalMs;
   private final int timeoutMs;
+  private final int roundTripMs;
+  private final DoubleSupplier recentBytesPerMs;
   private final Deque<Flight> flights = new ArrayDeque<>();
 
   private @Nullable View view;
@@ -42,7 +46,9 @@ final class VoteWindow {
 
   private record Flight(long height, long byteCount, long proposedMs, boolean isLimited) {}
 
-  VoteWindow(Parameters parameters) {
+  VoteWindow(Parameters parameters, DoubleSupplier recentBytesPerMs) {
+    this.recentBytesPerMs = recentBytesPerMs;
+    this.roundTripMs = parameters.roundTripMs();
     this.initialByteCount = (long) (INITIAL_BYTES * parameters.computeRelativeSpeed());
     this.intervalMs = parameters.laneIntervalMs();
     this.timeoutMs = parameters.laneTimeoutMs();
@@ -53,8 +59,9 @@ final class VoteWindow {
     if (!currentView.equals(view)) {
       view = currentView;
       flights.clear();
-      maxByteCount = initialByteCount;
-      delayMs = TARGET_SHARE * timeoutMs;
+      double bytesPerMs = recentBytesPerMs.getAsDouble();
+      maxByteCount = Math.max(initialByteCount, (long) (bytesPerMs * (roundTripMs + intervalMs)));
+      delayMs = Math.min(TARGET_SHARE * timeoutMs, maxByteCount / bytesPerMs);
     }
     while (!flights.isEmpty()
         && certified.view().equals(view)

@@ -153,6 +153,21 @@ class LaneWindowTest {
   }
 
   @Test
+  void theNextEpochSharesTheWindowsAndRatesAmongItsLanes() {
+    Model model = new Model(CONTINENTAL_ROUND_TRIP_MS, 450);
+    model.offerLoad(LANE_COUNT, 96);
+    model.runFor(10);
+    LaneWindow next = LaneWindow.createAll(model.parameters, LANE_COUNT / 2).getFirst();
+
+    next.inheritShare(model.windows, model.nowMs);
+
+    assertThat(next.getWeight()).isGreaterThan(model.windows.getFirst().getWeight() * 3 / 2);
+    assertThat(next.getRecentWeightPerMs(model.nowMs)).isBetween(12_000.0, 20_000.0);
+    assertThat(next.getRecentWeightPerMs(model.nowMs + 3L * model.parameters.laneTimeoutMs()))
+        .isZero();
+  }
+
+  @Test
   void aStallDoesNotShrinkTheWindow() {
     Model model = new Model(CONTINENTAL_ROUND_TRIP_MS, 450);
     model.offerLoad(LANE_COUNT, 48);

@@ -12,7 +12,8 @@ class VoteWindowTest {
   private static final Parameters PARAMETERS = Parameters.derive(154, 2, 12);
   private static final int TIMEOUT_MS = PARAMETERS.laneTimeoutMs();
 
-  private final VoteWindow window = new VoteWindow(PARAMETERS);
+  private double recentBytesPerMs;
+  private final VoteWindow window = new VoteWindow(PARAMETERS, () -> recentBytesPerMs);
   private long height;
   private long nowMs;
 
@@ -43,6 +44,14 @@ class VoteWindowTest {
     window.onProposed(++height, 1000, nowMs);
 
     assertThat(startView(new View(1, 0))).isEqualTo(initialByteCount);
+  }
+
+  @Test
+  void aViewStartsSlightlyAboveTheRateThatTheLaneHasJustCarried() {
+    recentBytesPerMs = 8000;
+    long batchByteCount = 8000L * PARAMETERS.laneIntervalMs();
+
+    assertThat(startView(new View(1, 0))).isBetween(batchByteCount, batchByteCount * 3 / 2);
   }
 
   private long startView(View view) {

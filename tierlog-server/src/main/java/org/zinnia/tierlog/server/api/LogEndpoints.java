@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -173,6 +174,8 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .addAllLaneOrderedBytes(status.laneOrderedBytes())
             .addAllSuspendedLanes(status.suspendedLanes())
             .addAllStalledLanes(status.stalledLanes())
+            .setLogStalled(status.logCondition() == LogCondition.STALLED)
+            .setLogOverloaded(status.logCondition() == LogCondition.OVERLOADED)
             .setCheckpoint(WireBytes.encodeField(status.checkpoint()))
             .setExecutedHeight(status.executedHeight())
             .build());

@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.core.execution.BlockExecutor;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -222,6 +223,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(77L),
         List.of(),
         List.of(),
+        LogCondition.NORMAL,
         Checkpoint.GENESIS,
         0,
         0);

@@ -6,10 +6,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.RecentVolume;
@@ -58,6 +61,8 @@ public final class LoadClient {
 
   private long nextRoundMs;
   private long roundOldestMs;
+  private int targetCallCount;
+  private long nextSearchMs;
 
   private record PendingBundle(VerifiedBundle bundle, List<Long> creationTimesMs, long sealedMs) {}
 
@@ -184,7 +189,7 @@ public final class LoadClient {
     long nowMs = scheduler.getNowMs();
     calls.removeIf(call -> call.machine.getProcess() == null);
     if (calls.isEmpty()) {
-      openCall();
+      openCall(_ -> true);
     }
     List<PendingBundle> unsaved = listUnsaved();
     long stallStartMs = nowMs - (long) (STALL_RESEND_TIMEOUTS * resendTimeoutMs);
@@ -194,6 +199,17 @@ public final class LoadClient {
       calls.retainAll(List.of(kept));
     } else if (roundCount == 0 || nowMs >= nextRoundMs) {
       startRound(unsaved.getFirst().sealedMs());
+    }
+    if (roundCount > 0 && calls.size() < targetCallCount && nowMs >= nextSearchMs) {
+      boolean isFirstCallSuspect =
+          calls.getFirst().lastSavedMs <= stallStartMs
+              || (targetCallCount > 2 && roundCount > MAX_ROUND_INTERVAL_TIMEOUTS);
+      if (!openCall(
+          condition ->
+              condition == LogCondition.NORMAL
+                  || (condition == LogCondition.OVERLOADED && isFirstCallSuspect))) {
+        nextSearchMs = nowMs + resendTimeoutMs;
+      }
     }
     sendBundles();
     scheduler.scheduleAfter(CHECK_INTERVAL_MS, this::checkConnection);
@@ -210,17 +226,21 @@ public final class LoadClient {
     while (calls.size() > keptCount) {
       calls.remove(1);
     }
-    IntStream.range(0, keptCount).forEach(_ -> openCall());
+    targetCallCount = 2 * keptCount;
   }
 
-  private void openCall() {
+  /** Probes a random replica, and returns whether it has opened a call to that. */
+  private boolean openCall(Predicate<LogCondition> isUseful) {
     List<Machine> unused =
         cluster.getMachines().stream()
             .filter(machine -> machine.getProcess() != null && findCall(machine) == null)
             .toList();
-    if (!unused.isEmpty()) {
-      calls.add(new Call(unused.get(cluster.getRandom().nextInt(unused.size())), streams.size()));
+    if (unused.isEmpty()) {
+      return false;
     }
+    Machine machine = unused.get(cluster.getRandom().nextInt(unused.size()));
+    return isUseful.test(Objects.requireNonNull(machine.getStatus()).logCondition())
+        && calls.add(new Call(machine, streams.size()));
   }
 
   private void sendBundles() {
