@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,16 +70,12 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
                   ? committee.getLeader(View.FIRST)
                   : RelayPlan.createFirst(epoch, committee).getSupplier(measuredMember)));
     }
-    RelayPlan ownPlan =
-        RelayPlan.createFirst(epoch, epoch.getCommittees().get(epoch.getLane(measuredMember)));
-    for (int member : epoch.getValidators().getMembers()) {
-      if (ownPlan.getSupplier(member) == measuredMember) {
-        openTransport(member);
-      }
+    for (int receiver : listReceivers(epoch, measuredMember)) {
+      openTransport(receiver);
     }
   }
 
-  /** Returns a member that leads nothing in the first views. */
+  /** Returns the busiest relay among the members that lead nothing in the first views. */
   static int selectFollower(Epoch epoch) {
     List<Integer> leaders =
         Stream.concat(epoch.getCommittees().stream(), Stream.of(epoch.getValidators()))
@@ -86,8 +83,15 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
             .toList();
     return epoch.getValidators().getMembers().stream()
         .filter(member -> !leaders.contains(member))
-        .findFirst()
+        .max(Comparator.comparingInt(member -> listReceivers(epoch, member).size()))
         .orElseThrow();
+  }
+
+  private static List<Integer> listReceivers(Epoch epoch, int relay) {
+    RelayPlan plan = RelayPlan.createFirst(epoch, epoch.getCommittees().get(epoch.getLane(relay)));
+    return epoch.getValidators().getMembers().stream()
+        .filter(member -> plan.getSupplier(member) == relay)
+        .toList();
   }
 
   void sendRound(ScriptedLog.Round round) {
