@@ -40,6 +40,9 @@
     <native.classifier>linux-x86_64</native.classifier>
     <!-- Each module overrides this with the modules that it may depend on, even transitively. -->
     <allowed.modules>none</allowed.modules>
+    <!-- A module whose tests run in virtual time turns this on, and marks the others @Isolated. -->
+    <test.concurrent>false</test.concurrent>
+    <test.threadCount>2</test.threadCount>
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.arguments>
   </properties>
 
@@ -334,13 +337,23 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- Less inlining and this collector save 40% of the CPU time; see journal/test-time.md. -->
+          <argLine>
+            --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+            -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=700
+            -XX:+UseParallelGC -Xms1g -XX:+UseTransparentHugePages
+          </argLine>
           <!-- Lets -Dtest=NAME be combined with -am. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
               jqwik.database = target/jqwik-database
               jqwik.reporting.onlyfailures = true
+              junit.jupiter.execution.parallel.enabled = ${test.concurrent}
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.threadCount}
             </configurationParameters>
           </properties>
         </configuration>

@@ -15,6 +15,7 @@
 
   <properties>
     <allowed.modules>*:tierlog-protocol,*:tierlog-consensus</allowed.modules>
+    <test.concurrent>true</test.concurrent>
   </properties>
 
   <dependencies>

@@ -15,6 +15,7 @@
 
   <properties>
     <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client</allowed.modules>
+    <test.concurrent>true</test.concurrent>
   </properties>
 
   <dependencies>

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.lab.history.CheckReport;
@@ -20,6 +21,7 @@ import org.zinnia.tierlog.lab.stage.TraceFile;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
+@Isolated
 class SenderTest {
   private static final long LONG_DRAIN_US = 60_000_000;
   private static final PayloadFactory PAYLOADS = new PayloadFactory(List.of(9, 9, 9, 9), 1.2, 1);

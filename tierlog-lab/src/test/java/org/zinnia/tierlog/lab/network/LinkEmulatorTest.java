@@ -17,8 +17,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Runs on a mock clock. Member 0 is local, and member 1 is 50 ms away. */
+@Isolated
 class LinkEmulatorTest {
   private static final int CHUNK_BYTES = 16 << 10;
   private static final LinkFaults ISOLATED =

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.zinnia.tierlog.lab.cluster.FaultEffect;
 import org.zinnia.tierlog.lab.cluster.SyncedSizes;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -20,6 +21,7 @@ import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.DiskFile;
 import org.zinnia.tierlog.storage.FileDisk;
 
+@Isolated
 class FaultyDiskTest {
   private final Set<FaultEffect> effects = EnumSet.noneOf(FaultEffect.class);
 

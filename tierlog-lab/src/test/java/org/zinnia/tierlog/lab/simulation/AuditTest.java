@@ -11,6 +11,8 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.zinnia.tierlog.core.audit.AuditReport;
 import org.zinnia.tierlog.core.audit.Auditor;
 import org.zinnia.tierlog.core.audit.BlockSource;
@@ -40,6 +42,7 @@ import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.TieredDisk;
 
 /** Audits the disks of a simulated cluster that has passed through several epochs. */
+@Execution(value = ExecutionMode.SAME_THREAD, reason = "the tests share one log")
 class AuditTest {
   private static final int LOCAL_SEGMENTS = 2;
   private static final SnapshotCluster RUN =
