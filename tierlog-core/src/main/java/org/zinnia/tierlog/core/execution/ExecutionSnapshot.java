@@ -17,12 +17,12 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 record ExecutionSnapshot(
     StateSummary summary,
     MerkleAccumulator outcomes,
-    StreamCounters.Snapshot streams,
+    ExecutedCounters.Snapshot streams,
     StateMachine.Snapshot application) {
   private static final int VERSION = 1;
 
   /** A decoded first chunk, whose parts match its summary. */
-  record Header(StateSummary summary, MerkleAccumulator outcomes, StreamCounters streams) {
+  record Header(StateSummary summary, MerkleAccumulator outcomes, ExecutedCounters streams) {
     Header {
       Checks.checkArgument(
           outcomes.leafCount() == summary.leafCount()
@@ -53,7 +53,7 @@ record ExecutionSnapshot(
       return new Header(
           StateSummary.decode(decoder),
           MerkleAccumulator.decode(decoder),
-          StreamCounters.decode(decoder));
+          ExecutedCounters.decode(decoder));
     }
   }
 

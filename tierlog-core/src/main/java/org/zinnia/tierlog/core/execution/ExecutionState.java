@@ -34,13 +34,13 @@ public final class ExecutionState {
   private Configuration configuration;
   private long logSize;
   private MerkleAccumulator outcomes = MerkleAccumulator.EMPTY;
-  private StreamCounters streams;
+  private ExecutedCounters streams;
 
   /** Creates the state of the empty log. {@code machine} must be in its genesis state. */
   public ExecutionState(Genesis genesis, StateMachine machine) {
     this.machine = machine;
     this.configuration = Configuration.createFirst(genesis);
-    this.streams = new StreamCounters(genesis.members().size());
+    this.streams = new ExecutedCounters(genesis.members().size());
   }
 
   /**
@@ -75,7 +75,7 @@ public final class ExecutionState {
 
   ExecutionSnapshot createSnapshot(ProposalRef block) {
     StateMachine.Snapshot application = machine.createSnapshot();
-    StreamCounters.Snapshot counters = streams.createSnapshot();
+    ExecutedCounters.Snapshot counters = streams.createSnapshot();
     StateSummary summary =
         new StateSummary(
             block,

@@ -20,9 +20,9 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 class SnapshotHeaderFuzzTest {
   @Test
   void aMutatedHeaderIsRejectedOrKeepsItsCountersAndMatchesItsSummary() {
-    StreamCounters counters = new StreamCounters(4);
+    ExecutedCounters counters = new ExecutedCounters(4);
     counters.recordRun(new Run(new BundleHeader(new StreamId(2, 3), 0, 0, 5, Hash.ZERO), 0, 0));
-    StreamCounters.Snapshot streams = counters.createSnapshot();
+    ExecutedCounters.Snapshot streams = counters.createSnapshot();
     MerkleAccumulator outcomes = MerkleAccumulator.EMPTY.appendLeaf(SigningCluster.createHash(1));
     StateSummary summary =
         new StateSummary(

@@ -23,7 +23,7 @@ import org.zinnia.tierlog.protocol.log.StreamId;
  * <p>The digest covers one hash for each member, of the list of its counters up to its highest used
  * stream. Only members that had new instructions are rehashed.
  */
-final class StreamCounters {
+final class ExecutedCounters {
   /** One member's counters. Immutable. */
   record MemberCounters(Bytes encoding, Hash hash) {
     private static MemberCounters create(long[] nextSequences) {
@@ -53,20 +53,22 @@ final class StreamCounters {
   private final MemberCounters[] hashedCounters;
   private final BitSet changedMembers = new BitSet();
 
-  StreamCounters(int memberCount) {
+  ExecutedCounters(int memberCount) {
     this(new long[memberCount][0]);
   }
 
-  private StreamCounters(long[][] nextSequences) {
+  private ExecutedCounters(long[][] nextSequences) {
     this.nextSequences = nextSequences;
     this.hashedCounters = new MemberCounters[nextSequences.length];
     changedMembers.set(0, nextSequences.length);
   }
 
   /** Reads the encoding of a {@link Snapshot}. */
-  static StreamCounters decode(Decoder decoder) {
-    return new StreamCounters(
-        decoder.readList(Limits.MAX_MEMBERS, StreamCounters::decodeMember).toArray(long[][]::new));
+  static ExecutedCounters decode(Decoder decoder) {
+    return new ExecutedCounters(
+        decoder
+            .readList(Limits.MAX_MEMBERS, ExecutedCounters::decodeMember)
+            .toArray(long[][]::new));
   }
 
   private static long[] decodeMember(Decoder decoder) {
@@ -76,10 +78,10 @@ final class StreamCounters {
   }
 
   /** Returns these counters followed by empty ones for new members. It takes over their state. */
-  StreamCounters extendTo(int memberCount) {
+  ExecutedCounters extendTo(int memberCount) {
     long[][] extended = new long[memberCount][0];
     System.arraycopy(nextSequences, 0, extended, 0, nextSequences.length);
-    return new StreamCounters(extended);
+    return new ExecutedCounters(extended);
   }
 
   /** Advances a stream past a run, which must start at the stream's next sequence. */
