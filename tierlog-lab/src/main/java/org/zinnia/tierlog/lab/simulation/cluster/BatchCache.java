@@ -7,9 +7,11 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 
 /**
  * One copy of each batch for a whole cluster, so that hundreds of replicas can run at the real byte
@@ -23,6 +25,11 @@ final class BatchCache {
   record Frame(Bytes encoding, InboundMessage message) {
     static Frame create(PeerMessage message, MessageReader reader) {
       Bytes encoding = message.toBytes();
+      if (encoding.getLength() > Limits.MAX_MESSAGE_BYTES) {
+        throw new DecodeException(
+            "message has %d bytes, expected at most %d"
+                .formatted(encoding.getLength(), Limits.MAX_MESSAGE_BYTES));
+      }
       return new Frame(encoding, reader.readMessage(encoding));
     }
   }
