@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.server.config.ConfigValidator;
@@ -51,7 +52,8 @@ final class FormatCommand implements Callable<Integer> {
         "%s records that this member has formatted before. After a lost disk, start the replica on an empty directory without formatting",
         marker);
     DataDirectory.format(config.dataDirectory(), genesis, config.member());
-    Files.createFile(marker);
+    SmallFiles.createFile(marker, "");
+    SmallFiles.syncParentDirectory(marker);
     Result result = new Result(config.member(), config.dataDirectory().toString());
     output.printResult(
         result,

@@ -6,8 +6,13 @@ import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,6 +139,22 @@ class FoundingCommandsTest {
     assertThat(directory.resolve("data")).doesNotExist();
   }
 
+  /** After a power cut, a missing marker would let the member format a second time. */
+  @Test
+  void keygenAndFormatSyncTheirFilesAndThenTheirDirectories() throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    Path config = writeConfig(0, "a");
+
+    assertThat(listSyncedPaths(() -> runKeygen("a2", "--from DIRECTORY/a --rotate replica")))
+        .contains(directory.resolve("a2", "vote.key"))
+        .endsWith(directory.resolve("a2", "member.json"), directory.resolve("a2"), directory);
+    assertThat(
+            listSyncedPaths(
+                () -> runCommand("format --config %s --cluster-id %s", config, clusterId)))
+        .endsWith(directory.resolve("formatted-0-" + clusterId), directory);
+  }
+
   @Test
   void validateAcceptsOnlyTheMembersOwnKeys() throws IOException {
     runGenesis("genesis.json", "x", NAMES).assertSuccess();
@@ -146,6 +167,20 @@ class FoundingCommandsTest {
         .contains("not in the genesis");
     runCommand("config validate --config %s", writeConfig(1, "a"))
         .assertInvalidInput("does not match");
+  }
+
+  private List<Path> listSyncedPaths(Supplier<CommandResult> command) throws IOException {
+    Path recordingFile = directory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      command.get().assertSuccess();
+      recording.dump(recordingFile);
+    }
+    return RecordingFile.readAllEvents(recordingFile).stream()
+        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+        .map(event -> Path.of(event.getString("path")).normalize())
+        .toList();
   }
 
   private CommandResult runKeygen(String keyDirectory, String options) {

@@ -1,11 +1,11 @@
 package org.zinnia.tierlog.client;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -28,10 +28,9 @@ final class ProofJson {
 
   /** Parses a file; {@code kind} names it in error messages. */
   static <T> T readFile(Path file, String kind, Function<JsonNode, T> parser) throws IOException {
-    Checks.checkArgument(!Files.isDirectory(file), "%s is a directory, expected a %s", file, kind);
-    Checks.checkRange("size in bytes of " + kind + " " + file, Files.size(file), 1, MAX_FILE_BYTES);
+    byte[] json = SmallFiles.readBytes(file, kind, MAX_FILE_BYTES);
     try {
-      return parser.apply(parseTree(Files.readAllBytes(file)));
+      return parser.apply(parseTree(json));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(kind + " " + file + ": " + e.getMessage(), e);
     }

@@ -1,8 +1,6 @@
 package org.zinnia.tierlog.lab.cluster;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.SmallFiles;
 
 /** A UTF-8 file with one host name or IPv4 address per line. {@code #} starts a comment. */
 public final class HostsFile {
@@ -21,12 +20,7 @@ public final class HostsFile {
 
   /** Returns the names in lower case, in the order of the file. */
   public static List<String> readFile(Path file) throws IOException {
-    Checks.checkArgument(
-        !Files.isDirectory(file), "%s is a directory, expected a hosts file", file);
-    Checks.checkRange("size in bytes of " + file, Files.size(file), 0, MAX_FILE_BYTES);
-    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-    Checks.checkArgument(text.indexOf(0) < 0, "%s contains NUL bytes, expected UTF-8 text", file);
-    List<String> lines = text.replaceFirst("^\uFEFF", "").lines().toList();
+    List<String> lines = SmallFiles.readText(file, "hosts file", MAX_FILE_BYTES).lines().toList();
     Set<String> hosts = new LinkedHashSet<>();
     for (int index = 0; index < lines.size(); index++) {
       String host = lines.get(index).replaceFirst("#.*", "").strip().toLowerCase(Locale.ROOT);

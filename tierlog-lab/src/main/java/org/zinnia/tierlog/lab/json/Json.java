@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
@@ -28,7 +29,7 @@ public final class Json {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
-  private static final long MAX_FILE_BYTES = 16 << 20;
+  private static final int MAX_FILE_BYTES = 16 << 20;
 
   private Json() {}
 
@@ -43,10 +44,8 @@ public final class Json {
    * @throws IllegalArgumentException with the file, line and field, if the content is invalid
    */
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
-    Checks.checkArgument(!Files.isDirectory(file), "%s is a directory, expected a JSON file", file);
-    Checks.checkRange("size in bytes of " + file, Files.size(file), 0, MAX_FILE_BYTES);
     try {
-      T value = MAPPER.readValue(Files.readAllBytes(file), type);
+      T value = MAPPER.readValue(SmallFiles.readBytes(file, "JSON file", MAX_FILE_BYTES), type);
       Checks.checkArgument(value != null, "%s: the document is null", file);
       return value;
     } catch (JacksonException e) {

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 /** The {@link JsonFormat} of a {@link Genesis}. */
 public final class GenesisFile {
   /** More than twice the size of the largest membership with every client key in use. */
-  private static final long MAX_FILE_BYTES = 32 << 20;
+  private static final int MAX_FILE_BYTES = 32 << 20;
 
   private static final JsonFormat<Genesis> FORMAT =
       new JsonFormat<>("genesis file", Genesis.class, 1, MAX_FILE_BYTES);

@@ -2,12 +2,11 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import tools.jackson.core.JacksonException;
@@ -34,7 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param label names the kind of file in error messages, such as "genesis file"
  */
-public record JsonFormat<T>(String label, Class<T> type, int version, long maxFileBytes) {
+public record JsonFormat<T>(String label, Class<T> type, int version, int maxFileBytes) {
   private static final String VERSION_KEY = "version";
   private static final JsonMapper MAPPER = createMapper();
 
@@ -44,10 +43,8 @@ public record JsonFormat<T>(String label, Class<T> type, int version, long maxFi
    * @throws IllegalArgumentException if the content is invalid; the message names the file and key
    */
   public T read(Path file) throws IOException {
-    Checks.checkArgument(!Files.isDirectory(file), "%s %s is a directory", label, file);
-    Checks.checkRange("size in bytes of " + label + " " + file, Files.size(file), 1, maxFileBytes);
     try {
-      JsonNode root = MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode root = MAPPER.readTree(SmallFiles.readBytes(file, label, maxFileBytes));
       JsonNode fileVersion = root.path(VERSION_KEY);
       Checks.checkArgument(
           fileVersion.isInt() && fileVersion.intValue() == version,
@@ -62,11 +59,12 @@ public record JsonFormat<T>(String label, Class<T> type, int version, long maxFi
     }
   }
 
-  /** Creates the file. It never replaces one. */
+  /** Creates the file, and syncs it and its directory. It never replaces one. */
   public void write(Path file, T value) throws IOException {
     ObjectNode root = MAPPER.createObjectNode().put(VERSION_KEY, version);
     root.setAll(MAPPER.<ObjectNode>valueToTree(value));
-    Files.writeString(file, root.toPrettyString() + "\n", StandardOpenOption.CREATE_NEW);
+    SmallFiles.createFile(file, root.toPrettyString() + "\n");
+    SmallFiles.syncParentDirectory(file);
   }
 
   private static String describeError(JacksonException error) {

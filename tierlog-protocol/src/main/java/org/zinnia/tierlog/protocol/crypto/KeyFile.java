@@ -1,12 +1,8 @@
 package org.zinnia.tierlog.protocol.crypto;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
@@ -14,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -24,8 +21,7 @@ public final class KeyFile {
   private static final String PREFIX = "tierlog-key/1";
   private static final int MAX_FILE_BYTES = 1024;
   private static final Pattern LINE =
-      Pattern.compile(
-          "\uFEFF?\\s*" + PREFIX + " +(vote|reply|client|tls) +((?:\\p{XDigit}{2})+)\\s*");
+      Pattern.compile("\\s*" + PREFIX + " +(vote|reply|client|tls) +((?:\\p{XDigit}{2})+)\\s*");
   private static final Set<PosixFilePermission> OWNER_PERMISSIONS =
       PosixFilePermissions.fromString("rwx------");
 
@@ -54,19 +50,10 @@ public final class KeyFile {
 
   /** Creates the file with mode 600 and syncs it. It never replaces an existing key. */
   public static void write(Path file, Kind kind, Bytes secret) throws IOException {
-    ByteBuffer line =
-        Bytes.encodeUtf8(PREFIX + " " + kind.getLabel() + " " + secret.toHex() + "\n")
-            .asByteBuffer();
-    try (FileChannel channel =
-        FileChannel.open(
-            file,
-            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      while (line.hasRemaining()) {
-        channel.write(line);
-      }
-      channel.force(true);
-    }
+    SmallFiles.createFile(
+        file,
+        PREFIX + " " + kind.getLabel() + " " + secret.toHex() + "\n",
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   /**
@@ -86,8 +73,7 @@ public final class KeyFile {
         "key file %s has permissions %s, expected access by its owner only (chmod 600)",
         file,
         PosixFilePermissions.toString(permissions));
-    Checks.checkRange("size in bytes of key file " + file, Files.size(file), 1, MAX_FILE_BYTES);
-    Matcher line = LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+    Matcher line = LINE.matcher(SmallFiles.readText(file, "key file", MAX_FILE_BYTES));
     Checks.checkArgument(
         line.matches(),
         "key file %s is malformed, expected \"%s %s <hexadecimal>\"",

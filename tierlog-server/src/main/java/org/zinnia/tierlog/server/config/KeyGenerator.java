@@ -2,7 +2,6 @@ package org.zinnia.tierlog.server.config;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
@@ -141,10 +141,9 @@ public final class KeyGenerator {
     for (Map.Entry<Kind, Bytes> secret : secrets.entrySet()) {
       KeyFile.write(secret.getKey().resolveFile(keyDirectory), secret.getKey(), secret.getValue());
     }
-    try (FileChannel directory = FileChannel.open(keyDirectory)) {
-      directory.force(true);
-    }
+    // This also syncs the names of the keys.
     MemberDescriptorFile.write(resolveDescriptorFile(keyDirectory), descriptor);
+    SmallFiles.syncParentDirectory(keyDirectory);
     return member;
   }
 

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.server.config;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.storage.Disk;
@@ -136,11 +136,9 @@ public record ReplicaConfig(
    * @throws IllegalArgumentException if the content is invalid; the message names the file and key
    */
   public static ReplicaConfig read(Path file) throws IOException {
-    Checks.checkArgument(!Files.isDirectory(file), "config file %s is a directory", file);
-    Checks.checkRange("size in bytes of config file " + file, Files.size(file), 0, MAX_FILE_BYTES);
-    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    String text = SmallFiles.readText(file, "config file", MAX_FILE_BYTES);
     try {
-      return parseTable(MAPPER.readTree(text.replaceFirst("^\uFEFF", "")), file.toAbsolutePath());
+      return parseTable(MAPPER.readTree(text), file.toAbsolutePath());
     } catch (JacksonException e) {
       // A violated limit, such as that on nesting, has no location.
       String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";

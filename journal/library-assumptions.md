@@ -1,0 +1,90 @@
+# Assumptions about libraries and the file system
+
+A model that wrote none of the code read each assumption against the source named beside it. "Fixed"
+rows have a test.
+
+## blst
+
+Source: blst's `src/aggregate.c`, `src/e1.c`, `bindings/blst.hpp` and `bindings/blst.swg` at 2f0382c, and
+the source jar of jblst 0.3.17. `BlstSchemeTest` runs the cases against the shipped binary.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| Parsing rejects unreduced coordinates and points off the curve, so a signature has one encoding | `POINTonE1_Deserialize_BE` | Holds. It ignores the three flag bits, which `parsePoint` checks first |
+| `aggregate` and `mul_n_aggregate` check the signature's subgroup | Both pass `sig_groupcheck = 1` | Holds. Only the sum is checked, which is all that a certificate carries |
+| They do not check the key's subgroup, and `core_verify` does | `pk_groupcheck` is 0, and 1 | Holds. A key passes `verifyPossession` in `genesis`, `format` and `config validate`, or in a governance record |
+| Keys that sum to infinity verify nothing | `BLST_PK_IS_INFINITY` | Holds |
+| An infinite signature is rejected | blst *skips* one | Holds only because `parsePoint` refuses the infinity flag |
+| Adding a point to itself works | `add` is `blst_p1_add_or_double` | Holds |
+| A weight of any length is used in full | The scalar typemap takes the `BigInteger`'s bytes | Holds. A weight of 0 would mean no weight, and `drawWeight` adds 1 |
+| There is no native memory to free | Values are `long[]` | Holds |
+
+## Ed25519
+
+Source: Corretto provider 2.5.0 (`EvpSignatureRaw`, `EvpSignatureBase`, `csrc/sign.cpp`) and the AWS-LC 1.47.0
+that it pins (`curve25519.c`, `curve25519_s2n_bignum_asm.c`).
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| All replicas accept the same signatures | S must be below the order; the equation is cofactorless; R is compared as bytes | Holds. There is no batch verification. `verificationIsCofactorless` (43d272a) pins it across upgrades |
+| A key of small order is rejected | No such check | `NativeEd25519Scheme` has its own list |
+| A malformed key or signature gives `false` | `verifyRaw` returns false or throws `SignatureException` | Holds |
+| A failure leaves the thread's verifier usable | `engineReset` in `finally`, and on each `initVerify` | Holds |
+| The next key frees the previous one | `releaseEphemeral` | Holds |
+| A message may have 1 MiB | The buffer's limit | Holds. Bundles and broadcasts are hashed first, and a roster is under 1 KB |
+
+## Netty
+
+Source: the jars of `netty-transport` 4.2.21. No source jar of `netty-handler` was available, so `SslHandler`
+was not read; `DeliveryTest` and `RejectionTest` are the only check of the assumptions about TLS.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| No message refers to a pooled buffer | `FrameDecoder` copies, and both handlers release in `finally` | Holds |
+| A write to a closed channel releases its buffer and fails its promise | `AbstractUnsafe.write` | Holds |
+| Another thread may call `setAutoRead(true)`, and reading resumes | `DefaultChannelConfig`: an atomic flag, then `read()` | Holds |
+| A handler that is added before gRPC's can replace the allocator | `ServerBootstrapAcceptor` sets options before registration, which runs the initializer | Holds |
+
+## gRPC
+
+Source: grpc-java 1.85.1.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| Its limits bound a connection's memory | They apply to one message or call | **Fixed** in 3d980f7 |
+| Responses use the channel's allocator | `NettyServerStream` | Holds |
+| `onNext` after a cancellation does not throw | `ServerCalls`: only with a cancel handler | Holds. Every streaming call sets one |
+| A write to a call that gRPC has closed throws `IllegalStateException` | `ServerCallImpl` | Holds. `SubmitCall` catches it |
+| `request` is thread-safe; `isReady` is advisory, with a threshold of 32 KiB | `CallStreamObserver`, `AbstractStream` | Holds |
+| The size limit also applies after decompression | `MessageDeframer` | Holds |
+
+## File system
+
+Source: JDK 25's `FileChannelImpl` and `FileLock`. Rows marked POSIX rest on its usual rules, not on a
+source that was opened.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| A write may be short | `implWrite` | Holds: all writers loop. After a short direct write, an unaligned offset throws and stops the store |
+| A failed sync must not be retried | POSIX | Holds: `FailStopDisk`, and `LogRepair` writes the unsynced tail again |
+| Closing any channel of a file may release its lock | `FileLock` | Holds: `LOCKED_DIRECTORIES` |
+| A new name needs a directory sync | POSIX | Holds for segments, checkpoints, snapshots and the archive |
+| | | **Fixed** for `format`'s marker. A power cut could have lost it, and allowed a second `format` after a lost disk |
+| | | **Fixed** for the key directory's own name, and for descriptors, the genesis and proposals, whose content was not synced either |
+| `Files.size` bounds a read | POSIX: it is 0 for a pipe or a device | **Fixed**: `SmallFiles` reads one byte past the limit |
+
+Receipt files are not synced, since `read --id` fetches them again. The store syncs the name of a data
+directory only if it creates that itself.
+
+## Lying peers: hubs (5bbd660) and rosters (1b8f56f)
+
+| Input | Result |
+|---|---|
+| Tier 2's leader names any members in a broadcast, or repeats it | **Fixed.** Every replica forwarded each copy, of up to about 300 KB, to up to 1,000 entries. That fills the 1 MiB control queues that complaints use. With 250 lanes, the statuses of so large a group could also exceed the message limit. A hub now forwards only what is new to its engine, to its own group |
+| The leader gives a lagging replica a chain of large blocks, and requests it | **Fixed.** The answer was bounded by count only. Above 5 MiB the transport throws, which stops the replica. The simulator had no message limit, and now has the transport's |
+| A hub forges votes or statuses | An invalid share bypasses the hub. A false height only selects among the leader's own batches and states |
+| Rosters without end, or with slots out of range | 32 are kept for a lane. The first invalid one ends the checks for its sender |
+| Subscriptions, pauses and exemptions | One entry for each member |
+
+Not bounded: the *rate* at which a peer may cause an Ed25519 verification on the protocol thread, with
+forged broadcasts or, as a lane's leader, with new rosters. The transport limits no peer's message rate.
