@@ -276,13 +276,16 @@ public final class Engine {
     if (recovery.maySign()) {
       voter.poll(this::getProgress, highest);
       pollLeadership();
+    } else if (isFirstViewUnused()) {
+      handover.pollRecoveringLeader();
     }
     handover.poll(pacemaker.getRound(), proposer != null || claim != null || isFirstViewUnused());
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
     pacemaker.poll(
         handover.hasLeaderResigned(pacemaker.getRound()),
-        // The first leader sends nothing until it has recovered.
-        handover.isLeaderSilent(pacemaker.getRound()) && !isFirstViewUnused(),
+        // The first leader may start later, so it has the time of this validator's recovery.
+        handover.isLeaderSilent(pacemaker.getRound())
+            && (!isFirstViewUnused() || recovery.getResumedMs() > 0),
         isNonceOverdue || host.isLeaderCensoring(),
         this::getProgress);
   }

@@ -24,6 +24,7 @@ final class Handover {
   private final Deadline claimPeriod;
 
   private final Deadline leaderSilence;
+  private final Deadline nextHeartbeat;
   private final Deadline nextResignation;
   private boolean isConflictReported;
   private long resignedRound = -1;
@@ -35,6 +36,7 @@ final class Handover {
     this.leader = config.validators().getLeader(view);
     this.claimPeriod = new Deadline(clock);
     this.nextResignation = new Deadline(clock);
+    this.nextHeartbeat = new Deadline(clock);
     this.leaderSilence = new Deadline(clock);
     claimPeriod.restart(config.baseTimeoutMs());
     onLeaderAlive();
@@ -47,6 +49,13 @@ final class Handover {
   /** A running leader repeats its claim, proposal or heartbeat at least every half timeout. */
   boolean isLeaderSilent(long round) {
     return view.round() == round && leaderSilence.hasExpired();
+  }
+
+  /** Shows that the first view's leader runs, although it may not propose yet. */
+  void pollRecoveringLeader() {
+    if (leader == config.self() && nextHeartbeat.restartIfExpired(config.baseTimeoutMs() / 2)) {
+      peers.broadcast(new EngineMessage.Heartbeat(config.validators().getGenesisCertificate()));
+    }
   }
 
   /** Reports that {@code sender} still acts as the leader of a view below this one. */

@@ -107,6 +107,26 @@ class RecoveryTest {
   }
 
   @Test
+  void complainsAboutASilentFirstLeaderAsSoonAsItResumes() {
+    answerQuery(ValidatorFixture.NONCE);
+
+    fixture.runFor(STALL_MS - 1);
+    assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+    assertThat(fixture.host.takeSent(Complaint.class)).isNotEmpty();
+  }
+
+  @Test
+  void waitsForAFirstLeaderThatSendsHeartbeatsWhileItRecovers() {
+    answerQuery(ValidatorFixture.NONCE);
+    fixture.runFor(STALL_MS - 1);
+    fixture.deliver(leader, new Heartbeat(fixture.genesis));
+
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
+    assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
+  }
+
+  @Test
   void answersToAnEarlierIncarnationAreNoWitnesses() {
     answerQuery(new Nonce(8, 9));
     fixture.runFor(10 * STALL_MS);
