@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.client;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +9,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
@@ -36,15 +34,12 @@ public final class TierlogClient implements AutoCloseable {
   private final ClusterAccess cluster;
   private final List<Integer> streams;
   private final LogReader reader;
+  private final Submitters submitters;
   private final Batcher batcher;
   private final Set<LogFollower> followers = ConcurrentHashMap.newKeySet();
   private final Set<GovernanceSubmitter> governanceSubmitters = ConcurrentHashMap.newKeySet();
   private final long readTimeoutMs;
   private final AtomicBoolean isClosed = new AtomicBoolean();
-
-  // Each is created on first use, when the ranking reflects what connecting has shown.
-  private @Nullable Submitter submitter;
-  private @Nullable Submitter retrySubmitter;
 
   private boolean isResuming;
 
@@ -59,13 +54,14 @@ public final class TierlogClient implements AutoCloseable {
     this.streams = streams;
     this.readTimeoutMs = readTimeoutMs;
     this.reader = new LogReader(cluster, readTimeoutMs);
+    this.submitters = new Submitters(cluster);
     this.batcher =
         new Batcher(
             cluster,
             streams,
             maxBufferedBytes,
-            this::sendBundle,
-            this::sendRetry,
+            submitters::sendBundle,
+            submitters::sendRetry,
             this::onConflict);
   }
 
@@ -129,7 +125,7 @@ public final class TierlogClient implements AutoCloseable {
     var _ =
         runOnLoop(
                 () -> {
-                  sendBundle(
+                  submitters.sendBundle(
                       new PendingBundle(
                           cluster.getCredentials(), firstToken, instructions, receipts, _ -> {}));
                   return CompletableFuture.completedFuture(true);
@@ -280,9 +276,7 @@ public final class TierlogClient implements AutoCloseable {
               cluster.close();
               reader.close();
               governanceSubmitters.forEach(GovernanceSubmitter::close);
-              Stream.of(submitter, retrySubmitter)
-                  .filter(Objects::nonNull)
-                  .forEach(Submitter::close);
+              submitters.close();
             });
   }
 
@@ -320,33 +314,6 @@ public final class TierlogClient implements AutoCloseable {
                     ? CompletableFuture.failedFuture(TierlogException.createClosed())
                     : operation.get(),
             cluster.getExecutor());
-  }
-
-  private void sendBundle(PendingBundle bundle) {
-    if (submitter == null) {
-      submitter =
-          new Submitter(cluster, new ReplicaRoute(cluster, cluster.getCredentials().member()));
-    }
-    submitter.submitBundle(bundle);
-  }
-
-  private void sendRetry(PendingBundle bundle) {
-    int excluded =
-        submitter == null ? cluster.getCredentials().member() : submitter.getRoute().getReplica();
-    if (retrySubmitter == null) {
-      retrySubmitter =
-          new Submitter(cluster, new ReplicaRoute(cluster, selectOtherReplica(excluded)));
-    } else if (retrySubmitter.getRoute().getReplica() == excluded) {
-      retrySubmitter.getRoute().setPreferred(selectOtherReplica(excluded));
-    }
-    retrySubmitter.submitBundle(bundle);
-  }
-
-  private int selectOtherReplica(int excluded) {
-    return cluster.getRanking().rankReplicas(ClusterAccess.getNowMs()).stream()
-        .filter(replica -> replica != excluded)
-        .findFirst()
-        .orElseThrow();
   }
 
   /**

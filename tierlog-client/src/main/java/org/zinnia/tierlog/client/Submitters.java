@@ -1,0 +1,52 @@
+package org.zinnia.tierlog.client;
+
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's two {@link Submitter}s, which send new bundles and retries through different replicas.
+ * The event loop owns it.
+ */
+final class Submitters {
+  private final ClusterAccess cluster;
+
+  // Each is created on first use, when the ranking reflects what connecting has shown.
+  private @Nullable Submitter submitter;
+  private @Nullable Submitter retrySubmitter;
+
+  Submitters(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  void sendBundle(PendingBundle bundle) {
+    if (submitter == null) {
+      submitter =
+          new Submitter(cluster, new ReplicaRoute(cluster, cluster.getCredentials().member()));
+    }
+    submitter.submitBundle(bundle);
+  }
+
+  void sendRetry(PendingBundle bundle) {
+    int excluded =
+        submitter == null ? cluster.getCredentials().member() : submitter.getRoute().getReplica();
+    if (retrySubmitter == null) {
+      retrySubmitter =
+          new Submitter(cluster, new ReplicaRoute(cluster, selectOtherReplica(excluded)));
+    } else if (retrySubmitter.getRoute().getReplica() == excluded) {
+      retrySubmitter.getRoute().setPreferred(selectOtherReplica(excluded));
+    }
+    retrySubmitter.submitBundle(bundle);
+  }
+
+  void close() {
+    Stream.of(submitter, retrySubmitter).filter(Objects::nonNull).forEach(Submitter::close);
+  }
+
+  private int selectOtherReplica(int excluded) {
+    return cluster.getRanking().rankReplicas(ClusterAccess.getNowMs()).stream()
+        .filter(replica -> replica != excluded)
+        .findFirst()
+        .orElseThrow();
+  }
+}
