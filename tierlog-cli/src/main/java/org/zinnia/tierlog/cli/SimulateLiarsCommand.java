@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
     description = "Measure stalls and latency against f liars, on a healthy continental network.")
 final class SimulateLiarsCommand implements Callable<Integer> {
   private static final int LATENCY_LIMIT_MS = ProgressResumes.BOUND_MS;
+  private static final int MAX_INSTRUCTIONS_PER_S = 5000;
   private static final String ROW_FORMAT = "%-21s %-7s %17s %7s %17s %7s %9s%n";
 
   /**
@@ -87,6 +88,12 @@ final class SimulateLiarsCommand implements Callable<Integer> {
       description = "Of each run. Default: ${DEFAULT-VALUE}.")
   int durationS = 30;
 
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Instructions/s of all honest members. Default: a light load of eight.")
+  int instructionsPerS;
+
   @Option(names = "--trace", description = "Print every event of one run to standard error.")
   boolean isTraced;
 
@@ -99,6 +106,7 @@ final class SimulateLiarsCommand implements Callable<Integer> {
     Checks.checkRange("--seed", firstSeed, 0, Limits.MAX_COUNTER);
     Checks.checkRange("--runs", runCount, 1, isTraced ? 1 : Integer.MAX_VALUE);
     Checks.checkRange("--duration-s", durationS, 1, Integer.MAX_VALUE);
+    Checks.checkRange("--rate", instructionsPerS, 0, MAX_INSTRUCTIONS_PER_S);
     List<Row> rows = new ArrayList<>();
     for (FaultAction action :
         actions.isEmpty()
@@ -144,7 +152,7 @@ final class SimulateLiarsCommand implements Callable<Integer> {
     try {
       LiarSimulation.Result result =
           new LiarSimulation(spec, plan, seed, isTraced ? output::printProgress : null)
-              .runLiars(1000L * durationS);
+              .runLiars(1000L * durationS, instructionsPerS);
       if (Math.max(result.maxStallMs(), result.computeWorstP99Ms()) >= LATENCY_LIMIT_MS) {
         output.printProgress(
             "%s seed %d: stall %d ms, p99 %d ms"

@@ -43,6 +43,7 @@ public final class Engine {
   private final Peers peers;
   private final SafetyRules safety;
   private final Pacemaker pacemaker;
+  private final CommitDelayWatch delayWatch;
   private final Recovery recovery;
   private final NoncePool nonces;
 
@@ -81,6 +82,7 @@ public final class Engine {
     long startDelayMs =
         stage == RecoveryStage.WAITING ? Recovery.getTimeoutMs(config) : 2L * config.roundTripMs();
     this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
+    this.delayWatch = new CommitDelayWatch(clock, config.baseTimeoutMs(), host::isBacklogged);
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
     this.highest = state.lock();
@@ -103,6 +105,11 @@ public final class Engine {
   /** Returns whether this validator has recovered, and so votes and may lead. */
   public boolean isActive() {
     return recovery.maySign();
+  }
+
+  /** Returns whether {@code member} is a validator that has not proved to be faulty. */
+  public boolean isAccepted(int member) {
+    return peers.isAccepted(member);
   }
 
   public RecoveryStage getRecoveryStage() {
@@ -204,7 +211,11 @@ public final class Engine {
     }
     noteLeaderAlive();
 
-    return voter.acceptProposal(message);
+    boolean isNew = voter.acceptProposal(message);
+    if (isNew && proposal.needsCommit() && proposal.getHeight() > getCommittedHeight()) {
+      delayWatch.onProposal(proposal.getHeight());
+    }
+    return isNew;
   }
 
   /**
@@ -244,6 +255,7 @@ public final class Engine {
     if (isNewCommit(certificate)) {
       highestCommit = certificate;
       pacemaker.onCommit(certificate.getView(), recovery.maySign());
+      delayWatch.onCommit(getCommittedHeight());
       recovery.onNewCommit();
       host.onCommit(certificate);
       clock.requestPoll();
@@ -286,7 +298,7 @@ public final class Engine {
         // The first leader may start later, so it has the time of this validator's recovery.
         handover.isLeaderSilent(pacemaker.getRound())
             && (!isFirstViewUnused() || recovery.getResumedMs() > 0),
-        isNonceOverdue || host.isLeaderCensoring(),
+        isNonceOverdue || host.isLeaderCensoring() || delayWatch.isLeaderSlow(),
         this::getProgress);
   }
 
@@ -451,6 +463,7 @@ public final class Engine {
       proposer = null;
       recovery.onViewChange();
       nonces.onViewChange();
+      delayWatch.onViewChange();
       clock.requestPoll();
     }
   }

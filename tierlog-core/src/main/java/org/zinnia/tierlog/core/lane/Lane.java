@@ -32,6 +32,9 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * by pulling, stores them, and passes them on.
  */
 public final class Lane {
+  /** A cluster of two-core machines that is saturated holds several times as much. */
+  private static final long LARGE_BACKLOG_WEIGHT = 8 << 20;
+
   private final ReplicaContext context;
   private final Epoch epoch;
   private final ValidatorSet committee;
@@ -172,6 +175,12 @@ public final class Lane {
   /** Returns the weight of the newest branch above the ordered tip. */
   public long getBacklogWeight() {
     return chain.getWeight(chain.getNewest());
+  }
+
+  /** Returns whether {@code lanes} together hold enough unordered bytes to slow every replica. */
+  public static boolean hasLargeBacklog(List<Lane> lanes) {
+    return lanes.stream().filter(lane -> !lane.isSuspended).mapToLong(Lane::getBacklogWeight).sum()
+        >= LARGE_BACKLOG_WEIGHT;
   }
 
   /** Returns whether bundles may be waiting in a correct leader's queue. */
@@ -380,7 +389,9 @@ public final class Lane {
       lastPulled = null;
       puller.reset();
       pullDelay.reset();
-    } else if (isCatchingUp.getAsBoolean() || isPullDue(missing)) {
+    } else if (isCatchingUp.getAsBoolean()
+        || isPullDue(missing)
+        || pullDelay.isRelayConflicting(missing)) {
       if (awaited != null
           && missing.equals(awaited.getCommitted())
           && !verifyCertificate(awaited)) {
@@ -448,6 +459,7 @@ public final class Lane {
       isExpected = subscriber.isExpected(sender);
     }
     if (isExpected && !delivery.pulled()) {
+      pullDelay.onOffered(proposal.getRef());
       subscriber.onPushed(sender, proposal, chain.getNewest());
       if (validator == null && isCatchingUp.getAsBoolean()) {
         subscriber.pauseSupplier(sender);

@@ -223,6 +223,11 @@ final class LaneValidator extends TierHost {
   }
 
   @Override
+  public boolean isBacklogged() {
+    return Lane.hasLargeBacklog(lane.getAllLanes());
+  }
+
+  @Override
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
   }

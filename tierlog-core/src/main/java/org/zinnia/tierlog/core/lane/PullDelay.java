@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.core.lane;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -17,14 +19,24 @@ final class PullDelay {
   /** The delay halves after this many base timeouts in which the relay outran no pull. */
   private static final int HALF_LIFE_TIMEOUTS = 8;
 
+  private static final int MAX_PUSHED_COUNT = 64;
+
   private final long minDelayMs;
   private final long timeoutMs;
   private final Deadline deadline;
   private final Deadline nextDecay;
 
   private final Deadline answerTimeout;
+  private final Deadline answerSilence;
   private final Deadline silence;
   private final Deadline longestWait;
+
+  /** Pending while the relay is believed to deliver another branch than the one that is needed. */
+  private final Deadline conflictEnd;
+
+  /** The latest batches that the relay has offered, by height. */
+  private final SequencedMap<Long, ProposalRef> pushedBatches = new LinkedHashMap<>();
+
   private long delayMs;
 
   /** The batch that has been missing the longest. */
@@ -42,9 +54,30 @@ final class PullDelay {
     this.deadline = context.createDeadline();
     this.nextDecay = context.createDeadline();
     this.answerTimeout = context.createDeadline();
+    this.answerSilence = context.createDeadline();
     this.silence = context.createDeadline();
     this.longestWait = context.createDeadline();
+    this.conflictEnd = context.createDeadline();
     this.delayMs = minDelayMs;
+  }
+
+  /**
+   * Returns whether the relay has lately offered another batch at the height of a missing one, as
+   * it does while the leader equivocates. Waiting for the relay is then useless.
+   */
+  boolean isRelayConflicting(ProposalRef missing) {
+    if (!pushedBatches.getOrDefault(missing.height(), missing).equals(missing)) {
+      conflictEnd.restart(timeoutMs);
+    }
+    return !conflictEnd.hasExpired();
+  }
+
+  /** Reports a pushed batch, whether or not it can be stored. */
+  void onOffered(ProposalRef batch) {
+    pushedBatches.putLast(batch.height(), batch);
+    if (pushedBatches.size() > MAX_PUSHED_COUNT) {
+      pushedBatches.pollFirstEntry();
+    }
   }
 
   /** Returns whether it is time to pull. Called in each poll in which a batch is missing. */
@@ -65,12 +98,17 @@ final class PullDelay {
     return !silence.hasExpired() && !longestWait.hasExpired();
   }
 
-  /** Returns whether the last request is unanswered, and has not waited two longest delays. */
+  /**
+   * Returns whether the answer to the last request may still be queued: for two longest delays
+   * while batches arrive, but for only one timeout if none do, since the peer may be withholding
+   * them.
+   */
   boolean isAnswerPending() {
-    return !answerTimeout.hasExpired();
+    return !answerTimeout.hasExpired() && !(answerSilence.hasExpired() && silence.hasExpired());
   }
 
   void onRequest() {
+    answerSilence.restart(timeoutMs);
     answerTimeout.restart(2 * MAX_DELAY_TIMEOUTS * timeoutMs);
   }
 
@@ -87,6 +125,7 @@ final class PullDelay {
 
   /** Reports a pulled batch, and whether the relay had delivered it first. */
   void onPulled(boolean wasRelayed) {
+    answerSilence.restart(timeoutMs);
     answerBenefit += wasRelayed ? -1 : 1;
   }
 

@@ -78,8 +78,10 @@ final class Relay {
     int proposer = committee.getLeader(batch.getView());
     Set<Integer> receivers = listReceivers(route);
     receivers.remove(proposer);
-    if (proposer == context.getSelf() || !isLarge(batch)) {
+    if (proposer == context.getSelf()) {
       receivers.removeIf(committee::contains);
+    } else if (!isLarge(batch)) {
+      receivers.removeIf(this::isServedByLeader);
     }
     if (proposer != context.getSelf()) {
       announceRoster(route, route.receivers());
@@ -94,8 +96,13 @@ final class Relay {
   /** Passes on a commit that no later batch will carry. */
   void pushCommit(PeerMessage.LaneCommit commit) {
     Set<Integer> receivers = listReceivers(rosters.getLatest());
-    receivers.removeIf(committee::contains);
+    receivers.removeIf(this::isServedByLeader);
     defer(receivers, commit);
+  }
+
+  /** A member of the committee subscribes when its leader sends it nothing. */
+  private boolean isServedByLeader(int member) {
+    return committee.contains(member) && !isSubscriber(member);
   }
 
   /**

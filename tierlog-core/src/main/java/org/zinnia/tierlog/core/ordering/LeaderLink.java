@@ -112,6 +112,7 @@ final class LeaderLink {
     if (hubs != null) {
       hubs.onDirectVote(sender);
     }
+    recordVote(sender, vote);
     engine.onMessage(sender, vote);
   }
 
@@ -132,6 +133,7 @@ final class LeaderLink {
       }
       EngineMessage.Vote vote = report.votes().get(member);
       if (vote != null) {
+        recordVote(member, vote);
         engine.onForwardedVote(member, vote);
       }
     }
@@ -197,6 +199,12 @@ final class LeaderLink {
     groupHub.poll(leader);
     if (leaderSilence.hasExpired()) {
       requestDirectRoute();
+    }
+  }
+
+  private void recordVote(int member, EngineMessage.Vote vote) {
+    if (engine.isAccepted(member)) {
+      statuses.onVote(member, vote.statement().proposal().height());
     }
   }
 

@@ -18,12 +18,24 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
  * safety.
  */
 final class StatusTable {
+  /** A replica counts while its last vote is at most this many blocks below a quorum's. */
+  private static final int MAX_VOTE_LAG = 2;
+
   private final ValidatorSet validators;
   private final PeerMessage.@Nullable Status[] statuses;
+  private final long[] votedHeights;
 
-  StatusTable(Epoch epoch) {
+  StatusTable(Epoch epoch, int self) {
     this.validators = epoch.getValidators();
     this.statuses = new PeerMessage.Status[epoch.getMembers().size()];
+    this.votedHeights = new long[statuses.length];
+    // The leader's own votes stay inside its engine. In an early epoch, self may be no member.
+    Arrays.setAll(votedHeights, member -> member == self ? Long.MAX_VALUE : 0);
+  }
+
+  /** Reports a vote of a validator, whether or not a certificate has formed without it. */
+  void onVote(int member, long height) {
+    votedHeights[member] = height;
   }
 
   void update(int member, PeerMessage.Status status) {
@@ -59,8 +71,19 @@ final class StatusTable {
         });
   }
 
-  /** Returns the greatest value that a quorum reaches. */
+  /**
+   * Returns the greatest value that a quorum of the voting replicas reaches. If those that report
+   * and do not vote counted, each block would wait for the slowest replica to pull its batches.
+   */
   long getQuorumValue(long[] values) {
+    long minVotedHeight = selectQuorumValue(votedHeights) - MAX_VOTE_LAG;
+    long[] voterValues = new long[values.length];
+    Arrays.setAll(
+        voterValues, member -> votedHeights[member] >= minVotedHeight ? values[member] : 0);
+    return selectQuorumValue(voterValues);
+  }
+
+  private long selectQuorumValue(long[] values) {
     long[] sorted = values.clone();
     Arrays.sort(sorted);
     return sorted[sorted.length - validators.getQuorum()];

@@ -77,7 +77,7 @@ public final class TopLayer extends TierHost {
     this.chain = new BlockChain(start, counters, lanes);
     this.inbox = new BlockInbox(chain);
     this.processor = new BlockProcessor(context, epoch, lanes, chain, inbox, rules, executedStates);
-    this.statuses = new StatusTable(epoch);
+    this.statuses = new StatusTable(epoch, context.getSelf());
     this.evidencePool = new EvidencePool(context, epoch, lanes);
     this.governancePool = new GovernancePool(context, epoch);
     this.builder =
@@ -94,8 +94,7 @@ public final class TopLayer extends TierHost {
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.follower = new BlockFollower(context, parameters);
     this.censorship =
-        new CensorshipWatch(
-            context, parameters.blockTimeoutMs(), lanes, () -> getLink().requestDirectRoute());
+        new CensorshipWatch(context, epoch, lanes, () -> getLink().requestDirectRoute());
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
     this.puller =
@@ -348,6 +347,11 @@ public final class TopLayer extends TierHost {
         engine,
         statuses,
         member -> lanes.get(epoch.getLane(member)).getLeader() == member);
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return Lane.hasLargeBacklog(lanes);
   }
 
   @Override

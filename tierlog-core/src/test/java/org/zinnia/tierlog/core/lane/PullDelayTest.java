@@ -40,6 +40,37 @@ class PullDelayTest {
     assertThat(measureDelayMs()).isEqualTo(minDelayMs);
   }
 
+  @Test
+  void anotherBatchAtTheMissingHeightEndsTheWaitForOneTimeout() {
+    ProposalRef next = new ProposalRef(2, Hash.ZERO);
+    delay.onOffered(MISSING);
+    assertThat(delay.isRelayConflicting(MISSING)).isFalse();
+
+    delay.onOffered(new ProposalRef(1, fixture.start.epoch().getClusterId()));
+    assertThat(delay.isRelayConflicting(next)).isFalse();
+    assertThat(delay.isRelayConflicting(MISSING)).isTrue();
+    assertThat(delay.isRelayConflicting(next)).isTrue();
+
+    advanceTime(parameters.laneTimeoutMs());
+    assertThat(delay.isRelayConflicting(next)).isFalse();
+  }
+
+  @Test
+  void anAnswerIsAwaitedBeyondOneTimeoutOnlyWhileBatchesArrive() {
+    delay.onRequest();
+    advanceTime(parameters.laneTimeoutMs() - 1);
+    delay.onPushed();
+    advanceTime(parameters.laneTimeoutMs() - 1);
+    assertThat(delay.isAnswerPending()).isTrue();
+
+    advanceTime(1);
+    assertThat(delay.isAnswerPending()).isFalse();
+  }
+
+  private void advanceTime(int delayMs) {
+    fixture.context.clock().setTime(fixture.context.getNowMs() + delayMs, 0);
+  }
+
   private void answerPull(boolean wasRelayed) {
     delay.onPulled(wasRelayed);
     delay.onAnswerEnd();
@@ -49,7 +80,7 @@ class PullDelayTest {
     long startMs = fixture.context.getNowMs();
     delay.reset();
     while (!delay.hasExpired(MISSING, chain)) {
-      fixture.context.clock().setTime(fixture.context.getNowMs() + 1, 0);
+      advanceTime(1);
     }
     return fixture.context.getNowMs() - startMs;
   }
