@@ -101,6 +101,27 @@ Together they took three of the eight from 5.1, 4.9 and 4.6 s to 3.9, 4.2 and 3.
 4.0 to 4.8 s. They were not measured separately. Shortening the two timeouts themselves was rejected: a
 single leader change would then make a replica trust its disk.
 
+A run of 300 members costs 10 to 20 core-seconds. The same scenarios with 28 members and the timeouts of
+300 cost 0.4, and have the same tail. Of about 760 on the continental network:
+
+| Version | Above 4.6 s | Above 5 s |
+|---|---|---|
+| With the two fixes above | 25 | 5 |
+| The first leader sends heartbeats while it recovers, so that a dead one is recognised. This row also includes a tail loss probe and larger first windows | 8 | 1 |
+| A stranded validator reports its view to a candidate, not only to a leader; and an entry replica does not yield for duplicates of its own copies | 4 | 0 |
+
+The other late runs have a backlog of 9 to 36 MB. Of about 120 such scenarios, stressed in the same way:
+
+| Version | Mean | Above 5 s |
+|---|---|---|
+| At first | 3.36 s | 17 |
+| The first two fixes; one lane starts with all of 24 MB/s, not a quarter, and with larger batches | 3.01 s | 12 |
+| All of the above, and windows that outlast an epoch | 2.91 s | 8 |
+| A batch acknowledges everything below its bundle | 2.71 s | 4 |
+
+Before the last fix, a stream that skipped what the leader already had never saw a batch continue it
+again. Its window then opened only when bundles were ordered, once in 860 ms.
+
 The 18 `ClassCastException`s of a campaign of 87,500 seeds were the lab's: its rule breaker took a lane's
 header proposal for a block. A replica cannot, because the decoder selects the payload's type by the
 proposal's engine, and each message is routed by that engine or checked against it.
@@ -125,7 +146,8 @@ it could propose the other branch.
   survived 8 runs of 99 scripted equivocators, probably because their second chain is certified later
   than the first. Twins fork the log.
 - A growing timeout had no effect when planted in the round's timer, since the sweep repeats the
-  complaint regardless. It is planted in the sweep.
+  complaint regardless. It is planted in the sweep. Doubling showed in 1 of 907 seeds with partitions
+  and dead replicas, and any change of the protocol moves that seed. The patch now quadruples: 4 of 458.
 
 ## Leader storm
 

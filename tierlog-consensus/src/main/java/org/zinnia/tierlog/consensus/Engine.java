@@ -400,7 +400,9 @@ public final class Engine {
   private void onNewView(int sender, NewView newView) {
     observeComplaints(sender, newView.complaints());
     View view = newView.getView();
-    if (view.round() != pacemaker.getRound() || getView().isAbove(view)) {
+    if (getView().isAbove(view)) {
+      answerLowerLeader(sender, view);
+    } else if (view.round() != pacemaker.getRound()) {
       peers.send(sender, new Report(getProgress()));
     } else if (validators.getLeader(view) == sender) {
       observeCertificate(sender, newView.highest());

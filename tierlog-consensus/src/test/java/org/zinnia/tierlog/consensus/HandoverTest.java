@@ -33,6 +33,18 @@ class HandoverTest {
   }
 
   @Test
+  void aStrandedValidatorReportsItsViewToTheCandidateOfALowerOne() {
+    ValidatorFixture fixture = createFixture(new View(1, 2));
+    fixture.startEngine(RecoveryStage.NONCE_COMMITTED);
+    fixture.deliver(validators.getLeader(HIGHER), fixture.createNewView(HIGHER, fixture.genesis));
+    fixture.runFor(TIMEOUT_MS);
+
+    fixture.deliver(validators.getLeader(WORKING), fixture.createNewView(WORKING, fixture.genesis));
+
+    assertThat(fixture.host.takeSent(ViewConflict.class)).hasSize(1);
+  }
+
+  @Test
   void aLeaderResignsOnlyForAHigherViewOfItsOwnRound() {
     ValidatorFixture fixture = createFixture(WORKING);
     Handover handover = new Handover(fixture.config, fixture.createPeers(), fixture.clock, WORKING);

@@ -189,7 +189,9 @@ public final class EntryRouter {
       // This replica yields to another that is ahead. A first duplicate may be of its own copy.
       pauseStream(
           refusal.stream(),
-          stream.recordDuplicate() ? parameters.resendTimeoutMs() / 2 : parameters.roundTripMs());
+          stream.recordDuplicate(sequence)
+              ? parameters.resendTimeoutMs() / 2
+              : parameters.roundTripMs());
     }
   }
 

@@ -40,6 +40,7 @@ final class PendingStream {
   private boolean isProbed;
 
   private boolean hasSentDuplicate;
+  private long maxSentSequence;
 
   private static final class Pending {
     final VerifiedBundle bundle;
@@ -148,6 +149,7 @@ final class PendingStream {
       }
       if (header.getEndSequence() > sentSequence) {
         sentSequence = header.getEndSequence();
+        maxSentSequence = Math.max(maxSentSequence, sentSequence);
         pending.isInFlight = true;
         unsent.add(pending.bundle);
         lastSentMs = nowMs;
@@ -178,19 +180,26 @@ final class PendingStream {
     return pending.bundle;
   }
 
-  /** Reports that the leader already had a bundle, and returns whether that has happened before. */
-  boolean recordDuplicate() {
-    boolean isRepeated = hasSentDuplicate;
-    hasSentDuplicate = true;
+  /**
+   * Reports that the leader already had a bundle and expects {@code sequence}. Returns whether
+   * another entry replica has been ahead repeatedly, which it is not while this one has sent more.
+   */
+  boolean recordDuplicate(long sequence) {
+    boolean isBehind = sequence >= maxSentSequence;
+    boolean isRepeated = isBehind && hasSentDuplicate;
+    hasSentDuplicate |= isBehind;
     onLoss();
     return isRepeated;
   }
 
-  /** Reports a bundle in a batch of {@code lane}, and returns whether it continues the stream. */
+  /**
+   * Reports a bundle in a batch of {@code lane}, and returns whether it continues the stream. A
+   * leader admits no gap, so this also acknowledges what the lane took before the last rewind.
+   */
   boolean onBatched(BundleHeader header, int lane, long nowMs) {
     boolean isContinuation =
         lanes.contains(lane)
-            && header.firstSequence() <= takenSequence
+            && header.firstSequence() <= sentSequence
             && header.getEndSequence() > takenSequence;
     if (isContinuation) {
       acknowledge(header.getEndSequence(), nowMs);

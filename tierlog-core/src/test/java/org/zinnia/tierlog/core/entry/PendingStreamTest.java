@@ -43,6 +43,32 @@ class PendingStreamTest {
     assertThat(stream.takeProbe(TIMEOUT_MS, 9 * TIMEOUT_MS)).isNull();
   }
 
+  @Test
+  void onlyALeaderThatHasEverythingSentShowsAnotherEntryReplicaAhead() {
+    addBundle(0);
+    addBundle(1);
+    assertThat(stream.takeUnsent(false, 0)).hasSize(2);
+    stream.rewind(0);
+
+    assertThat(stream.recordDuplicate(1)).isFalse();
+    assertThat(stream.recordDuplicate(1)).isFalse();
+    assertThat(stream.recordDuplicate(2)).isFalse();
+    assertThat(stream.recordDuplicate(3)).isTrue();
+  }
+
+  @Test
+  void aBatchAlsoAcknowledgesTheBundlesThatTheLeaderHadAlready() {
+    addBundle(0);
+    VerifiedBundle second = addBundle(1);
+    VerifiedBundle third = addBundle(2);
+    stream.skipTo(2);
+    assertThat(stream.takeUnsent(true, 0)).isEmpty();
+
+    assertThat(stream.onBatched(second.getHeader(), 0, 1)).isTrue();
+
+    assertThat(stream.takeUnsent(true, 1)).containsExactly(third);
+  }
+
   private VerifiedBundle addBundle(long sequence) {
     VerifiedBundle bundle = cluster.createBundle(new StreamId(0, 0), sequence, 1, 64 << 10);
     stream.add(bundle);
