@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,9 @@ final class CongestionControl {
   /** Fewer may be tail loss probes to a busy peer. */
   private static final int LOSSY_RETRANSMISSION_COUNT = 3;
 
+  /** Four times a lane's rate at the design load. */
+  private static final long SUFFICIENT_BYTES_PER_S = 16_000_000;
+
   private final Channel channel;
   private boolean isLossy;
 
@@ -40,10 +44,18 @@ final class CongestionControl {
 
   /**
    * A backlog needs only one retransmission, since CUBIC may by then send so little that the next
-   * two take many seconds.
+   * two take many seconds. Every connection retransmits in time, so CUBIC also stays for as long as
+   * its window allows a sufficient rate.
    */
-  static boolean needsBbr(long retransmissionCount, boolean isSendBufferFull) {
-    return retransmissionCount >= (isSendBufferFull ? 1 : LOSSY_RETRANSMISSION_COUNT);
+  static boolean needsBbr(
+      long retransmissionCount, boolean isSendBufferFull, long windowBytesPerS) {
+    return retransmissionCount >= (isSendBufferFull ? 1 : LOSSY_RETRANSMISSION_COUNT)
+        && windowBytesPerS < SUFFICIENT_BYTES_PER_S;
+  }
+
+  private static boolean needsBbr(EpollTcpInfo info, boolean isSendBufferFull) {
+    long windowBytesPerS = info.sndCwnd() * info.sndMss() * 1_000_000 / Math.max(1, info.rtt());
+    return needsBbr(info.totalRetrans(), isSendBufferFull, windowBytesPerS);
   }
 
   /** Reads the kernel's counters. Called periodically while the connection sends bulk data. */
@@ -51,7 +63,7 @@ final class CongestionControl {
     if (!isLossy
         && channel.isActive()
         && channel instanceof EpollSocketChannel socket
-        && needsBbr(socket.tcpInfo().totalRetrans(), isSendBufferFull)) {
+        && needsBbr(socket.tcpInfo(), isSendBufferFull)) {
       isLossy = true;
       if (!selectAlgorithm(channel, "bbr") && !HAS_WARNED.getAndSet(true)) {
         LOGGER.log(
