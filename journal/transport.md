@@ -81,6 +81,31 @@ The key store's gain was invisible in the CPU of a whole start, which varied by 
 The tests fail when the per-peer bound is removed, when a simultaneous open is treated as a restart, and
 when a control connection verifies a message before it checks the traffic class.
 
-## Open
+## Congestion control
 
-- BBR is in effect (`ss -ti` shows it), but neither it nor the kernel timeouts have met real packet loss.
+At a round trip of 320 ms, 0.1% loss and a 1,500 B MTU, one connection carried 0.4 MB/s with CUBIC and a lane's
+4 MB/s with BBR, so striping was not built. BBR stalls for a round trip and 200 ms every 10 s, which lands in p99.
+
+**Wrong guess.** We changed to BBR after three retransmissions. On 300 VMs with 0.01% loss, 9,795 of 15,902 busy
+connections had changed after seven minutes. Inside a region, every retransmission that we looked at was a spurious
+probe to a busy peer. The rule now also requires that CUBIC's window is too small. Its gain was not measured apart.
+
+## A verifier beside each bulk loop
+
+On two-core VMs at 120,000/s, the one bulk loop ran for 41% of the time and waited for a core for another 22%. Two
+thirds of its work was verifying batches, and eleven of twelve batches are of other lanes. Each chunk of a relayed
+batch, and each batch that a lane's vote depends on, waited for a turn of that loop.
+
+We alternated on 48 such VMs, in 12 committees with a linger of 15 ms to give the signature load of 300 members.
+The offer of 140,000/s is more than they sustain. Each run is 25 s, after 50 s from a cold start.
+
+| Design, in order of the runs | Unanswered 12 s after the run | p50 | Longest gap | View changes in tier 2 | Mean cores |
+|---|---|---|---|---|---|
+| Verify on the bulk loop | 26% | 4.5 s | 3.9 s | 7 | 1.43 |
+| Verifier thread | 0 | 1.9 s | 0.3 s | 1 | 1.65 |
+| Verifier thread, chunks of 512 KiB | 24% | 2.3 s | 4.0 s | 1 | 1.64 |
+| Verify on the bulk loop | 23% | 3.6 s | 5.0 s | 7 | 1.43 |
+| Verifier thread | 0 | 2.9 s | 0.4 s | 1 | 1.59 |
+
+We kept the verifier and chunks of 128 KiB. A full queue blocks the loop. Pausing connections instead would let one
+peer put its whole read-ahead in front of the others' batches.

@@ -6,12 +6,17 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
  * A replica's network threads. The control loop is also the protocol thread, so a vote is read,
  * handled and answered without waking another thread. The bulk loops do what scales with bytes.
+ * Each has a verifier thread, which starts on first use.
  */
 public final class EventLoops implements AutoCloseable {
   private static final int MAX_BULK_LOOPS = 8;
@@ -20,6 +25,7 @@ public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup controlGroup;
   private final EventLoopGroup bulkGroup;
   private final List<EventLoop> bulkLoops;
+  private final List<ExecutorService> verifiers;
 
   /** Creates the control loop, and a bulk loop for each further core. */
   public EventLoops(int coreCount) {
@@ -27,6 +33,8 @@ public final class EventLoops implements AutoCloseable {
     controlGroup = createGroup("protocol", 1);
     bulkGroup = createGroup("bulk", bulkLoopCount);
     bulkLoops = Stream.generate(bulkGroup::next).limit(bulkLoopCount).toList();
+    ThreadFactory threads = new DefaultThreadFactory("verifier");
+    verifiers = bulkLoops.stream().map(_ -> Executors.newSingleThreadExecutor(threads)).toList();
   }
 
   private static EventLoopGroup createGroup(String name, int threadCount) {
@@ -46,11 +54,16 @@ public final class EventLoops implements AutoCloseable {
     return bulkLoops;
   }
 
+  public Executor getVerifier(EventLoop bulkLoop) {
+    return verifiers.get(bulkLoops.indexOf(bulkLoop));
+  }
+
   /** Closes every channel and waits for the threads. It must not be called on one of them. */
   @Override
   public void close() {
     // The bulk loops stop first, since they hand accepted connections to the control loop.
     bulkGroup.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS).awaitUninterruptibly();
+    verifiers.forEach(ExecutorService::close);
     controlGroup.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

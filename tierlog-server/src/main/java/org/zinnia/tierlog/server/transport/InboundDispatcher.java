@@ -17,9 +17,9 @@ import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
 
 /**
- * Turns frames into messages on the loop that read them, and delivers those on the control loop.
- * While too many bulk messages wait for that loop, each connection that adds one stops reading, and
- * TCP slows its sender. Thread-safe.
+ * Turns frames into verified messages, and delivers those on the control loop. While too many bulk
+ * messages wait for that loop, each connection that adds one stops reading, and TCP slows its
+ * sender. Thread-safe.
  */
 final class InboundDispatcher {
   /** Roughly what a decoded message occupies on the heap besides its frame. */
@@ -29,6 +29,7 @@ final class InboundDispatcher {
   private static final int PARTIAL_FRAME_FACTOR = 4;
 
   private final MessageReader reader;
+  private final VerificationQueue verifications;
   private final MessageReceiver receiver;
   private final TrafficCounters counters;
   private final long maxBacklogBytes;
@@ -46,11 +47,13 @@ final class InboundDispatcher {
 
   InboundDispatcher(
       MessageReader reader,
+      VerificationQueue verifications,
       MessageReceiver receiver,
       TrafficCounters counters,
       EventLoop controlLoop,
       long maxBacklogBytes) {
     this.reader = reader;
+    this.verifications = verifications;
     this.receiver = receiver;
     this.counters = counters;
     this.maxBacklogBytes = maxBacklogBytes;
@@ -73,17 +76,24 @@ final class InboundDispatcher {
     PeerMessage decoded = Decoder.decodeAll(frame, PeerMessageCodec::decode);
     // This check comes first, so that a peer cannot make the protocol thread verify bundles.
     checkTrafficClass(decoded, trafficClass);
-    InboundMessage message = reader.verifyMessage(decoded);
     counters.countMessage(
         Direction.RECEIVED,
-        TrafficCounters.getType(message.getMessage()),
+        TrafficCounters.getType(decoded),
         Frame.PREFIX_BYTES + frame.getLength());
     if (trafficClass == TrafficClass.CONTROL) {
-      receiver.onMessage(sender, message);
-    } else {
-      addToBacklog(new Delivery(sender, message), frame.getLength(), channel);
-      deliveryTask.requestRun();
+      receiver.onMessage(sender, reader.verifyMessage(decoded));
+      return;
     }
+    int byteCount = frame.getLength() + MESSAGE_OVERHEAD_BYTES;
+    verifications.runVerification(
+        sender,
+        channel,
+        decoded,
+        byteCount,
+        () -> {
+          addToBacklog(new Delivery(sender, reader.verifyMessage(decoded)), byteCount, channel);
+          deliveryTask.requestRun();
+        });
   }
 
   private static void checkTrafficClass(PeerMessage message, TrafficClass expected) {
@@ -93,9 +103,9 @@ final class InboundDispatcher {
     }
   }
 
-  private synchronized void addToBacklog(Delivery delivery, int frameBytes, Channel channel) {
+  private synchronized void addToBacklog(Delivery delivery, int byteCount, Channel channel) {
     backlog.deliveries.add(delivery);
-    backlog.byteCount += frameBytes + MESSAGE_OVERHEAD_BYTES;
+    backlog.byteCount += byteCount;
     if (backlog.byteCount > maxBacklogBytes && channel.config().isAutoRead()) {
       channel.config().setAutoRead(false);
       backlog.pausedChannels.add(channel);

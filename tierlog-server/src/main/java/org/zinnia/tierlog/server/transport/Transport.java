@@ -80,6 +80,10 @@ public final class Transport implements Network {
             new PeerTls(identity, self),
             new InboundDispatcher(
                 new MessageReader(epochs),
+                new VerificationQueue(
+                    loops,
+                    message -> isOtherLanesBatch(message, epochs.getLatestEpoch()),
+                    Math.toIntExact(settings.maxInboundBytes() / 2)),
                 receiver,
                 counters,
                 controlLoop,
@@ -163,6 +167,11 @@ public final class Transport implements Network {
   /** Returns how many connections were closed for a bad certificate, hello or frame. */
   public long getRejectionCount() {
     return context.log().getRejectionCount();
+  }
+
+  private boolean isOtherLanesBatch(PeerMessage message, Epoch epoch) {
+    return message instanceof PeerMessage.BatchDelivery delivery
+        && delivery.engine().lane() != epoch.getLane(self);
   }
 
   private Links getLinks(TrafficClass trafficClass) {

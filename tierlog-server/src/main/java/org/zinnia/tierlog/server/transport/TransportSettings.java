@@ -14,7 +14,7 @@ import org.zinnia.tierlog.core.message.TrafficClass;
  * @param silenceTimeoutMs how long sent data may go unanswered before the connection is closed
  * @param queueTimeoutMs how long a message waits for a connection
  * @param maxInboundBytes how much the bulk loops read ahead of the protocol thread. Partly received
- *     frames may occupy four times as much.
+ *     frames may occupy four times as much, and those that wait for a verifier half as much.
  */
 public record TransportSettings(
     int tickMs,
