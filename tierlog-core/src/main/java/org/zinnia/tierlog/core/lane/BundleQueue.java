@@ -105,12 +105,8 @@ final class BundleQueue {
   /**
    * Removes bundles in fair order: the first, and more up to {@code maxByteCount} in total. Those
    * that are {@code isRedundant} are dropped.
-   *
-   * @param isProportional whether a member with more than the mean queued gets a share in
-   *     proportion to that. Every member keeps at least half of its equal share.
    */
-  List<VerifiedBundle> take(
-      long maxByteCount, boolean isProportional, Predicate<BundleHeader> isRedundant) {
+  List<VerifiedBundle> take(long maxByteCount, Predicate<BundleHeader> isRedundant) {
     List<VerifiedBundle> taken = new ArrayList<>();
     long remainingBytes = maxByteCount;
     PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startTag));
@@ -127,9 +123,7 @@ final class BundleQueue {
         taken.add(bundle);
         remainingBytes -= bundle.getByteCount();
         virtualTime = turn.startTag();
-        double weight =
-            isProportional ? Math.max(1, (double) queue.cost * queues.size() / totalCost) : 1;
-        finishTags.put(turn.member(), virtualTime + (long) (getCost(bundle) / weight));
+        finishTags.put(turn.member(), virtualTime + getCost(bundle));
       }
       stream.pollFirstEntry();
       queue.streams.pollFirstEntry();

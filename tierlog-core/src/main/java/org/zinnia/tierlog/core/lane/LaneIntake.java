@@ -26,13 +26,6 @@ final class LaneIntake {
   /** Has room for several streams' bursts. Only a flood, which ignores the windows, is refused. */
   private static final long MIN_QUEUE_BYTES = 2L * Limits.MAX_BATCH_BYTES;
 
-  /**
-   * For this many resend timeouts after a view's first batch, the queue is the backlog of the
-   * leader change. Equal shares would give the busiest member nothing until all others have
-   * drained.
-   */
-  private static final int BACKLOG_TIMEOUTS = 2;
-
   private final ReplicaContext context;
   private final Parameters parameters;
   private final EngineId engine;
@@ -54,7 +47,6 @@ final class LaneIntake {
   private @Nullable View view;
   private int leader = -1;
   private long lastEmptyMs;
-  private long backlogEndMs;
 
   /**
    * For each stream, the end of what the current view inherits from earlier ones without a gap.
@@ -110,7 +102,6 @@ final class LaneIntake {
    */
   BatchBody takeBatch(long preferredByteCount, LaneChain chain, ProposalRef parent) {
     if (inheritedSequences == null) {
-      backlogEndMs = context.getNowMs() + (long) BACKLOG_TIMEOUTS * parameters.resendTimeoutMs();
       inheritedSequences = findEndSequences(chain.getPath(0, parent));
       inheritedSequences.forEach((stream, end) -> admittedSequences.merge(stream, end, Math::max));
     }
@@ -118,7 +109,6 @@ final class LaneIntake {
     return BatchBody.concatenate(
         queue.take(
             Math.min(preferredByteCount, Limits.MAX_BATCH_BYTES),
-            context.getNowMs() < backlogEndMs,
             header -> header.getEndSequence() <= getNextSequence(header.stream(), inherited)));
   }
 

@@ -44,25 +44,6 @@ class BundleQueueTest {
   }
 
   @Test
-  void proportionalSharesFavorTheLongestQueueAndLeaveEachMemberHalfOfItsShare() {
-    for (int member = 1; member < 4; member++) {
-      for (int sequence = 0; sequence < 8; sequence++) {
-        offerBundle(createBundle(member, 0, sequence, LARGE_BYTES));
-      }
-    }
-    fillQueue(0, LARGE_BYTES);
-
-    Map<Integer, Long> countsByMember =
-        queue.take(25L * LARGE_BYTES, true, _ -> false).stream()
-            .collect(
-                Collectors.groupingBy(
-                    bundle -> bundle.getHeader().stream().member(), Collectors.counting()));
-
-    assertThat(countsByMember.get(0)).isGreaterThanOrEqualTo(9);
-    assertThat(countsByMember.values()).hasSize(4).allMatch(count -> count >= 3);
-  }
-
-  @Test
   void aMemberWithinItsShareGoesBeforeBackloggedOnes() {
     for (int member = 0; member < 3; member++) {
       offerBundle(createBundle(member, 0, 0, LARGE_BYTES));
@@ -81,7 +62,7 @@ class BundleQueueTest {
     offerBundle(createBundle(0, 0, 0, LARGE_BYTES));
     offerBundle(second);
 
-    assertThat(queue.take(1, false, header -> header.firstSequence() == 0)).containsExactly(second);
+    assertThat(queue.take(1, header -> header.firstSequence() == 0)).containsExactly(second);
     assertThat(queue.isEmpty()).isTrue();
   }
 
@@ -140,7 +121,7 @@ class BundleQueueTest {
   }
 
   private List<VerifiedBundle> takeBundles(long maxByteCount) {
-    return queue.take(maxByteCount, false, _ -> false);
+    return queue.take(maxByteCount, _ -> false);
   }
 
   private boolean offerBundle(VerifiedBundle bundle) {
