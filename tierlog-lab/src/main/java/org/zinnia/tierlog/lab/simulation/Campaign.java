@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
@@ -62,9 +63,19 @@ public final class Campaign {
    * Percentiles of a time in milliseconds.
    *
    * @param lateCount how many of the times exceed 5 s
+   * @param bucketCounts how many lie in each 100 ms from 0 on, so that campaigns can be merged
    */
   public record Distribution(
-      long count, long lateCount, long p50, long p90, long p99, long p999, long max) {
+      long count,
+      long lateCount,
+      long p50,
+      long p90,
+      long p99,
+      long p999,
+      long max,
+      List<Long> bucketCounts) {
+    private static final int BUCKET_MS = 100;
+
     public static Distribution create(Histogram histogram) {
       return new Distribution(
           histogram.getTotalCount(),
@@ -73,7 +84,12 @@ public final class Campaign {
           histogram.getValueAtPercentile(90),
           histogram.getValueAtPercentile(99),
           histogram.getValueAtPercentile(99.9),
-          histogram.getMaxValue());
+          histogram.getMaxValue(),
+          LongStream.iterate(
+                  0, startMs -> startMs <= histogram.getMaxValue(), startMs -> startMs + BUCKET_MS)
+              .mapToObj(
+                  startMs -> histogram.getCountBetweenValues(startMs, startMs + BUCKET_MS - 1))
+              .toList());
     }
   }
 
