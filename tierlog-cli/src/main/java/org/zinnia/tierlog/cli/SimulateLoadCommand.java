@@ -112,6 +112,7 @@ final class SimulateLoadCommand implements Callable<Integer> {
             "pulled",
             "upload MB/s",
             "CPU %",
+            "stages ms",
             "p99 s by second");
     for (LoadSimulation.Result result : results) {
       table.addRow(
@@ -128,11 +129,16 @@ final class SimulateLoadCommand implements Callable<Integer> {
           formatDecimal(result.pulledPercent()) + "%",
           formatSpread(result.uploadMegabytesPerS()),
           formatSpread(result.cpuPercent()),
+          result.stages().values().stream()
+              .map(stage -> Long.toString(stage.meanMs()))
+              .collect(Collectors.joining("+")),
           result.p99BySecondMs().stream()
               .map(latencyMs -> formatDecimal(latencyMs / 1000.0))
               .collect(Collectors.joining(" ")));
     }
-    return table.formatText() + "Upload and CPU are min/p50/p90/max of the honest replicas.";
+    return table.formatText()
+        + "Upload and CPU are min/p50/p90/max of the honest replicas.\n"
+        + "Stages are the mean times to the bundle, batch, lane commit, block, commit and receipt.";
   }
 
   private static String formatSpread(LoadSimulation.Spread spread) {

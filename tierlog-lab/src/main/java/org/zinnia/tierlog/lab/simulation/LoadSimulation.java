@@ -24,6 +24,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
 import org.zinnia.tierlog.lab.simulation.invariant.LogsAgree;
 import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 
 /** Runs a {@link LoadScenario}, and measures latency and the traffic of each honest replica. */
 public final class LoadSimulation {
@@ -56,6 +57,7 @@ public final class LoadSimulation {
   private final SimulatedLiars liars;
   private final Cluster cluster;
   private final Scheduler scheduler;
+  private final StageTimer stageTimer;
 
   /** Apart from the cluster's, so that load and pauses do not depend on the protocol. */
   private final RandomGenerator random;
@@ -106,7 +108,8 @@ public final class LoadSimulation {
       double duplicatePercent,
       double pulledPercent,
       Spread uploadMegabytesPerS,
-      Spread cpuPercent) {}
+      Spread cpuPercent,
+      Map<StageTimer.Stage, StageTimer.Latency> stages) {}
 
   public LoadSimulation(LoadScenario scenario, long seed) {
     ClusterSpec spec =
@@ -120,6 +123,7 @@ public final class LoadSimulation {
     this.liars = new SimulatedLiars(createLiarPlan(scenario.fault()), spec, seed);
     this.cluster = new Cluster(liars.getSpec(), seed);
     this.scheduler = cluster.getScheduler();
+    this.stageTimer = new StageTimer(scheduler);
     this.random = new SplittableRandom(-seed);
     this.memberRanks = new ZipfDistribution(scenario.memberCount(), ZIPF_EXPONENT);
     this.latenciesMs =
@@ -129,6 +133,7 @@ public final class LoadSimulation {
         () ->
             scenario.capacityMegabytesPerS()
                 * random.nextDouble(1 - CAPACITY_SPREAD, 1 + CAPACITY_SPREAD));
+    cluster.addObserver(stageTimer);
     cluster.addObserver(new LogsAgree());
     cluster.addObserver(new NoFalseAccusation());
     cluster.addObserver(
@@ -161,7 +166,7 @@ public final class LoadSimulation {
     scheduler.runFor(START_MS);
     for (Machine machine : cluster.getMachines()) {
       int member = machine.getMember();
-      clients.add(cluster.addLoadClient(member, creationMs -> onSaved(member, creationMs)));
+      clients.add(cluster.addLoadClient(member, this::onSaved));
       unsavedCounts.add(new HashMap<>());
       memberLatenciesMs.add(new Histogram(3));
       schedulePause(machine);
@@ -253,7 +258,8 @@ public final class LoadSimulation {
         });
   }
 
-  private void onSaved(int member, long creationMs) {
+  private void onSaved(BundleHeader bundle, long creationMs, long sealedMs) {
+    int member = bundle.stream().member();
     if (isMeasured(scheduler.getNowMs())) {
       savedCounts[(int) getSecond(scheduler.getNowMs())]++;
     }
@@ -262,6 +268,7 @@ public final class LoadSimulation {
           .get(member)
           .computeIfPresent(creationMs, (_, count) -> count == 1 ? null : count - 1);
       recordLatency(member, creationMs, 1);
+      stageTimer.recordInstruction(bundle, creationMs, sealedMs);
     }
   }
 
@@ -316,7 +323,8 @@ public final class LoadSimulation {
         100.0 * Math.max(0, receivedBytes - storedByteCount) / storedByteCount,
         100.0 * usages.stream().mapToLong(Processor.Usage::pulledBytes).sum() / storedByteCount,
         computeSpread(usages, usage -> usage.sentBytes() / 1e6 / scenario.durationS()),
-        computeSpread(usages, usage -> usage.busyMs() / 10.0 / scenario.durationS()));
+        computeSpread(usages, usage -> usage.busyMs() / 10.0 / scenario.durationS()),
+        stageTimer.computeLatencies());
   }
 
   private static Spread computeSpread(

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -18,8 +20,13 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
  * rate. Disks then hold batches without their bodies, and no replica can restart.
  */
 final class BatchCache {
+  /** Covers the batches that are being relayed at any time. */
+  private static final int MAX_FRAME_COUNT = 512;
+
   private final Map<ProposalRef, Bytes> bodies = new HashMap<>();
-  private final Map<ProposalRef, Frame> pushedFrames = new HashMap<>();
+  private final SequencedMap<FrameKey, Frame> frames = new LinkedHashMap<>();
+
+  private record FrameKey(ProposalRef batch, boolean isPulled) {}
 
   /** A message as it was encoded and read. */
   record Frame(Bytes encoding, InboundMessage message) {
@@ -45,15 +52,19 @@ final class BatchCache {
         stored.proposal(), Objects.requireNonNull(bodies.get(stored.proposal().getRef())));
   }
 
-  /** Encodes and reads a pushed batch only once, however many replicas forward it. */
+  /** Encodes and reads a batch only once, however many replicas forward it. */
   Frame createFrame(PeerMessage message, MessageReader reader) {
-    if (!(message instanceof PeerMessage.BatchDelivery batch) || batch.pulled()) {
+    if (!(message instanceof PeerMessage.BatchDelivery batch)) {
       return Frame.create(message, reader);
     }
-    Frame frame = pushedFrames.get(batch.proposal().getRef());
+    FrameKey key = new FrameKey(batch.proposal().getRef(), batch.pulled());
+    Frame frame = frames.get(key);
     if (frame == null || !frame.message().getMessage().equals(message)) {
       frame = Frame.create(message, reader);
-      pushedFrames.put(batch.proposal().getRef(), frame);
+    }
+    frames.putLast(key, frame);
+    if (frames.size() > MAX_FRAME_COUNT) {
+      frames.pollFirstEntry();
     }
     return frame;
   }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -81,8 +80,7 @@ public final class Cluster {
         machine -> machine.setProcessor(new Processor(scheduler, megabytesPerS.getAsDouble())));
   }
 
-  /** Adds a client that reports the creation time of each instruction when it is saved. */
-  public LoadClient addLoadClient(int member, LongConsumer savedListener) {
+  public LoadClient addLoadClient(int member, LoadClient.SavedListener savedListener) {
     loadClients.add(new LoadClient(this, member, savedListener));
     return loadClients.getLast();
   }

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.zinnia.tierlog.protocol.RecentVolume;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -43,7 +43,7 @@ public final class LoadClient {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final int member;
-  private final LongConsumer savedListener;
+  private final SavedListener savedListener;
   private final Bytes instruction;
   private final List<StreamState> streams;
 
@@ -63,6 +63,12 @@ public final class LoadClient {
   private long roundOldestMs;
   private int targetCallCount;
   private long nextSearchMs;
+
+  /** Is told of each instruction when it is saved. */
+  @FunctionalInterface
+  public interface SavedListener {
+    void onSaved(BundleHeader bundle, long creationMs, long sealedMs);
+  }
 
   private record PendingBundle(VerifiedBundle bundle, List<Long> creationTimesMs, long sealedMs) {}
 
@@ -93,8 +99,7 @@ public final class LoadClient {
     }
   }
 
-  /** Creates a client that reports the creation time of each instruction when it is saved. */
-  LoadClient(Cluster cluster, int member, LongConsumer savedListener) {
+  LoadClient(Cluster cluster, int member, SavedListener savedListener) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.member = member;
@@ -131,7 +136,9 @@ public final class LoadClient {
     for (StreamState stream : streams) {
       while (!stream.unsaved.isEmpty() && isSaved(stream.unsaved.getFirst(), store, checkpoint)) {
         PendingBundle saved = stream.unsaved.removeFirst();
-        saved.creationTimesMs().forEach(savedListener::accept);
+        for (long creationMs : saved.creationTimesMs()) {
+          savedListener.onSaved(saved.bundle().getHeader(), creationMs, saved.sealedMs());
+        }
         savedVolume.addCost(saved.bundle().getByteCount(), scheduler.getNowMs());
         call.lastSavedMs = scheduler.getNowMs();
       }
