@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
     description = "Measure latency and uploads at a real byte rate, on machines with limited CPU.")
 final class SimulateLoadCommand implements Callable<Integer> {
   private static final int MAX_MEGABYTES_PER_S = 10_000;
+  private static final int MAX_SPREAD_PERCENT = 90;
   private static final int MAX_DURATION_S = 3600;
 
   @Option(
@@ -58,6 +59,12 @@ final class SimulateLoadCommand implements Callable<Integer> {
   int capacityMegabytesPerS = 150;
 
   @Option(
+      names = "--spread-percent",
+      paramLabel = "P",
+      description = "How far machines differ from that capacity. Default: ${DEFAULT-VALUE}.")
+  int capacitySpreadPercent = 15;
+
+  @Option(
       names = "--duration-s",
       paramLabel = "T",
       description = "Measured time from the fault on. Default: ${DEFAULT-VALUE}.")
@@ -74,6 +81,7 @@ final class SimulateLoadCommand implements Callable<Integer> {
     Checks.checkRange("--committees", committeeCount, 1, memberCount / Limits.MIN_MEMBERS);
     Checks.checkRange("--load-mb-s", loadMegabytesPerS, 1, MAX_MEGABYTES_PER_S);
     Checks.checkRange("--capacity-mb-s", capacityMegabytesPerS, 1, MAX_MEGABYTES_PER_S);
+    Checks.checkRange("--spread-percent", capacitySpreadPercent, 1, MAX_SPREAD_PERCENT);
     Checks.checkRange("--duration-s", durationS, 1, MAX_DURATION_S);
     Checks.checkRange("--seed", seed, 0, Limits.MAX_COUNTER);
     NetworkProfile network =
@@ -93,6 +101,7 @@ final class SimulateLoadCommand implements Callable<Integer> {
             network,
             loadMegabytesPerS,
             capacityMegabytesPerS,
+            capacitySpreadPercent,
             fault,
             durationS);
     return new LoadSimulation(scenario, seed).runLoad();

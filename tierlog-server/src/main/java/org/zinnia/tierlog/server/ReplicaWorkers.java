@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.LogExecutor;
@@ -12,6 +14,7 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
+import org.zinnia.tierlog.server.runtime.CpuMeter;
 import org.zinnia.tierlog.server.runtime.RateLimitedLog;
 import org.zinnia.tierlog.storage.SegmentStore;
 
@@ -23,6 +26,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
       new RateLimitedLog(System.getLogger(ReplicaServer.class.getName()), Level.WARNING);
   private final WorkerPool syncThread = new WorkerPool("sync", 1, 1);
   private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
+  private final CpuMeter cpuMeter = new CpuMeter(Path.of("/proc/stat"));
   private final WorkerPool readPool;
   private final Lifecycle lifecycle;
   private final LogService service;
@@ -100,6 +104,11 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   public void onSaved(SavedCheckpoint checkpoint) {
     hooks.onSaved(checkpoint);
     service.onSaved(checkpoint);
+  }
+
+  @Override
+  public OptionalInt measureCpuPercent() {
+    return cpuMeter.measureLoadPercent();
   }
 
   @Override

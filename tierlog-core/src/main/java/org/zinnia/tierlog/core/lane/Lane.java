@@ -270,6 +270,8 @@ public final class Lane {
         puller.setGroup(rosters.getLatest().plan().getRelays());
       }
       case PeerMessage.PauseRequest _ -> relay.onPauseRequest(sender);
+      case PeerMessage.LoadReport report when validator != null ->
+          validator.getProposalSender().onLoadReport(sender, report.cpuPercent());
       case PeerMessage.ExemptionRequest _ when validator != null ->
           validator.getProposalSender().onExemptionRequest(sender);
       case PeerMessage.Agreement(EngineMessage.Propose header) when validator != null ->
@@ -408,8 +410,14 @@ public final class Lane {
   /** Under overload, a pull wins the race against queued bytes only by slowing everything else. */
   private boolean isPullDue(ProposalRef missing) {
     return pullDelay.hasExpired(missing, chain)
-        && !(isOverloaded() && pullDelay.isRelayArriving())
+        && !((isOverloaded() || isMachineSaturated()) && pullDelay.isRelayArriving())
         && !(isLate() && pullDelay.isAnswerPending());
+  }
+
+  private boolean isMachineSaturated() {
+    return allLanes.stream()
+        .anyMatch(
+            lane -> lane.validator != null && lane.validator.getProposalSender().isSaturated());
   }
 
   private @Nullable QuorumCertificate findHighestHeldCommit() {
@@ -460,7 +468,7 @@ public final class Lane {
     }
     if (isExpected && !delivery.pulled()) {
       pullDelay.onOffered(proposal.getRef());
-      subscriber.onPushed(sender, proposal, chain.getNewest());
+      subscriber.onPushed(sender, proposal, chain.getNewest(), isMachineSaturated());
       if (validator == null && isCatchingUp.getAsBoolean()) {
         subscriber.pauseSupplier(sender);
       }

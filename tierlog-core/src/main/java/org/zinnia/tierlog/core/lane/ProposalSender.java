@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -19,13 +20,20 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
  * The root of a lane's relay tree. As the leader, this replica publishes the roster, and sends a
- * large batch only to its hubs and the header to the rest of the committee. As a member, it asks
- * the leader for an exemption.
+ * large batch only to its hubs and the header to the rest of the committee. As a member, it reports
+ * its load to the leader, and asks it for an exemption.
  */
 final class ProposalSender {
+  private static final int REPORT_PERIOD_MS = 1000;
+  private static final int SATURATED_CPU_PERCENT = 95;
+
+  /** While a relay sends less than this, relaying is a small part of any machine's load. */
+  private static final int MIN_REPORTED_BYTES_PER_MS = 8000;
+
   private final ReplicaContext context;
   private final Epoch epoch;
   private final ValidatorSet committee;
+  private final Lane lane;
   private final List<Lane> lanes;
   private final RosterHistory rosters;
   private final Relay relay;
@@ -39,16 +47,21 @@ final class ProposalSender {
   private boolean hasLargeBatches;
   private @Nullable ProposalRef lastSent;
   private int requestedLeader = -1;
+  private boolean isSaturated;
+  private long periodStartMs;
+  private long periodStartByteCount;
 
   ProposalSender(ReplicaContext context, Epoch epoch, Lane lane, RelayExemption exemption) {
     this.context = context;
     this.epoch = epoch;
     this.committee = lane.getCommittee();
+    this.lane = lane;
     this.lanes = lane.getAllLanes();
     this.rosters = lane.getRosters();
     this.relay = lane.getRelay();
     this.exemption = exemption;
     this.nextExemptionRequest = context.createDeadline();
+    this.periodStartMs = context.getNowMs();
   }
 
   /**
@@ -92,19 +105,57 @@ final class ProposalSender {
     }
   }
 
+  /** Returns whether this member's last report was that its machine has no CPU to spare. */
+  boolean isSaturated() {
+    return isSaturated;
+  }
+
+  void onLoadReport(int sender, int cpuPercent) {
+    if (selector != null && committee.contains(sender)) {
+      selector.onLoadReport(sender, cpuPercent);
+    }
+  }
+
   void onConnectionLost(int member) {
     if (selector != null && committee.contains(member)) {
       selector.onConnectionLost(member);
     }
   }
 
-  /** Renews this member's exemption with the leader of the latest roster. */
   void poll() {
     RelayRoster roster = rosters.getLatest().roster();
-    if (roster == null || !exemption.isExempt()) {
+    if (roster == null) {
       return;
     }
     int leader = committee.getLeader(roster.getRank().view());
+    reportLoad(leader);
+    if (exemption.isExempt()) {
+      renewExemption(leader);
+    }
+  }
+
+  /** Needs no timer, because a busy replica is polled often. */
+  private void reportLoad(int leader) {
+    long periodMs = context.getNowMs() - periodStartMs;
+    if (periodMs < REPORT_PERIOD_MS) {
+      return;
+    }
+    long relayedBytes = (lane.getOrderedByteCount() - periodStartByteCount) * lanes.size();
+    periodStartMs = context.getNowMs();
+    periodStartByteCount = lane.getOrderedByteCount();
+    isSaturated = false;
+    if (relayedBytes >= MIN_REPORTED_BYTES_PER_MS * periodMs) {
+      OptionalInt cpuPercent = context.listener().measureCpuPercent();
+      if (cpuPercent.isPresent()) {
+        isSaturated = cpuPercent.getAsInt() >= SATURATED_CPU_PERCENT;
+        context
+            .outbox()
+            .send(leader, new PeerMessage.LoadReport(committee.getEngine(), cpuPercent.getAsInt()));
+      }
+    }
+  }
+
+  private void renewExemption(int leader) {
     if (leader != requestedLeader || nextExemptionRequest.hasExpired()) {
       requestedLeader = leader;
       nextExemptionRequest.restart(epoch.getParameters().laneTimeoutMs());
@@ -115,7 +166,13 @@ final class ProposalSender {
   private void updateRoster(EngineMessage.Propose message) {
     Proposal proposal = message.proposal();
     if (selector == null || !selector.getView().equals(proposal.getView())) {
-      selector = new RosterSelector(context, epoch, committee, message.viewCertificate());
+      selector =
+          new RosterSelector(
+              context,
+              epoch,
+              committee,
+              message.viewCertificate(),
+              rosters.getLatest().plan().getWeights());
       publishedRoles = null;
     }
     hasLargeBatches |= relay.isLarge(proposal);
@@ -145,6 +202,7 @@ final class ProposalSender {
     changes.xor(publishedRoles.absentMembers());
     return changes.cardinality() > committee.getSize() / 2
         || !roles.relaySlots().equals(publishedRoles.relaySlots())
+        || !roles.weights().equals(publishedRoles.weights())
         || !roles.idleLanes().equals(publishedRoles.idleLanes());
   }
 
@@ -163,6 +221,7 @@ final class ProposalSender {
         other.getRosters().streamAbsentMembers().forEach(absentMembers::set);
       }
     }
-    return new RelayRoles(ownMembers.selectRelays(), absentMembers, idleLanes);
+    return new RelayRoles(
+        ownMembers.selectRelays(), ownMembers.listWeights(), absentMembers, idleLanes);
   }
 }

@@ -3,6 +3,8 @@ package org.zinnia.tierlog.core.lane;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,29 +20,32 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 /**
  * Who sends a lane's batch to whom: a tree over all replicas, which each computes alone from the
  * leader's roster. The leader supplies a few relays of each region, its hubs. They supply the rest
- * of the committee, and all relays share the other replicas so that each sends equally many copies.
+ * of the committee, and all relays share the other replicas in proportion to their weights.
  */
 public final class RelayPlan {
   /** Up to this size, the leader supplies its whole committee. */
   private static final int MAX_FLAT_SIZE = 8;
 
-  /** A relay exceeds its equal share by this fraction of it, before a copy leaves the region. */
+  /** A relay exceeds its share by this fraction of it, before a copy leaves the region. */
   private static final int REGIONAL_SLACK_DIVISOR = 10;
 
   /** In an idle committee, one member of this many takes a lane's batches for all of them. */
   private static final int IDLE_GROUP_SIZE = 4;
 
+  private static final int HASH_MULTIPLIER = 0x9e37_79b9;
   private static final int NONE = -1;
 
   private final Epoch epoch;
   private final ValidatorSet committee;
   private final int leader;
   private final List<Integer> relays;
+  private final List<Integer> weights;
   private final Map<String, List<Integer>> relaysByRegion;
 
   // Indexed by member id.
   private final int[] suppliers;
   private final int[] copyCounts;
+  private final int[] shares;
 
   /** Computes the plan of a roster that has at least one relay, and not the leader. */
   RelayPlan(Epoch epoch, ValidatorSet committee, int leader, RelayRoles roles) {
@@ -48,9 +53,11 @@ public final class RelayPlan {
     this.committee = committee;
     this.leader = leader;
     this.relays = roles.relaySlots().stream().mapToObj(committee.getMembers()::get).toList();
+    this.weights = roles.weights();
     this.relaysByRegion = groupByRegion(relays);
     this.suppliers = new int[epoch.getMembers().size()];
     this.copyCounts = new int[suppliers.length];
+    this.shares = new int[suppliers.length];
     Arrays.fill(suppliers, NONE);
     List<Integer> outsiders = new ArrayList<>();
     for (ValidatorSet other : epoch.getCommitteesFrom(leader).subList(1, epoch.getLaneCount())) {
@@ -61,8 +68,10 @@ public final class RelayPlan {
     for (boolean isAbsent : List.of(false, true)) {
       Predicate<Integer> isOfKind = member -> roles.absentMembers().get(member) == isAbsent;
       Arrays.fill(copyCounts, 0);
+      Arrays.fill(shares, 0);
       groupByRegion(committee.getMembers())
-          .forEach((region, members) -> assignHubs(region, members, isOfKind));
+          .forEach(
+              (region, members) -> assignHubs(region, members, roles.absentMembers(), isOfKind));
       assignOutsiders(outsiders.stream().filter(isOfKind).toList());
     }
   }
@@ -73,8 +82,9 @@ public final class RelayPlan {
     BitSet relaySlots = new BitSet();
     relaySlots.set(0, committee.getSize());
     relaySlots.clear(committee.getIndex(leader));
+    List<Integer> weights = Collections.nCopies(committee.getSize(), RelayRoles.MAX_WEIGHT);
     return new RelayPlan(
-        epoch, committee, leader, new RelayRoles(relaySlots, new BitSet(), new BitSet()));
+        epoch, committee, leader, new RelayRoles(relaySlots, weights, new BitSet(), new BitSet()));
   }
 
   /** Returns how many relays a roster needs. A quorum always has that many besides the leader. */
@@ -93,6 +103,10 @@ public final class RelayPlan {
     return relays;
   }
 
+  List<Integer> getWeights() {
+    return weights;
+  }
+
   List<Integer> listReceivers(int supplier) {
     return IntStream.range(0, suppliers.length)
         .filter(member -> suppliers[member] == supplier)
@@ -100,13 +114,20 @@ public final class RelayPlan {
         .toList();
   }
 
-  /** Splits a region's members into even groups of at most the square root of the committee. */
-  private void assignHubs(String region, List<Integer> members, Predicate<Integer> isIncluded) {
+  /**
+   * Splits a region's members into even groups of at most the square root of the committee. The
+   * relays with the highest weights are the hubs.
+   */
+  private void assignHubs(
+      String region, List<Integer> members, BitSet absentMembers, Predicate<Integer> isIncluded) {
     int size = committee.getSize();
     int maxGroupSize = size <= MAX_FLAT_SIZE ? 1 : (int) Math.ceil(Math.sqrt(size));
+    long presentCount =
+        members.stream().filter(member -> member != leader && !absentMembers.get(member)).count();
     List<Integer> hubs =
         relaysByRegion.getOrDefault(region, List.of()).stream()
-            .limit(Math.ceilDiv(members.size(), maxGroupSize))
+            .sorted(Comparator.comparingInt(relay -> -getWeight(relay)))
+            .limit(Math.ceilDiv(presentCount, maxGroupSize))
             .toList();
     for (int member : members) {
       if (member != leader && isIncluded.test(member)) {
@@ -134,12 +155,12 @@ public final class RelayPlan {
    */
   private void assignOutsiders(List<Integer> outsiders) {
     int copyCount = outsiders.size() + relays.stream().mapToInt(relay -> copyCounts[relay]).sum();
-    int share = Math.ceilDiv(copyCount, relays.size());
+    divideCopies(copyCount);
     List<Integer> unassigned = new ArrayList<>();
     for (int member : outsiders) {
       int slot = epoch.getCommittees().get(epoch.getLane(member)).getIndex(member);
       int home = committee.getMembers().get(slot % committee.getSize());
-      if (copyCounts[home] < share && listNearRelays(member).contains(home)) {
+      if (getRoom(home) > 0 && listNearRelays(member).contains(home)) {
         assignSupplier(member, home);
       } else {
         unassigned.add(member);
@@ -147,14 +168,43 @@ public final class RelayPlan {
     }
     List<Integer> remote = new ArrayList<>();
     for (int member : unassigned) {
-      int near = findLeastLoaded(listNearRelays(member));
-      if (near != NONE && copyCounts[near] < share + share / REGIONAL_SLACK_DIVISOR) {
+      int near = findNearRelay(member);
+      if (near != NONE && getRoom(near) + shares[near] / REGIONAL_SLACK_DIVISOR > 0) {
         assignSupplier(member, near);
       } else {
         remote.add(member);
       }
     }
     remote.forEach(member -> assignSupplier(member, findLeastLoaded(relays)));
+  }
+
+  /** No weights give a relay more copies than the smallest roster would. */
+  private void divideCopies(int copyCount) {
+    int maxShare = Math.ceilDiv(copyCount, getMinRelayCount(committee));
+    for (int fullShare = 1, total = 0; total < copyCount; fullShare++) {
+      total = 0;
+      for (int relay : relays) {
+        shares[relay] = Math.min(maxShare, fullShare * getWeight(relay) / RelayRoles.MAX_WEIGHT);
+        total += shares[relay];
+      }
+    }
+  }
+
+  /** Each member ranks the relays by a fixed hash, so it keeps its supplier while that has room. */
+  private int findNearRelay(int member) {
+    List<Integer> near = listNearRelays(member);
+    return near.stream()
+        .filter(relay -> getRoom(relay) > 0)
+        .min(Comparator.comparingInt(relay -> (member + 1) * (relay + 1) * HASH_MULTIPLIER))
+        .orElseGet(() -> findLeastLoaded(near));
+  }
+
+  private int getWeight(int relay) {
+    return weights.get(committee.getIndex(relay));
+  }
+
+  private int getRoom(int relay) {
+    return shares[relay] - copyCounts[relay];
   }
 
   private List<Integer> listNearRelays(int member) {
@@ -169,7 +219,7 @@ public final class RelayPlan {
   private int findLeastLoaded(List<Integer> candidates) {
     int best = NONE;
     for (int candidate : candidates) {
-      if (best == NONE || copyCounts[candidate] < copyCounts[best]) {
+      if (best == NONE || getRoom(candidate) > getRoom(best)) {
         best = candidate;
       }
     }

@@ -97,6 +97,7 @@ final class RosterHistory {
     BitSet slots = roster.roles().relaySlots();
     return leader >= 0
         && slots.length() <= committee.getSize()
+        && roster.roles().weights().size() == committee.getSize()
         && slots.cardinality() >= RelayPlan.getMinRelayCount(committee)
         && !slots.get(committee.getIndex(leader))
         && epoch

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.core.lane;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,24 +21,21 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
  * The leader of one view judges its members by their votes. Lag is measured from the certificates,
- * so a dead, paused or saturated member stops relaying, and a lane that is slow as a whole keeps
- * its roster.
+ * so a dead or paused member stops relaying, a saturated one relays less, and a lane that is slow
+ * as a whole keeps its roster.
  */
 final class RosterSelector {
   private static final long NO_VOTE = -1;
-
-  /** One member in this many is relieved for being late. More would saturate the others. */
-  private static final int LATE_SHARE_DIVISOR = 8;
 
   private final ReplicaContext context;
   private final Parameters parameters;
   private final ValidatorSet committee;
   private final View view;
   private final @Nullable ViewCertificate viewCertificate;
+  private final RelayWeights weights;
 
   // Indexed by slot.
   private final long[] votedHeights;
-  private final long[] lateUntilMs;
   private final long[] exemptUntilMs;
 
   /** The certified height at the times of the recent proposals. */
@@ -53,14 +49,15 @@ final class RosterSelector {
       ReplicaContext context,
       Epoch epoch,
       ValidatorSet committee,
-      @Nullable ViewCertificate viewCertificate) {
+      @Nullable ViewCertificate viewCertificate,
+      List<Integer> inheritedWeights) {
     this.context = context;
     this.parameters = epoch.getParameters();
     this.committee = committee;
     this.view = viewCertificate == null ? View.FIRST : viewCertificate.statement().view();
     this.viewCertificate = viewCertificate;
+    this.weights = new RelayWeights(inheritedWeights, context.getNowMs());
     this.votedHeights = new long[committee.getSize()];
-    this.lateUntilMs = new long[committee.getSize()];
     this.exemptUntilMs = new long[committee.getSize()];
     if (viewCertificate != null) {
       Arrays.setAll(
@@ -92,9 +89,17 @@ final class RosterSelector {
     exemptUntilMs[committee.getIndex(member)] = context.getNowMs() + Relay.getLeaseMs(parameters);
   }
 
+  void onLoadReport(int member, int cpuPercent) {
+    weights.onLoadReport(committee.getIndex(member), cpuPercent);
+  }
+
+  List<Integer> listWeights() {
+    return weights.listWeights();
+  }
+
   /**
-   * A member is late if it has not voted for what was certified a round trip ago, and stays so for
-   * a timeout. After half a timeout without that vote it is absent.
+   * A member is late if it has not voted for what was certified a round trip ago. After half a
+   * timeout without that vote it is absent.
    *
    * @param plan by which the previous batches went
    */
@@ -109,34 +114,24 @@ final class RosterSelector {
       requiredHeight = certifiedHeights.firstEntry().getValue();
     }
     Map.Entry<Long, Long> due = certifiedHeights.floorEntry(nowMs - parameters.roundTripMs());
-    if (due != null) {
-      markLateMembers(slot -> votedHeights[slot] < due.getValue(), plan);
-    }
+    long dueHeight = due == null ? 0 : due.getValue();
+    weights.onProposal(
+        findLateSlots(slot -> votedHeights[slot] < dueHeight, plan), selectRelays(), nowMs);
   }
 
   IntStream streamAbsentMembers() {
     return streamSlots().filter(this::isAbsent).map(committee.getMembers()::get);
   }
 
-  /** Leaves out the absent, and then the exempt and the latest while enough others remain. */
+  /** Leaves out the absent, and then the exempt while enough others remain. */
   BitSet selectRelays() {
     long nowMs = context.getNowMs();
     BitSet relays = new BitSet();
     streamSlots().forEach(relays::set);
-    IntStream late =
-        streamSlots()
-            .filter(slot -> lateUntilMs[slot] > nowMs && !isAbsent(slot))
-            .boxed()
-            .sorted(
-                Comparator.<Integer>comparingLong(slot -> -lateUntilMs[slot])
-                    .thenComparingLong(slot -> votedHeights[slot]))
-            .limit(Math.max(1, committee.getSize() / LATE_SHARE_DIVISOR))
-            .mapToInt(slot -> slot);
     for (IntStream slots :
         List.of(
             streamSlots().filter(this::isAbsent),
-            streamSlots().filter(slot -> exemptUntilMs[slot] > nowMs),
-            late)) {
+            streamSlots().filter(slot -> exemptUntilMs[slot] > nowMs))) {
       slots.forEach(
           slot -> {
             if (relays.cardinality() > RelayPlan.getMinRelayCount(committee)) {
@@ -148,23 +143,24 @@ final class RosterSelector {
   }
 
   /** If several members have one hub and all of them lag, it is the hub that is late. */
-  private void markLateMembers(IntPredicate isLagging, RelayPlan plan) {
+  private BitSet findLateSlots(IntPredicate isLagging, RelayPlan plan) {
     List<Integer> members = committee.getMembers();
     Map<Integer, List<Integer>> slotsBySupplier =
         streamSlots()
             .filter(slot -> !isAbsent(slot))
             .boxed()
             .collect(Collectors.groupingBy(slot -> plan.getSupplier(members.get(slot))));
-    long untilMs = context.getNowMs() + parameters.laneTimeoutMs();
+    BitSet lateSlots = new BitSet();
     slotsBySupplier.forEach(
         (supplier, slots) -> {
           boolean isHub = supplier != context.getSelf() && committee.contains(supplier);
           if (isHub && slots.size() > 1 && slots.stream().allMatch(isLagging::test)) {
-            lateUntilMs[committee.getIndex(supplier)] = untilMs;
+            lateSlots.set(committee.getIndex(supplier));
           } else {
-            slots.stream().filter(isLagging::test).forEach(slot -> lateUntilMs[slot] = untilMs);
+            slots.stream().filter(isLagging::test).forEach(lateSlots::set);
           }
         });
+    return lateSlots;
   }
 
   private boolean isAbsent(int slot) {

@@ -65,9 +65,12 @@ final class Subscriber {
     return member == substitute || rosters.isSupplier(member);
   }
 
-  /** Reports an expected batch, new or not, while {@code newest} is the newest held one. */
-  void onPushed(int sender, Proposal batch, ProposalRef newest) {
-    if (newest.height() - batch.getHeight() > MAX_TIMELY_DEPTH) {
+  /**
+   * Reports an expected batch, new or not, while {@code newest} is the newest held one. A saturated
+   * replica is itself the cause of a late batch, and a second copy makes it later.
+   */
+  void onPushed(int sender, Proposal batch, ProposalRef newest, boolean isSaturated) {
+    if (!isSaturated && newest.height() - batch.getHeight() > MAX_TIMELY_DEPTH) {
       return;
     }
     restartSilence();

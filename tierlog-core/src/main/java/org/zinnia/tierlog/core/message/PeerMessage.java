@@ -200,6 +200,13 @@ public sealed interface PeerMessage extends Encodable {
   /** Asks a lane's leader to leave the sender off its {@link RelayRoster} for a lease. */
   record ExemptionRequest(EngineId engine) implements Scoped {}
 
+  /** Tells a busy lane's leader the CPU load of a member's machine since its last report. */
+  record LoadReport(EngineId engine, int cpuPercent) implements Scoped {
+    public LoadReport {
+      Checks.checkRange("cpuPercent", cpuPercent, 0, 100);
+    }
+  }
+
   /**
    * Asks for a lane's chain up to {@code target}.
    *

@@ -59,6 +59,7 @@ public final class PeerMessageCodec {
   private static final int RELAY_ROSTER = 21;
   private static final int PAUSE_REQUEST = 22;
   private static final int EXEMPTION_REQUEST = 23;
+  private static final int LOAD_REPORT = 24;
 
   private PeerMessageCodec() {}
 
@@ -87,6 +88,8 @@ public final class PeerMessageCodec {
       case PeerMessage.RelayRoster m -> m.encodeFields(out.writeByte(RELAY_ROSTER));
       case PeerMessage.PauseRequest m -> out.writeByte(PAUSE_REQUEST).write(m.engine());
       case PeerMessage.ExemptionRequest m -> out.writeByte(EXEMPTION_REQUEST).write(m.engine());
+      case PeerMessage.LoadReport m ->
+          out.writeByte(LOAD_REPORT).write(m.engine()).writeByte(m.cpuPercent());
       case BatchRequest m ->
           out.writeByte(BATCH_REQUEST)
               .write(m.engine())
@@ -150,6 +153,7 @@ public final class PeerMessageCodec {
       case RELAY_ROSTER -> PeerMessage.RelayRoster.decodeFields(in);
       case PAUSE_REQUEST -> new PeerMessage.PauseRequest(EngineId.decode(in));
       case EXEMPTION_REQUEST -> new PeerMessage.ExemptionRequest(EngineId.decode(in));
+      case LOAD_REPORT -> new PeerMessage.LoadReport(EngineId.decode(in), in.readByte());
       case BATCH_REQUEST ->
           new BatchRequest(
               EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.core.message;
 
 import java.util.BitSet;
+import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -11,21 +13,34 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * bitmaps must not be modified.
  *
  * @param relaySlots the members that forward batches, by position in the committee
+ * @param weights by position in the committee; relays send copies in proportion to them
  * @param absentMembers by id, the members of any committee that are probably down. They are still
  *     supplied, but are no load on their suppliers.
  * @param idleLanes the lanes whose members have no batches of their own to forward
  */
-public record RelayRoles(BitSet relaySlots, BitSet absentMembers, BitSet idleLanes)
+public record RelayRoles(
+    BitSet relaySlots, List<Integer> weights, BitSet absentMembers, BitSet idleLanes)
     implements Encodable {
+  public static final int MAX_WEIGHT = 16;
+  public static final int MIN_WEIGHT = 2;
+
+  public RelayRoles {
+    weights.forEach(weight -> Checks.checkRange("relay weight", weight, MIN_WEIGHT, MAX_WEIGHT));
+  }
+
   static RelayRoles decode(Decoder in) {
     return new RelayRoles(
         in.readBitmap(Limits.MAX_MEMBERS),
+        in.readList(Limits.MAX_MEMBERS, Decoder::readByte),
         in.readBitmap(Limits.MAX_MEMBERS),
         in.readBitmap(Limits.MAX_COMMITTEES));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeBitmap(relaySlots).writeBitmap(absentMembers).writeBitmap(idleLanes);
+    out.writeBitmap(relaySlots)
+        .writeList(weights, Encoder::writeByte)
+        .writeBitmap(absentMembers)
+        .writeBitmap(idleLanes);
   }
 }

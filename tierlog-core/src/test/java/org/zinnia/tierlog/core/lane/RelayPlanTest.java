@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,8 @@ class RelayPlanTest {
   private final int leader = committee.getLeader(View.FIRST);
   private final BitSet absentMembers = new BitSet();
   private final BitSet idleLanes = new BitSet();
+  private final List<Integer> weights =
+      new ArrayList<>(Collections.nCopies(committee.getSize(), RelayRoles.MAX_WEIGHT));
 
   @Test
   void relaysShareTheCopiesAndKeepThemInTheirRegion() {
@@ -67,6 +70,30 @@ class RelayPlanTest {
     assertThat(countMaxCopies(createPlan(), _ -> true)).isLessThanOrEqualTo(11);
   }
 
+  @Test
+  void aHubWithALowWeightLosesItsCopiesAndFewOthersMove() {
+    RelayPlan before = createPlan();
+    int hub = before.listReceivers(leader).getFirst();
+
+    weights.set(committee.getIndex(hub), RelayRoles.MAX_WEIGHT / 4);
+    RelayPlan after = createPlan();
+
+    assertThat(after.listReceivers(hub)).hasSizeBetween(2, 4).noneMatch(committee::contains);
+    assertThat(IntStream.range(0, MEMBER_COUNT))
+        .filteredOn(member -> before.getSupplier(member) != after.getSupplier(member))
+        .hasSizeLessThan(30);
+  }
+
+  @Test
+  void noWeightsGiveARelayMoreThanTheSmallestRosterDoes() {
+    for (int victim : createPlan().getRelays()) {
+      Collections.fill(weights, RelayRoles.MIN_WEIGHT);
+      weights.set(committee.getIndex(victim), RelayRoles.MAX_WEIGHT);
+
+      assertThat(countMaxCopies(createPlan(), _ -> true)).isLessThanOrEqualTo(27);
+    }
+  }
+
   /** Also checks that every member is at most three hops from the leader, or four if it is idle. */
   private RelayPlan createPlan() {
     BitSet relaySlots = new BitSet();
@@ -75,7 +102,10 @@ class RelayPlanTest {
         .forEach(member -> relaySlots.set(committee.getIndex(member)));
     RelayPlan plan =
         new RelayPlan(
-            EPOCH, committee, leader, new RelayRoles(relaySlots, absentMembers, idleLanes));
+            EPOCH,
+            committee,
+            leader,
+            new RelayRoles(relaySlots, List.copyOf(weights), absentMembers, idleLanes));
     for (int member = 0; member < MEMBER_COUNT; member++) {
       int maxHopCount = idleLanes.get(EPOCH.getLane(member)) ? 4 : 3;
       assertThat(

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
@@ -44,6 +45,7 @@ class RosterHistoryTest {
             createRoster(follower, quorum, relays),
             createRoster(leader, quorum - 1, relays),
             createRoster(leader, quorum, oneRelay),
+            createRoster(leader, quorum, relays, members.size() - 1),
             createRoster(leader, quorum, unknownRelay),
             createRoster(leader, quorum, listSlotsExcept(supplier)));
 
@@ -79,12 +81,22 @@ class RosterHistoryTest {
   }
 
   private RelayRoster createRoster(int signer, int viewSignerCount, BitSet relays) {
+    return createRoster(signer, viewSignerCount, relays, members.size());
+  }
+
+  private RelayRoster createRoster(
+      int signer, int viewSignerCount, BitSet relays, int weightCount) {
     QuorumCertificate base = committee.getGenesisCertificate();
     ViewStatement statement = new ViewStatement(VIEW, base.statement());
     ViewCertificate certificate =
         new ViewCertificate(
             statement, cluster.signAll(committee, statement, members.subList(0, viewSignerCount)));
-    RelayRoles roles = new RelayRoles(relays, new BitSet(), new BitSet());
+    RelayRoles roles =
+        new RelayRoles(
+            relays,
+            Collections.nCopies(weightCount, RelayRoles.MAX_WEIGHT),
+            new BitSet(),
+            new BitSet());
     RelayRoster roster = new RelayRoster(committee.getEngine(), certificate, 5, roles, Bytes.EMPTY);
     return roster.withSignature(
         cluster.getEd25519Signer(signer).sign(roster.createMessage(epoch.getClusterId())));

@@ -7,6 +7,7 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
  *
  * @param loadMegabytesPerS the offered rate of instruction bytes, of all members together
  * @param capacityMegabytesPerS what the mean machine can send and receive together
+ * @param capacitySpreadPercent how far a machine's capacity differs from the mean at most
  * @param durationS for how long the run is measured, from the fault on
  */
 public record LoadScenario(
@@ -15,6 +16,7 @@ public record LoadScenario(
     NetworkProfile network,
     double loadMegabytesPerS,
     double capacityMegabytesPerS,
+    int capacitySpreadPercent,
     Fault fault,
     int durationS) {
   public enum Fault {

@@ -40,9 +40,6 @@ public final class LoadSimulation {
   private static final int LATENCY_BOUND_MS = 2000;
   private static final double ZIPF_EXPONENT = 1.2;
 
-  /** A machine's capacity differs from the mean by up to this fraction. */
-  private static final double CAPACITY_SPREAD = 0.15;
-
   private static final int MEAN_PAUSE_GAP_MS = 5000;
   private static final int MAX_PAUSE_MS = 100;
 
@@ -129,10 +126,9 @@ public final class LoadSimulation {
     this.latenciesMs =
         IntStream.range(0, scenario.durationS()).mapToObj(_ -> new Histogram(3)).toList();
     this.savedCounts = new long[scenario.durationS()];
+    double spread = scenario.capacitySpreadPercent() / 100.0;
     cluster.limitProcessors(
-        () ->
-            scenario.capacityMegabytesPerS()
-                * random.nextDouble(1 - CAPACITY_SPREAD, 1 + CAPACITY_SPREAD));
+        () -> scenario.capacityMegabytesPerS() * random.nextDouble(1 - spread, 1 + spread));
     cluster.addObserver(stageTimer);
     cluster.addObserver(new LogsAgree());
     cluster.addObserver(new NoFalseAccusation());

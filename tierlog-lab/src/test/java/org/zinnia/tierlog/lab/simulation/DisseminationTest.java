@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -35,6 +37,7 @@ class DisseminationTest {
   private static final class TrafficCounter implements Observer {
     final Map<Integer, Long> batchBytesBySender = new HashMap<>();
     final Map<ProposalRef, Integer> sizesByBatch = new HashMap<>();
+    final Set<PeerMessage> rosters = new HashSet<>();
     long pulledBytes;
 
     @Override
@@ -44,6 +47,8 @@ class DisseminationTest {
         batchBytesBySender.merge(machine.getMember(), byteCount, Long::sum);
         sizesByBatch.put(batch.proposal().getRef(), batch.body().getLength());
         pulledBytes += batch.pulled() ? byteCount : 0;
+      } else if (message instanceof PeerMessage.RelayRoster) {
+        rosters.add(message);
       }
     }
 
@@ -56,6 +61,7 @@ class DisseminationTest {
     void reset() {
       batchBytesBySender.clear();
       sizesByBatch.clear();
+      rosters.clear();
       pulledBytes = 0;
     }
   }
@@ -105,6 +111,21 @@ class DisseminationTest {
     measureTraffic();
     assertThat(counter.countCopies(leader)).isLessThan(normalCopyCount + 1);
     assertThat(listHubs()).hasSameElementsAs(hubs.stream().map(Machine::getMember).toList());
+  }
+
+  @Test
+  void shortPausesOfHubsLeaveTheRosterUnchanged() {
+    addLargeClient();
+    measureTraffic();
+
+    for (int hub : listHubs().subList(0, 3)) {
+      cluster.getMachines().get(hub).setPaused(true);
+      cluster.getScheduler().runFor(300);
+      cluster.getMachines().get(hub).setPaused(false);
+      cluster.getScheduler().runFor(800);
+    }
+
+    assertThat(counter.rosters).hasSize(1);
   }
 
   private void addLargeClient() {

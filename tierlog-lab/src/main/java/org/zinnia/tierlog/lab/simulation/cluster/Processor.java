@@ -13,12 +13,15 @@ public final class Processor {
   /** A client's byte passes through gRPC, and costs this many bytes between replicas. */
   private static final int CLIENT_BYTE_COST = 2;
 
+  private final Scheduler scheduler;
   private final SharedLink link;
   private final double bytesPerMs;
   private long costBytes;
   private long sentBytes;
   private long receivedBatchBytes;
   private long pulledBytes;
+  private long lastSampleMs;
+  private long lastSampleCostBytes;
 
   /**
    * Totals since the machine was created.
@@ -37,12 +40,22 @@ public final class Processor {
   }
 
   Processor(Scheduler scheduler, double megabytesPerS) {
+    this.scheduler = scheduler;
     this.link = new SharedLink(scheduler, megabytesPerS * Byte.SIZE);
     this.bytesPerMs = megabytesPerS * 1000;
   }
 
   public Usage getUsage() {
     return new Usage((long) (costBytes / bytesPerMs), sentBytes, receivedBatchBytes, pulledBytes);
+  }
+
+  /** Returns the load since the last call. */
+  int measureLoadPercent() {
+    double busyMs = (costBytes - lastSampleCostBytes) / bytesPerMs;
+    long elapsedMs = Math.max(1, scheduler.getNowMs() - lastSampleMs);
+    lastSampleMs = scheduler.getNowMs();
+    lastSampleCostBytes = costBytes;
+    return (int) Math.min(100, 100 * busyMs / elapsedMs);
   }
 
   void setPaused(boolean isPaused) {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.core.Replica;
@@ -205,6 +206,13 @@ final class ReplicaProcess implements ReplicaListener {
   @Override
   public void onSaved(SavedCheckpoint checkpoint) {
     cluster.onSaved(machine, store, checkpoint);
+  }
+
+  @Override
+  public OptionalInt measureCpuPercent() {
+    return cluster.getBatchCache() == null
+        ? OptionalInt.empty()
+        : OptionalInt.of(machine.getProcessor().measureLoadPercent());
   }
 
   @Override
