@@ -50,6 +50,7 @@ class FaultyPeerTest {
   private static final int MEMBER_COUNT = 8;
   private static final int COMMITTEE_SIZE = 4;
   private static final int EPOCH_DURATION_MS = 3000;
+  private static final int MIN_EPOCH_BLOCKS = 16;
   private static final int MUTATIONS_PER_PACKET = 12;
 
   private final SigningCluster keys =
@@ -117,9 +118,25 @@ class FaultyPeerTest {
     assertLogsAgree();
     // An epoch whose lanes are suspended has too few blocks to end after one duration.
     assertThat(cluster.getReplica(0).getStatus().epoch()).isBetween(2L, 3L);
-    assertThat(cluster.getCheckpoints(0))
-        .as("the last boundary that is due")
-        .anyMatch(last -> last.isBoundary() && last.timestampMs() >= 3 * EPOCH_DURATION_MS);
+    assertThat(cluster.getCheckpoints(0).getLast().timestampMs())
+        .isGreaterThanOrEqualTo(3 * EPOCH_DURATION_MS);
+    assertBlocksAndBoundariesAreOnTime(cluster.getCheckpoints(0));
+  }
+
+  private void assertBlocksAndBoundariesAreOnTime(List<Checkpoint> checkpoints) {
+    long epochStartHeight = 0;
+    for (int index = 1; index < checkpoints.size(); index++) {
+      Checkpoint parent = checkpoints.get(index - 1);
+      Checkpoint next = checkpoints.get(index);
+      boolean isBoundaryDue =
+          parent.height() >= epochStartHeight + MIN_EPOCH_BLOCKS
+              && next.timestampMs() / EPOCH_DURATION_MS > parent.timestampMs() / EPOCH_DURATION_MS;
+      assertThat(next.isBoundary()).as("boundary at %s", next).isEqualTo(isBoundaryDue);
+      assertThat(next.timestampMs() - parent.timestampMs())
+          .as("gap before %s", next)
+          .isLessThan(keys.getEpoch().getParameters().blockTimeoutMs());
+      epochStartHeight = isBoundaryDue ? next.height() : epochStartHeight;
+    }
   }
 
   @Test
