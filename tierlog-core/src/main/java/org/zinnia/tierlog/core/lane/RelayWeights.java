@@ -27,6 +27,9 @@ final class RelayWeights {
 
   private static final int RECOVERY_STEP = 2;
 
+  /** However many relays are saturated, the others send at most a third above the mean. */
+  private static final int MIN_MEAN_WEIGHT = RelayRoles.MAX_WEIGHT * 3 / 4;
+
   /** One member in this many is relieved for being late in a period. More would slow the others. */
   private static final int LATE_SHARE_DIVISOR = 8;
 
@@ -108,6 +111,9 @@ final class RelayWeights {
       } else if (nowMs >= slot.holdUntilMs && excessPercent < -2 * CPU_MARGIN_PERCENT) {
         slot.weight = Math.min(RelayRoles.MAX_WEIGHT, slot.weight + RECOVERY_STEP);
       }
+    }
+    while (relays.stream().mapToInt(slot -> slot.weight).sum() < MIN_MEAN_WEIGHT * relays.size()) {
+      relays.forEach(slot -> slot.weight = Math.min(RelayRoles.MAX_WEIGHT, slot.weight + 1));
     }
   }
 

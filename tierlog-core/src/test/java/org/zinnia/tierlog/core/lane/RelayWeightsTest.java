@@ -39,6 +39,14 @@ class RelayWeightsTest {
   }
 
   @Test
+  void aSaturatedMajorityDoesNotOverloadTheOthers() {
+    runProposals(RelayWeights.HOLD_MS, slot -> slot < 10 ? 70 : 100);
+
+    assertThat(weights.listWeights().stream().mapToInt(weight -> weight).average().orElseThrow())
+        .isBetween(12.0, 13.0);
+  }
+
+  @Test
   void aShortPauseChangesNothing() {
     lateSlots.set(0);
     runProposals(1000, _ -> 50);
