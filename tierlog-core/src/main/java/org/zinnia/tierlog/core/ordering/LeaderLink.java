@@ -161,7 +161,9 @@ final class LeaderLink {
 
   /** Reports a proposal that came through {@code hub}, which is the leader for a direct one. */
   void onProposal(int hub) {
-    upstream = hub;
+    // A proposal that crossed the request for a direct route must not return the answers to the
+    // hub.
+    upstream = nextDirectRequest.hasExpired() ? hub : leader;
     leaderSilence.restart(epoch.getParameters().blockTimeoutMs() * 3L / 4);
   }
 
