@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Backlogs and overload on machines with limited CPU, with clients that hedge. */
 class FlowControlTest {
+  private static final int CAPACITY_SPREAD_PERCENT = 15;
   private static final int CAPACITY_MEGABYTES_PER_S = 60;
 
   /** 100 members of that capacity keep up with 16 MB/s, and fall behind at 17 MB/s. */
@@ -64,6 +65,7 @@ class FlowControlTest {
             Scenario.CONTINENTAL,
             loadMegabytesPerS,
             capacityMegabytesPerS,
+            CAPACITY_SPREAD_PERCENT,
             fault,
             durationS);
     return new LoadSimulation(scenario, Fixtures.SEED).runLoad();
