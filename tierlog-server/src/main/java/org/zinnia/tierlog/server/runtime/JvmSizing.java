@@ -42,16 +42,12 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
   /**
    * Where replicas share cores, the optimising compiler would starve them, and is off. C1 has no
    * SHA-256 intrinsic, so hashing moves to the native provider. Code that runs once in a long round
-   * would stay interpreted for minutes at the default thresholds. More inlining saves 5% of the CPU
-   * time. See journal/packed-machine.md.
+   * would stay interpreted for minutes at the default thresholds.
    */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
           "-XX:TieredStopAtLevel=1",
           "-XX:CompileThresholdScaling=0.1",
-          "-XX:C1MaxInlineSize=80",
-          "-XX:C1MaxTrivialSize=20",
-          "-XX:C1InlineStackLimit=40",
           "-Dtierlog.lab.nativeDigests=true");
 
   /**
