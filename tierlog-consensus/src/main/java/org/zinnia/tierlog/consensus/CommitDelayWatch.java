@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
  * Notices a leader whose proposals keep taking long to commit. The timer does not, since it sees
  * only the time between commits, which a pipeline keeps short.
  *
- * <p>A slow network looks the same. From the third slow leader in a row, each is therefore
+ * <p>A slow network looks the same. From the fourth slow leader in a row, each is therefore
  * tolerated eight times as long, which bounds the view changes that achieve nothing. See
  * journal/lying-leaders.md.
  */
@@ -20,7 +20,7 @@ final class CommitDelayWatch {
   private static final double SLOW_PERIOD_GAP_TIMEOUTS = 1.5;
 
   /** How long a slow period is tolerated, by the number of slow leaders that were replaced. */
-  private static final double[] TOLERANCE_TIMEOUTS = {0.5, 0.5, 4, 32, 256, 2048};
+  private static final double[] TOLERANCE_TIMEOUTS = {0.5, 0.5, 0.5, 4, 32, 256, 2048};
 
   /** The replaced leaders are forgotten after this long without a late commit. */
   private static final double RESET_TIMEOUTS = 64;

@@ -62,8 +62,8 @@ class CommitDelayWatchTest {
 
   @Test
   void slowLeadersInARowAreToleratedEverLongerUntilCommitsAreTimelyAgain() {
-    assertThat(IntStream.range(0, 7).map(_ -> replaceSlowLeader()))
-        .containsExactly(3, 3, 6, 34, 258, 2050, 2050);
+    assertThat(IntStream.range(0, 8).map(_ -> replaceSlowLeader()))
+        .containsExactly(3, 3, 3, 6, 34, 258, 2050, 2050);
 
     advanceTime(64 * TIMEOUT_MS);
     assertThat(replaceSlowLeader()).isEqualTo(3);
