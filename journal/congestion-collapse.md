@@ -46,5 +46,5 @@ subscribers, so it says little about committees of 25.
   within 100 ms. Complaints are not binding and need a quorum, so a spurious one costs nothing.
 - Not built: erasure coding. Every replica already receives each byte once, and coding would only add CPU.
 
-Still open: a cluster that is pushed past its capacity does not come back while the load lasts
-([large-fan-out.md](large-fan-out.md), [overload.md](overload.md)).
+These changes did not bring back a cluster that was pushed past its capacity while the load lasted.
+[overload.md](overload.md) continues with that.

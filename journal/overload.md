@@ -84,17 +84,81 @@ otherwise, and small changes move them a lot. Fair members offer at most 1/28 of
 while it votes and backfills. It is 988 ms while the replica is absent, and a first version of the test
 compared with that, which would have hidden any slowdown.
 
+## Windows that follow acknowledgements
+
+`615a45d` replaced the resend budget and four other limits by one rule: each hop keeps outstanding only what the next
+has recently taken. Its own gain was not recorded. It is the "before" of everything below.
+
+`simulate load` then looked stable, because its clients did not hedge. Once they hedged like the SDK, it showed what real
+clusters had. After a split, hedges forwarded 50 MB/s for a load of 1.2 MB/s. On 300 overloaded VMs, leaders had
+received 7.5 MB/s of bundles for each 3.2 MB/s that they batched.
+
+## Backlogs
+
+| Cause | How we knew | Change in `e410176` |
+|---|---|---|
+| A new view's vote window began at a quarter of the lane's rate | Proposed bytes by quarter second | It begins at the lane's recent rate |
+| A new epoch's lane windows began from nothing | Lanes proposed 22 to 31 of 48 MB/s for 1.5 s | Windows, rates and the relay exemption carry over |
+| Every client hedged when the whole log was late | The forwards above | A replica's status says so, and the client does not hedge |
+| A window that a partition had dropped looked like one in a congested queue | On 16 real replicas, a few streams took 6.8 s and the rest 3 s | A tail loss probe |
+
+The figures are the p99 of the worst second, with seed 1 unless there are two.
+
+| `simulate load` | Before | `e410176` | `cab7fc0`, with other changes |
+|---|---|---|---|
+| 300 members, 48 MB/s, `KILL_LANE_LEADERS` (mainly the vote window) | 2.9 s | 2.0, 2.0 s | 2.3 s |
+| The same, `END_EPOCH` | 4.3 s | 2.8, 2.8 s | 2.8 s |
+| `KILL_LANE_LEADERS` at a capacity of 130 MB/s, where p99 is 1.6 s without a fault | | 3.2, 3.2 s | |
+| `END_EPOCH` at that capacity | | 4.1, 5.0 s | |
+| 100 members, 1.2 MB/s, a capacity of 30 MB/s, `HEAL_SPLIT` (mainly the hedges) | 7.7 s | 4.8 s | 4.2 s |
+
+No run at the lower capacity lost a further leader. Eight seconds after the fault, p99 was 1.7 s and 3.0 s.
+
+Real processes shared six cores of a busy machine with the load generator, at 3,000/s on emulated continental links.
+Each figure is one run.
+
+| Fault | Figure | Before | After |
+|---|---|---|---|
+| Split of 10 s, 16 replicas of which 4 are dead | Slowest instruction of the first 2 s | 5.2 s | 7.9 and 7.7 s without the probe; 3.5 and 4.6 s with it |
+| Power cut, 8 replicas | First receipt to the end of the backlog | 5.8, 2.7 s | 5.1, 3.7 s |
+| Power cut, 16 replicas | The same | 7.3 s | 10.3, 12.5 s |
+
+Hedges had been repairing the lost windows, so suppressing them was a loss until the probe existed. The power cuts
+show no gain. In the last run with 16 replicas the cores were never idle, and the restart alone took 24 s, so those runs
+mostly measure cold JVMs. They do not rule out a loss.
+
+| Tried | Result |
+|---|---|
+| Shares in proportion to the queue, for a view's first two resend timeouts, so that the busiest member does not bear the whole backlog (in `e410176`, removed by `0b819bd`) | No gain. With and without: 2.0 and 2.0 s for killed leaders, 2.8 and 3.0 s for an epoch; at the lower capacity 3.2 and 2.6 s, and 5.0 and 4.8 s |
+| A target delay of 1.15 timeouts instead of 1.5 | Fair p99 under overload at 300 members fell from 2.9 to 2.6 s. Not kept: with a third dead, ordering often takes longer than that target |
+| Forgetting the flights of an abandoned branch, whose age makes a new view's first batches look late | The worst stressed seed recovered in 5.2 s instead of 5.6. Not kept: fair p99 under overload was 3.1, 1.6 and 3.4 s in that build, and we did not isolate why |
+
+## Twice the sustainable load, without hedges
+
+100 members in 4 committees keep up with 45 MB/s at the default capacity, and one seed of two with 50 MB/s. The table is
+for 90 MB/s and 10 s, with seeds 1 to 3.
+
+| Code | Saved | Fair p99 |
+|---|---|---|
+| `dca6d22` | 51.4, 51.4, 49.5 MB/s | 2.1, 1.6, 2.0 s |
+| `cab7fc0` | 49.8, 50.1, 49.8 MB/s | 2.7, 1.8, 2.4 s |
+
+300 members with half the default capacity saved 28 of 48 MB/s with no leader change, and a fair p99 of 2.9 s.
+
+16 real replicas in 2 committees, on links of 40 Mbit/s, were offered 7,000/s for 90 s. They saved about 3,200/s
+to the end. The eight members within their share had a p99 of 2.1 to 2.6 s. Mean resident memory went from 252 to
+473 MiB, and still rose by 14 MiB in the last 10 s.
+
 ## Open
 
-- **The overload target is not met.** Fair members' p99 is above 2 s, and some seeds still decay. In
-  those, replicas behind the busiest supplier fall behind and pull, and each client that moves leaves
-  its backlog at one more entry replica. 16 members in committees of 4 collapsed in every version tried.
-- Of 109 runs with a backlog, two fail. Seed 129 recovers in 5,041 ms; the quadrupling above fixes it, at
-  the price shown. In seed 2439 a replica does not recover in 30 base timeouts on 320 ms links, as before the
-  notices; the cause has not been found.
-- On 320 ms links, 27 of 487 small runs take more than 5 s to recover.
-- A cut takes each lane as far as some quorum holds it. When different replicas lag on different lanes, no
-  one quorum holds the block, which is the likely cause of tier 2's leader changes under overload. A cut
-  for one quorum has not been tried.
-- Memory under overload, and a cluster that is bound by CPU, have not been measured. The one later run on
-  real processes shared its machine with a load average of 70, and also decayed.
+- **Fair members miss 2 s under overload.** Most have 1.5 to 1.9 s. The worst are lane leaders, whose own replica is
+  saturated, and members near their share. `FlowControlTest` therefore asserts 3 s. At 300 members the target delay
+  alone is 1.8 s.
+- **Level memory is not shown.** Each queue has a bound, but no run lasted until resident memory stopped growing.
+- **An epoch change discards about 0.75 s of batches,** which then need spare CPU. Avoiding that means ordering the old
+  lanes' batches while the new lanes start.
+- **A saturated leader of tier 2 is not relieved** by smaller windows. With 100 members at a capacity of 30 MB/s, where we
+  estimate that its messages alone take three quarters of that, overload still cost two leaders and a fair p99 of 4.3 s.
+- An entry replica keeps resending an abandoned hedge's bundles until they are ordered or expire.
+- A cut takes each lane as far as some quorum holds it, so no one quorum may hold the block. A cut for one quorum has not
+  been tried.
