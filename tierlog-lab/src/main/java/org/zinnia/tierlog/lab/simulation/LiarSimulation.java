@@ -69,13 +69,6 @@ public final class LiarSimulation {
           .orElseThrow();
     }
 
-    /** Returns the p99 of all members' instructions together. */
-    public long computeP99Ms() {
-      Histogram total = new Histogram(3);
-      latenciesMs.forEach(total::add);
-      return total.getValueAtPercentile(99);
-    }
-
     public List<LaneEvidence> listEvidence() {
       return blocks.stream()
           .flatMap(block -> Stream.ofNullable(block.proposal().getBlock().evidence()))
