@@ -58,6 +58,10 @@ lanes are a little faster than twelve, because batches are smaller. Twelve stay:
 [corrupted far more often](../docs/committee-sizing.md), and each lane adds a pairing to every block, which the model
 does not charge.
 
+With 1,000 members only 40 × 25 was run, for 2 s: p50 1,380 ms and p99 2,087 ms, with the median machine 75% busy. Its
+load began 12 s after the replicas, by when tier 2 had replaced its first leader, for a reason that was not examined.
+With the usual 2 s, the backlog of that stall covered the whole measurement.
+
 ## Where the time goes
 
 Mean times in ms, before the weights of the next section:
