@@ -21,6 +21,15 @@ used `networks/continental.json` and its leader region. The command prints the w
 
 The first two rows lasted 15 s before, and 10 and 12 s after.
 
+With all of them, at 300 members and 1,000/s:
+
+| Lie | Seeds, duration | p99 | Worst member's p99 | Longest gap |
+|---|---|---|---|---|
+| `delay_proposals` | 4, 6 s | 3.5, 3.6 s | 3.7 s | 2.7 s |
+| `equivocate` | 4, 6 s | 2.0, 3.9 s | 3.9 s | 3.9 s |
+| `withhold_data` | 3, 18 s | 2.5, 2.7 s | 3.8 s | 1.6 s |
+| `censor` | 4, 6 s | 2.4, 4.96 s | **5.5 s** | 4.9 s |
+
 ## Slow leaders
 
 We blamed the lane leaders' vote window. Replacing only slow lane leaders gained nothing (9.1, 17.1 s): the worst
@@ -74,7 +83,9 @@ members, every engine had a new view within 1.1 s, and the worst member's p99 wa
   Moving a stream after half a timeout without a turn, while its lane orders on time, left 1 and 2 misses (of 2 and 10 on
   that commit). It cost 11 to 22% of the throughput of `simulate load --members 28 --committees 4 --capacity-mb-s 20
   --load-mb-s 8`. For bundles of at most 64 KiB only, it left 1 and 7 misses, cost 2% on average, and added 0.4 to 2 s to the
-  fair members' p99. Waiting a whole timeout left 2 and 10.
+  fair members' p99. Waiting a whole timeout left 2 and 10. We kept none of the three.
+- **Withholding at full load.** At 48 MB/s, `simulate load --fault WITHHOLD_THIRD` still saved only 3 MB/s, with an
+  early form of `e826a81`.
 - **Prompt leaders that carry little.** If every lane has one, none is replaced. Validators cannot verify demand
   beyond the bundles that they forward. An entry replica's unproven complaint could serve, with a budget for each member.
 - **The exemption can be forced.** A lying lane leader can hold 8 MiB unordered, which turns off the watch and the
