@@ -122,6 +122,11 @@ The other late runs have a backlog of 9 to 36 MB. Of about 120 such scenarios, s
 Before the last fix, a stream that skipped what the leader already had never saw a batch continue it
 again. Its window then opened only when bundles were ordered, once in 860 ms.
 
+Open: `LaneWindow` keeps its flights by height, so a new view's first batches inherit the age of an abandoned
+view's, and can reduce the window to its floor. Dropping those flights left 4 of 251 runs late, and took the
+worst from 5.6 to 5.2 s. It is not applied, because a build with it was slower under overload, for a cause
+that has not been isolated.
+
 The 18 `ClassCastException`s of a campaign of 87,500 seeds were the lab's: its rule breaker took a lane's
 header proposal for a block. A replica cannot, because the decoder selects the payload's type by the
 proposal's engine, and each message is routed by that engine or checked against it.
