@@ -2,7 +2,6 @@ package org.zinnia.tierlog.lab.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,9 +12,6 @@ import org.zinnia.tierlog.server.runtime.JvmSizing;
 public final class LabLauncher {
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration TIMEOUT_PER_REPLICA_AND_CORE = Duration.ofSeconds(30);
-
-  /** More replicas than this, on shared cores, would starve the load generator. */
-  private static final int MAX_NORMAL_PRIORITY_REPLICAS = 64;
 
   private final LabDirectory lab;
   private final ReplicaProcesses processes;
@@ -85,17 +81,9 @@ public final class LabLauncher {
         ReplicaRuntime.deleteRuntimes(lab);
       }
       ReplicaRuntime.installRuntime(
-          lab, createJvmOptions(sizing), usesAotCache, options.jvmOptions());
+          lab, sizing.createOptions(), usesAotCache, options.jvmOptions());
     }
     return processes.startReplicas(members);
-  }
-
-  private static List<String> createJvmOptions(JvmSizing sizing) {
-    List<String> options = new ArrayList<>(sizing.createOptions());
-    if (sizing.replicaCount() > Math.max(MAX_NORMAL_PRIORITY_REPLICAS, sizing.coreCount())) {
-      options.add("-Dtierlog.lab.lowPriority=true");
-    }
-    return options;
   }
 
   /** Undoes the faults of commands that were killed before they could. */

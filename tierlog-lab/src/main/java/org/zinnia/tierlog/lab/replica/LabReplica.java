@@ -44,9 +44,6 @@ public final class LabReplica {
     if (Boolean.getBoolean("tierlog.lab.nativeDigests")) {
       AmazonCorrettoCryptoProvider.install();
     }
-    if (Boolean.getBoolean("tierlog.lab.lowPriority")) {
-      SessionPriority.lowerPriority();
-    }
     LabReplica replica = new LabReplica(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
     System.exit(ReplicaProcess.run(replica.config, replica.hooks, replica::startMonitor));
   }
