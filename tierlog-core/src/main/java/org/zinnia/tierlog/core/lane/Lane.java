@@ -74,6 +74,10 @@ public final class Lane {
 
   private long lastContentMs;
   private @Nullable ProposalRef lastPulled;
+
+  /** Since the last request. */
+  private boolean hasPulledNewBatch;
+
   private boolean isSuspended;
   private int lastSeenLeader;
   private long orderedByteCount;
@@ -315,6 +319,11 @@ public final class Lane {
     }
   }
 
+  /** Reports that the next committed block waits only for other lanes, if at all. */
+  public void onNextTipHeld() {
+    puller.onOrdered();
+  }
+
   /** Verifies a certificate that this lane has offered, and remembers the result. */
   public boolean verifyCertificate(QuorumCertificate certificate) {
     if (certificates.isVerified(certificate)) {
@@ -392,8 +401,8 @@ public final class Lane {
       puller.reset();
       pullDelay.reset();
     } else if (isCatchingUp.getAsBoolean()
-        || isPullDue(missing)
-        || pullDelay.isRelayConflicting(missing)) {
+        ? isCatchUpPullDue()
+        : isPullDue(missing) || pullDelay.isRelayConflicting(missing)) {
       if (awaited != null
           && missing.equals(awaited.getCommitted())
           && !verifyCertificate(awaited)) {
@@ -411,7 +420,16 @@ public final class Lane {
   private boolean isPullDue(ProposalRef missing) {
     return pullDelay.hasExpired(missing, chain)
         && !((isOverloaded() || isMachineSaturated()) && pullDelay.isRelayArriving())
-        && !(isLate() && pullDelay.isAnswerPending());
+        && !((isLate() || isMachineSaturated()) && pullDelay.isAnswerPending());
+  }
+
+  /**
+   * In a busy log, the answers of all lanes queue at this replica for longer than a round trip.
+   * Asking further peers meanwhile would multiply that queue. See journal/overload.md.
+   */
+  private boolean isCatchUpPullDue() {
+    return !pullDelay.isRelayDraining()
+        && !(pullDelay.isAnswerPending() && hasLargeBacklog(allLanes));
   }
 
   private boolean isMachineSaturated() {
@@ -441,6 +459,7 @@ public final class Lane {
 
   private PeerMessage createRequest(ProposalRef target) {
     pullDelay.onRequest();
+    hasPulledNewBatch = false;
     ProposalRef held =
         lastPulled != null && chain.holds(lastPulled) ? lastPulled : chain.getNewest();
     return new PeerMessage.BatchRequest(
@@ -480,6 +499,7 @@ public final class Lane {
 
   void addBatch(Arrival arrival) {
     Proposal proposal = arrival.proposal();
+    boolean wasHeld = chain.holds(proposal.getRef());
     if (chain.holds(proposal.getParent())) {
       storeBatch(arrival);
       connectOrphans();
@@ -491,13 +511,20 @@ public final class Lane {
         orphans.add(arrival);
       }
     }
-    if (arrival.isPulled()
-        && chain.getProposal(proposal.getRef()) != null
-        && !proposal.getRef().equals(lastPulled)) {
-      // Even a known batch is progress: the next request resumes after it, on the target's own
-      // branch.
-      lastPulled = proposal.getRef();
-      puller.onProgress(arrival.sender());
+    if (arrival.isPulled() && chain.getProposal(proposal.getRef()) != null) {
+      recordPullProgress(arrival.sender(), proposal.getRef(), wasHeld);
+    }
+  }
+
+  /**
+   * Even a known batch can be progress: the next request resumes after it, on the target's own
+   * branch. It is not if it answers an earlier request, or if a faster source has overtaken it.
+   */
+  private void recordPullProgress(int sender, ProposalRef batch, boolean wasHeld) {
+    hasPulledNewBatch |= !wasHeld;
+    if (!wasHeld || (!hasPulledNewBatch && puller.isAwaited(sender) && !batch.equals(lastPulled))) {
+      lastPulled = batch;
+      puller.onProgress(sender);
     }
   }
 
@@ -519,6 +546,9 @@ public final class Lane {
     chain.add(
         sender, proposal, context.store().appendBatch(proposal, arrival.body()), arrival.bundles());
     onHeld(sender, proposal);
+    if (!arrival.isPulled()) {
+      pullDelay.onPushStored(isCatchingUp.getAsBoolean());
+    }
     if (!isCatchingUp.getAsBoolean()) {
       relay.pushBatch(new BatchDelivery(proposal, null, false, arrival.body()));
       reportSource(arrival);

@@ -30,6 +30,8 @@ final class PullDelay {
   private final Deadline answerSilence;
   private final Deadline silence;
   private final Deadline longestWait;
+  private final Deadline pushGap;
+  private final Deadline drainLimit;
 
   /** Pending while the relay is believed to deliver another branch than the one that is needed. */
   private final Deadline conflictEnd;
@@ -38,6 +40,7 @@ final class PullDelay {
   private final SequencedMap<Long, ProposalRef> pushedBatches = new LinkedHashMap<>();
 
   private long delayMs;
+  private boolean isDrainStarted;
 
   /** The batch that has been missing the longest. */
   private @Nullable ProposalRef awaited;
@@ -57,6 +60,8 @@ final class PullDelay {
     this.answerSilence = context.createDeadline();
     this.silence = context.createDeadline();
     this.longestWait = context.createDeadline();
+    this.pushGap = context.createDeadline();
+    this.drainLimit = context.createDeadline();
     this.conflictEnd = context.createDeadline();
     this.delayMs = minDelayMs;
   }
@@ -115,6 +120,23 @@ final class PullDelay {
   /** Reports a batch that arrived without a pull. */
   void onPushed() {
     silence.restart(timeoutMs);
+  }
+
+  /** Reports a pushed batch that was new and could be stored. */
+  void onPushStored(boolean isCatchingUp) {
+    pushGap.restart(minDelayMs);
+    if (!isCatchingUp || !isDrainStarted) {
+      drainLimit.restart(2 * MAX_DELAY_TIMEOUTS * timeoutMs);
+    }
+    isDrainStarted = isCatchingUp;
+  }
+
+  /**
+   * Returns whether the pushes that were queued when catching up began are still arriving. A
+   * supplier that ignores its pause holds up pulls only for a bounded time.
+   */
+  boolean isRelayDraining() {
+    return !pushGap.hasExpired() && !drainLimit.hasExpired();
   }
 
   /** Reports that nothing is missing. */

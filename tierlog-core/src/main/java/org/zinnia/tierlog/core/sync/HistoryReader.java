@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 
 /**
@@ -44,7 +45,9 @@ record HistoryReader(ReplicaStore store, Network network) {
   long sendBatches(int peer, BatchRequest request, long lastHeight, List<StoredBatch> unordered) {
     List<StoredBatch> batches = new ArrayList<>();
     long scannedCount = listBatches(request, lastHeight, unordered, batches);
-    int start = batches.stream().map(StoredBatch::ref).toList().indexOf(request.held()) + 1;
+    int start =
+        findStartIndex(
+            batches.stream().map(StoredBatch::ref).toList(), request.held(), request.target());
     int end = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
     long byteCount = 0;
     for (int index = start; index < end && byteCount < MAX_ANSWER_BYTES; index++) {
@@ -54,6 +57,16 @@ record HistoryReader(ReplicaStore store, Network network) {
     }
     network.send(peer, new PeerMessage.BatchResponseEnd(request.engine()));
     return byteCount + (scannedCount + end - start) * RECORD_COST_BYTES;
+  }
+
+  /**
+   * Returns the index of the first batch of {@code chain} to send. A requester whose {@code held}
+   * batch is not in it is on another branch, or else ahead of this replica and needs none.
+   */
+  static int findStartIndex(List<ProposalRef> chain, ProposalRef held, ProposalRef target) {
+    boolean isRequesterAhead =
+        !chain.isEmpty() && chain.getLast().height() < held.height() && !chain.contains(target);
+    return isRequesterAhead ? chain.size() : chain.indexOf(held) + 1;
   }
 
   long sendBlocks(int peer, BlockRequest request) {

@@ -139,6 +139,11 @@ public final class Puller {
     nextRandomPeer.restart(parameters.blockTimeoutMs());
   }
 
+  /** Returns whether {@code peer} has yet to finish its answer to the latest request. */
+  public boolean isAwaited(int peer) {
+    return awaitedPeers.contains(peer);
+  }
+
   public boolean wasAsked(int peer) {
     return recentPeers.contains(peer);
   }
@@ -167,8 +172,11 @@ public final class Puller {
       }
       preferredPeer = peer;
       attemptCount = 0;
-      retry.expire();
-      answerSilence.expire();
+      // The end of an earlier request's answer would start a second transfer of the same batches.
+      if (wasAwaited || awaitedPeers.isEmpty()) {
+        retry.expire();
+        answerSilence.expire();
+      }
     } else if (wasAwaited && awaitedPeers.isEmpty() && attemptCount < MAX_QUICK_RETRIES) {
       retry.expire();
     }
