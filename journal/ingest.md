@@ -18,12 +18,37 @@ the script: its transports shared event loops, and each put the one measured pee
 | `9dabbc7`: direct writes, 3 bulk threads, new JVM options | 608,032 and 610,554; a third run failed, cause not captured | 2.82, 2.80 | 0.13 |
 | `97b3ad1`: the script has a thread for each peer | 941,888 to 1,331,376 | 2.48 to 2.66 | 0.12 |
 
-The script limited the first two rows, so the third bulk thread's gain was not measured apart. Next: assign
-bulk connections to threads by load. By member id, one thread can get 6 or 7 of the 12 lanes, which would
-explain both the spread and the idle cores.
+The script limited the first two rows, so the third bulk thread's gain was not measured apart. Connections were
+then assigned to threads by member id, so one thread could get 6 or 7 of the 12 lanes. They now go by lane, and
+no later run was below 1,000,000/s.
 
-The live heap rose from 163 to 258 MB over 66 million instructions. We have not found out whether that is a
-bounded buffer or growth with the log; a class histogram at both ends would tell.
+## The benchmark stalled
+
+From `5bbd660` on, unpaced runs ended with "the replica did not vote".
+
+**Wrong guess:** that the script ignored tier 2's hubs or the relay's roster. Paced runs worked. Five rounds of one
+lane can be unread, which is 16.8 MB, and a production send queue holds 16 MiB. The script dropped a batch, and it
+answers no pull. A check of its drop counter (`d1e4fda`) fired in the first run. Its queues now have no bound of their
+own, and `ScriptedPeersTest` fills them at the default load with no replica reading.
+
+The roster did break something silently: a replica's receivers were no longer its suppliers, so it relayed to members
+that did not listen. The script now plays them, and the result has the relayed bytes. That showed one more thing. At
+a paced 1,000,000/s the replica relays 438 B for each instruction, but only 176 to 236 B when it is fed as fast as it
+votes. Probably a bulk loop reads more in a turn than the one chunk of 128 KiB that it writes to each peer, until the
+send queues drop. Not confirmed, and not changed.
+
+## The heap does not grow
+
+The reported live heap once rose from 163 to 258 MB. Class histograms every 15 s of a run at 1,140,000/s (`a9cf3c6`):
+
+| Second | 15 | 30 | 45 | 60 | 75 | 90 |
+|---|---|---|---|---|---|---|
+| Histogram total, MB | 194 | 302 | 116 | 242 | 261 | 127 |
+| Without filler arrays, MB | 112 | 161 | 116 | 111 | 110 | 127 |
+| Objects, thousands | 498 | 509 | 491 | 494 | 497 | 491 |
+
+The serial collector may leave garbage in place as filler arrays, and the histogram counts those. The benchmark now
+subtracts them. What remains varies only in `byte[]`, from 94 to 145 MB, with no trend.
 
 ## Profile at 120,000/s
 

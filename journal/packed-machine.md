@@ -65,3 +65,42 @@ spot: BLS 15%, Ed25519 10%, hashing through JNI 7%, and about 27% in TLS, the em
   collapsed on the remaining 29. Not tried: all replicas in one session.
 - **Wrong guess.** `lab usage` once showed nearly idle replicas during a collapse, and we suspected the disk.
   The sample had been taken while the generator was still connecting its clients.
+
+## A second attempt, without a gain
+
+On `fb9567d` the cluster no longer collapsed: p99 was 3.1 s at 1,000/s, 5.5 s at 3,000/s and 8.2 s at 5,000/s. The
+protocol thread took 47 ms/s at every rate, and the bulk thread 27 to 42, of about 107 that a replica has. A profile of 48
+replicas on two cores was flat again: no Java method had 1%.
+
+JVM options were compared within one lab, on groups of 36 or 42 replicas, at 1,500/s. Scheduling was changed for all
+replicas during the same run. Values are the median CPU ms per second and replica, over 19 s.
+
+| Change | ms/s |
+|---|---|
+| None, in two groups | 88, 87 |
+| Netty's pooled allocator, without leak detection | 88 |
+| Young generation of 64 MiB, of 4 MiB | 88, 91 |
+| `CompileThresholdScaling=0.01` | 83 |
+| `C1MaxInlineSize` of 80 with higher related limits, of 10 | 84, 99 |
+| `SCHED_BATCH` with slices of 20 ms | 84 |
+| Each replica pinned to four cores; with `SCHED_BATCH` | 85; 82 |
+| Each replica's session at nice 19 | 76 |
+
+With the last change and `SCHED_BATCH`, that lab then carried 5,000/s with p99 4.5 s. **Wrong guess:** we credited the
+priority, and committed it with the larger inlining (`40c0c6b`). But that lab had been warm for 160 s. Three alternating
+runs, with 46 s of earlier load:
+
+| Figure | `ac5e7a4` | `40c0c6b` |
+|---|---|---|
+| p99 at 5,000/s | 4% unanswered, 7.2 s, 7.9 s | 4% unanswered, 7.5 s, 9.2 s |
+| The generator's send lag, p99 | 3,314, 282, 318 ms | 4, 3, 3 ms |
+| Compilation under that load, ms/s | 2.2, 2.4, 2.1 | 8.9, 6.6, 7.0 |
+| `lab up` | 81, 63, 58 s | 93, 79, 87 s |
+| Memory in use | 40 to 41 GiB | 48 to 49 GiB, after one more run |
+
+The generator no longer starved, but its wait moved into `lane_commit` and `ordering`. Both changes were reverted.
+They were not measured apart in these runs. A verifier kept for each Ed25519 key was no faster than initialising one
+for each bundle: 33 to 50 µs against 36 to 44.
+
+Not tried: locking the phases of the linger, the lanes and tier 2, so that an instruction waits for one interval
+instead of two and a half. It cannot help while the work of one interval fills that interval.
