@@ -118,3 +118,66 @@ changes, and any performance figure.
 
 The last change also narrows the promise. P4 needs a base timeout of at most 750 ms, which the default
 parameters exceed on the continental network from 68 members on, so it does not cover the target of 300.
+
+## Repeat on the final protocol, `0785b45`
+
+This is a model's check: a model that wrote none of the product wrote a new recorder and checker, outside the repository.
+
+Two recorder processes held one SDK client for each member, half of them with one FIFO stream. They sent transfers of
+400 B to 1 MiB on a fixed schedule, some unfunded or invalid. Every fifth submit added a retry with equal or other
+bytes, or a read, look-up, outcome or balance through a random replica. Four followers read the whole log.
+
+| Promise | What the checker requires |
+|---|---|
+| P1, one index, conflicts | Every receipt, retry and conflict matches every replica's `log dump`. The log has each identifier once, and outside the gateway's streams nothing unsubmitted |
+| P2 | Equal dumps, with payload hashes cut to 48 bits, and one root for each certified log size |
+| P3 | Pages equal the dumps, no read is below its client's earlier results, and followers have no gap or repeat |
+| Order | FIFO within a stream. A submit is ordered after every receipt that either process had 100 ms earlier |
+| P4 | No instruction is pending for 5 s without a fault in force. The tables also give the latency during each fault |
+| Receipts | A sample verifies offline after the last fault, in the SDK and with `tierlog verify`. The SDK rejects each with one digit altered |
+| Certified state | Outcomes and balances equal the checker's own replay of the ledger |
+| Idempotency keys | One log entry for each key, and every answer agrees with it |
+
+It detected all of 26 violations planted in copies of a record. Not checked: membership changes, equal submits of two
+writers, the refusal above 1 MiB, the gateway's gRPC API, and behaviour at high load.
+
+### One machine
+
+Three labs had 12 replicas in 3 committees, the continental network between replicas, 25 s epochs and a base timeout of 716 ms, on a
+shared 32-vCPU guest. The load was 120 transfers/s, plus 15 gateway requests/s. In each lab the gateway was killed
+twice, once with a lost disk. Healing is the exit of `lab fault`, so the waits after it are lower bounds.
+
+**Every promise but P4 held,** for 85,800 submits, 3,804 retries, 1,902 conflicts, 3,802 reads, 3,810 look-ups, 1,906 outcomes and
+as many balances, 174 exported receipts and 10,455 gateway answers.
+
+| Faults | Longest latency | Longest wait after healing |
+|---|---|---|
+| Crash of tier 2's leader; key rotation during a crash | 1.5 s | 0.7 s |
+| Wiped, rolled-back, corrupted, full or slow disks, three at a time | 2.9 s | 2.0 s |
+| `isolate third:packed`; `block_outbound` of tier 2's leader with clock steps | 3.5 s | 1.0 s |
+| `censor third:even` | 4.98 s | 1.2 s |
+| The other seven lies; a censoring tier 2 leader; two liars with a paused or rolled-back replica | 2.5 s | 1.3 s |
+| `cut_power all`; `fill_disk all` | 9.5 s | 2.2 s |
+| A power cut, with three disks wiped or rolled back | 9.9 s | 3.2 s |
+| Six replicas paused while three others are wiped | 14.1 s | 4.4 s |
+| `corrupt_disk all` | 11.5 s | **5.5 s** |
+
+**Open: P4 is still missed after `corrupt_disk all`,** by three instructions. Replicas find the damage only after they
+listen, and then restart to repair it: ten such restarts came 1.4 s before to 4.6 s after healing.
+
+Trials on `dca6d22` and `6b01b7b` confined everything to 5 shared cores. They found no safety violation in 76,920
+submits, but **waited 11 to 18 s after each restart of all**, and once 6.0 s for the first instructions of a new cluster.
+P4's condition on CPU is therefore necessary.
+
+### Review of the changes from `fb9567d` to `0785b45`
+
+By reading. No fault test became less strict.
+
+| Change | Verdict |
+|---|---|
+| `ProgressResumes` | **Stricter.** The bound no longer grows with the membership, and is no longer than before on any drawn network |
+| `SyncedBeforeSent` | **Stricter.** It closes the three gaps of the previous review. An exemption needs both injected damage and the store's report of a hole |
+| `DamageTest` | **Stricter.** It now asserts `hasAllBatches` for every block |
+| `FaultyPeerTest` (`f35bada`) | **As strict.** One expected boundary became the exact boundary rule for every block, with its unchanged minimum of 16 blocks, and a bound on every gap |
+| `CommitDelayWatchTest`, `BundleQueueTest` | **As strict.** Exact values for a changed rule; one test was added and removed with its feature |
+| The shorter stall timer of a recovery (`93c8e78`) | **Safe within the fault model.** It only gates the path on which a rolled-back disk already counts toward `f`, and never expires within two timeouts of the start. That path becomes likelier: after a commit that ends a gap, one leader change now suffices |
