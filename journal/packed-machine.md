@@ -104,3 +104,10 @@ for each bundle: 33 to 50 µs against 36 to 44.
 
 Not tried: locking the phases of the linger, the lanes and tier 2, so that an instruction waits for one interval
 instead of two and a half. It cannot help while the work of one interval fills that interval.
+
+## 1,000 processes no longer start
+
+`97b3ad1` was ready after 330 s, in 105 GiB. `0ed4721` had committed nothing after 420 s, in 115 GiB. We blamed the
+inlining, and then the lower priority, but `cd6cd32` without the first and `bc42dfb` without both failed too. The logs
+of `cd6cd32` have about ten views of tier 2, 39,000 lost control connections and 11,000 handshake timeouts. So either view
+changes outrun the new leader's 1,000 handshakes, or the machine is short of memory. Neither was tested.
