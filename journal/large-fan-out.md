@@ -61,3 +61,21 @@ simulator, a leader of 105 members exchanges 38 messages for each block, where d
 The worst case is therefore the earlier design: liars who keep asking for direct routes bring the interval back to
 250 ms. `HubTest` fails if a forwarded vote is blamed on its member, if the signature is not checked, without the rule
 for a missing certificate, and without the request that follows an unordered batch.
+
+## Hubs on 300 machines
+
+| Commit | Run | Result |
+|---|---|---|
+| `fb9567d` | Cold JVMs to 120,000/s in 25 s | Congested for all 170 s. The busiest shard left 1.8 million instructions unanswered |
+| `fb9567d` | The same cluster, warm, in a ramp of 40 s | p99 of two shards 0.9 s near 70,000/s, and 1.6 to 2.4 s in the first 10 s at 120,000/s |
+| `952846e` with a first catch-up change | 48 VMs in 12 committees of 4, 120,000/s | Congested after 30 s. The hosts stole 0.17 core, and three relays cannot share a lane evenly |
+| `0785b45` | Warm, 120 s at 120,000/s | p99 1,475 ms |
+
+Relay weights, the verifier thread, the rule for BBR and the catch-up fix lie between the first run and the last.
+Their shares were not measured at this size, and the cold start was not repeated. Uploads in the last run had a
+median of 54 MB/s, with a tenth of the replicas under 20, so the weights do act.
+
+**Wrong guess.** We suspected that our kernel settings had put the tunnels on BBR. It was the VMs' default already.
+
+Next: with 96 dead, the mean replica still dropped 12 MB/s of queued pushes, and the busiest member's streams drain last
+after every fault. Ordering takes 573 ms, of which about 370 remain at a third of the load.

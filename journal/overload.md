@@ -162,3 +162,19 @@ to the end. The eight members within their share had a p99 of 2.1 to 2.6 s. Mean
 - An entry replica keeps resending an abandoned hedge's bundles until they are ordered or expire.
 - A cut takes each lane as far as some quorum holds it, so no one quorum may hold the block. A cut for one quorum has not
   been tried.
+
+## Catching up with a busy log
+
+On two-core VMs, a replica that fell 16 blocks behind received 80 to 115 MB/s of a log of about 50 MB/s, and fell further
+behind. The simulator showed it only with many slow replicas at once. We paused 16 of 72 for 4 s at 48 MB/s, and counted
+the pulled bytes that one of them held already, over the next 11 s (one seed).
+
+| Change, each on top of the last | Duplicates |
+|---|---|
+| Wait for a pending answer; a peer that is behind sends nothing | 493 MB, and the lag grew as before |
+| A duplicate or late answer neither moves the resume point nor starts a request; no second source for a lane that is not the blocker | 224 MB |
+| A saturated machine waits for a pending answer outside catch-up too | 210 MB |
+| Take the queued pushes before pulling | 115 MB, and the lag closed in 10 s |
+
+Our first two guesses were thus not the cause. The end of each slower source's answer started a new request, so parallel
+transfers never ended. `CatchUpLoadTest` gives 8.2% duplicates with only the first guess, and 3.4% now.
