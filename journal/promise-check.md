@@ -181,3 +181,19 @@ By reading. No fault test became less strict.
 | `FaultyPeerTest` (`f35bada`) | **As strict.** One expected boundary became the exact boundary rule for every block, with its unchanged minimum of 16 blocks, and a bound on every gap |
 | `CommitDelayWatchTest`, `BundleQueueTest` | **As strict.** Exact values for a changed rule; one test was added and removed with its feature |
 | The shorter stall timer of a recovery (`93c8e78`) | **Safe within the fault model.** It only gates the path on which a rolled-back disk already counts toward `f`, and never expires within two timeouts of the start. That path becomes likelier: after a commit that ends a gap, one leader change now suffices |
+
+## On 52 machines
+
+The same model-written client and checker ran against `0785b45` on 52 two-core VMs in two committees, with no added
+delay and epochs of 45 s. Two more VMs submitted 50,000 instructions at 200/s. All got receipts, every replica's log held
+all of them, and the checker found nothing. The checker's author did not run it on this record.
+
+| Real fault | Longest latency | Longest wait after healing |
+|---|---|---|
+| Even split for 15 s | 18.0 s | 3.1 s |
+| 17 machines cut off | 3.4 s | 0.7 s |
+| One-way split for 10 s | 10.7 s | 0.9 s |
+| Power loss of 17 | 1.5 s | 0.3 s |
+| 17 paused | 2.0 s | 0.4 s |
+| Power loss of all; healed when the last one listens | 14.4 s | 0.4 s |
+| All paused for 6 s | 7.1 s | 1.2 s |
