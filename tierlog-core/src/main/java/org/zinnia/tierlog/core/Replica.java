@@ -23,6 +23,7 @@ import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneChain;
+import org.zinnia.tierlog.core.message.InboundFilter;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -39,6 +40,8 @@ import org.zinnia.tierlog.core.sync.Backfill;
 import org.zinnia.tierlog.core.sync.HistoryServer;
 import org.zinnia.tierlog.core.sync.SnapshotFetcher;
 import org.zinnia.tierlog.core.sync.SyncOptions;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
@@ -71,6 +74,7 @@ public final class Replica {
   private final ReplySigner replySigner;
   private final ReplyCollector replyCollector;
   private final EarlyMessages earlyMessages = new EarlyMessages();
+  private final InboundFilter inboundFilter;
   private final Deadline nextEpochProbe;
   private StreamCounters counters;
   private EpochRuntime runtime;
@@ -111,6 +115,7 @@ public final class Replica {
     this.backfill = new Backfill(context, syncOptions);
     this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
+    this.inboundFilter = new InboundFilter(keys.member());
     this.nextEpochProbe = context.createDeadline();
 
     resumeFromStore();
@@ -141,9 +146,33 @@ public final class Replica {
    * Delivers a message whose sender the transport has authenticated. A removed member's is ignored.
    */
   public void onMessage(int sender, InboundMessage message) {
-    if (message.isVerified() && context.getLatestEpoch().getConfiguration().isActive(sender)) {
+    if (!context.getLatestEpoch().getConfiguration().isActive(sender)) {
+      return;
+    }
+    Proposal batch =
+        message.getMessage() instanceof PeerMessage.BatchDelivery delivery
+            ? delivery.proposal()
+            : null;
+    // A lane ignores the body of a duplicate, but its arrival shows that the sender is alive.
+    if (message.isVerified() || (batch != null && hasBatch(batch))) {
       dispatch(new Envelope(sender, message.getMessage(), message.getBundles()));
     }
+    if (batch != null) {
+      inboundFilter.setBatchHeld(batch.getRef(), hasBatch(batch));
+    }
+  }
+
+  /** Returns the filter for this replica's {@link MessageReader}. Any thread may call this. */
+  public InboundFilter getInboundFilter() {
+    return inboundFilter;
+  }
+
+  /** Returns whether the batch's lane holds it, or has been ordered up to its height. */
+  private boolean hasBatch(Proposal batch) {
+    EngineId engine = batch.getEngine();
+    return engine.epoch() == getEpoch().getNumber()
+        && engine.lane() < getEpoch().getLaneCount()
+        && runtime.getLanes().get(engine.lane()).getChain().hasReached(batch.getRef());
   }
 
   /** Has tier 2 order a client's governance record. An invalid one is ignored. */

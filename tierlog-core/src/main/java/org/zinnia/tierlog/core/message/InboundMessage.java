@@ -24,8 +24,8 @@ public final class InboundMessage {
   }
 
   /**
-   * Returns false for a message of an unknown epoch whose bundles fail under the latest known keys.
-   * It is dropped, but its sender may be correct.
+   * Returns false for a message that {@link InboundFilter} has excluded, and for one of an unknown
+   * epoch whose bundles fail under the latest known keys. Its sender may be correct.
    */
   public boolean isVerified() {
     return isVerified;

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.message;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -23,13 +24,23 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 public final class MessageReader {
   private final EpochChain epochs;
+  private final BiPredicate<PeerMessage.Scoped, Epoch> needsBundles;
 
   /**
    * Creates a reader that checks a message under its own epoch, or else under the latest of {@code
    * epochs}.
    */
   public MessageReader(EpochChain epochs) {
+    this(epochs, (_, _) -> true);
+  }
+
+  /**
+   * Creates a reader that leaves a message unverified unless it passes {@code needsBundles}, which
+   * is {@link InboundFilter#needsBundles} of the receiving replica.
+   */
+  public MessageReader(EpochChain epochs, BiPredicate<PeerMessage.Scoped, Epoch> needsBundles) {
     this.epochs = epochs;
+    this.needsBundles = needsBundles;
   }
 
   /**
@@ -69,6 +80,9 @@ public final class MessageReader {
     if (!hasValidTier(message) || (isKnown && !hasValidLanes(epoch, message))) {
       throw new DecodeException(
           message.getClass().getSimpleName() + " is not valid for " + message.engine());
+    }
+    if (isKnown && !needsBundles.test(message, epoch)) {
+      return InboundMessage.createUnverified(message);
     }
     try {
       return new InboundMessage(message, verifyBundles(message, epoch));
