@@ -30,6 +30,7 @@ public final class Epoch {
   private final Checkpoint startCheckpoint;
   private final Configuration configuration;
   private final Set<Integer> barredMembers;
+  private final Timing timing;
 
   /** Computed on first use: following many epochs needs the committees of few of them. */
   private volatile @Nullable Assignment assignment;
@@ -55,6 +56,7 @@ public final class Epoch {
     this.startCheckpoint = start;
     this.configuration = configuration;
     this.barredMembers = Set.copyOf(barredMembers);
+    this.timing = Timing.derive(configuration.parameters());
   }
 
   public static Epoch createFirst(Genesis genesis, Crypto crypto) {
@@ -166,6 +168,10 @@ public final class Epoch {
 
   public Parameters getParameters() {
     return configuration.parameters();
+  }
+
+  public Timing getTiming() {
+    return timing;
   }
 
   /** Returns all current and removed members, indexed by id. */

@@ -1,0 +1,43 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class TimingTest {
+  /** A genesis or a governance record may carry any valid parameters, and must not be refused. */
+  @Property(tries = 2000)
+  void allValidParametersGiveOrderedTimeouts(
+      @ForAll @IntRange(min = 1, max = 50_000) int roundTripMs,
+      @ForAll @IntRange(min = 1, max = 200_000) int intervalMs,
+      @ForAll @IntRange(max = 200_000) int laneSlackMs,
+      @ForAll @IntRange(max = 200_000) int blockSlackMs,
+      @ForAll @IntRange(min = 1, max = 600_000) int resendTimeoutMs) {
+    int minTimeoutMs = 4 * roundTripMs + intervalMs;
+    Timing timing =
+        Timing.derive(
+            new Parameters(
+                roundTripMs,
+                intervalMs,
+                intervalMs,
+                minTimeoutMs + laneSlackMs,
+                minTimeoutMs + blockSlackMs,
+                resendTimeoutMs,
+                0,
+                8 << 20,
+                1000,
+                ""));
+
+    assertThat(
+            List.of(
+                timing.roundTripMs(),
+                timing.hubTimeoutMs(),
+                timing.proposalTimeoutMs(),
+                timing.blockTimeoutMs(),
+                timing.orderDeadlineMs()))
+        .isSorted();
+  }
+}
