@@ -21,6 +21,13 @@
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-gateway</artifactId>
+      <exclusions>
+        <!-- The server's Logback is this program's SLF4J provider. -->
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>slf4j-jdk14</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>

@@ -14,8 +14,8 @@ import org.zinnia.tierlog.gateway.api.TlsFiles;
 import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
-import org.zinnia.tierlog.server.runtime.LineLogHandler;
 import org.zinnia.tierlog.server.runtime.LogFormat;
+import org.zinnia.tierlog.server.runtime.Logging;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -97,10 +97,17 @@ final class GatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     GatewaySettings settings = createSettings();
-    LineLogHandler.install(logFormat, client.member);
+    Logging.startServerLog(logFormat, client.member);
     try (ClientContext context = client.createContext();
         Gateway gateway = new Gateway(settings, context, client.newClient(context))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "shutdown"));
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    gateway.close();
+                    Logging.stopServerLog();
+                  },
+                  "shutdown"));
       System.getLogger(GatewayCommand.class.getName())
           .log(Logger.Level.INFO, "ready: HTTP on " + httpAddress + ", gRPC on " + grpcAddress);
       gateway.awaitTermination();

@@ -12,8 +12,8 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.monitoring.MonitoringServer;
-import org.zinnia.tierlog.server.runtime.LineLogHandler;
 import org.zinnia.tierlog.server.runtime.LogEvent;
+import org.zinnia.tierlog.server.runtime.Logging;
 
 /**
  * Runs one replica as the whole job of a JVM: its logging, its monitoring, its signals and its exit
@@ -30,7 +30,7 @@ public final class ReplicaProcess {
   private final ReplicaConfig config;
   private final ServerHooks hooks;
   private final Consumer<ReplicaServer> onStarted;
-  private final LineLogHandler logHandler;
+
   private final Logger logger = System.getLogger(ReplicaProcess.class.getName());
 
   /** Without a monitoring address it stays null, and no class of the metrics library is loaded. */
@@ -41,7 +41,6 @@ public final class ReplicaProcess {
     this.config = config;
     this.hooks = hooks;
     this.onStarted = onStarted;
-    this.logHandler = LineLogHandler.install(config.logFormat(), config.member());
   }
 
   /**
@@ -55,7 +54,13 @@ public final class ReplicaProcess {
       throws InterruptedException {
     // Leak detection records a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
-    return new ReplicaProcess(config, hooks, onStarted).runWithRepairs();
+    Logging.startServerLog(config.logFormat(), config.member());
+    int exitCode = new ReplicaProcess(config, hooks, onStarted).runWithRepairs();
+    // After SIGTERM the shutdown hook writes the last line.
+    if (exitCode != EXIT_STOPPED) {
+      Logging.stopServerLog();
+    }
+    return exitCode;
   }
 
   private int runWithRepairs() throws InterruptedException {
@@ -122,7 +127,7 @@ public final class ReplicaProcess {
   private void stopServer(ReplicaServer server) {
     server.close();
     long height = server.getStatus().checkpoint().height();
-    logHandler.publishAtShutdown(
-        new LogEvent("stopped", "stopped at height " + height, Map.of("height", height)));
+    new LogEvent("stopped", "stopped at height " + height, Map.of("height", height)).log(logger);
+    Logging.stopServerLog();
   }
 }

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.server.runtime;
 
 import java.util.Arrays;
 
-/** How {@link LineLogHandler} writes a record. */
+/** How {@link LogLayout} writes an event. */
 public enum LogFormat {
   /** The time, the level and the message. */
   TEXT,

@@ -1,0 +1,121 @@
+package org.zinnia.tierlog.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.server.Conditions.waitUntil;
+
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.lang.System.Logger.Level;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(60)
+class LoggingTest {
+  private static final System.Logger LOGGER = System.getLogger(LoggingTest.class.getName());
+  private static final String MESSAGE = "first \"line\"\nsecond {line}";
+
+  private final PrintStream standardError = System.err;
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+  /** A write to standard error blocks while the test holds the permit. */
+  private final Semaphore writePermit = new Semaphore(1);
+
+  @BeforeEach
+  void redirectStandardError() {
+    OutputStream pipe =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            writePermit.acquireUninterruptibly();
+            output.write(value);
+            writePermit.release();
+          }
+        };
+    System.setErr(new PrintStream(pipe, true, StandardCharsets.UTF_8));
+  }
+
+  @AfterEach
+  void restoreStandardError() {
+    System.setErr(standardError);
+    Logging.startServerLog(LogFormat.TEXT, 0);
+  }
+
+  @Test
+  void aJsonLineHasTheEventAndItsFields() {
+    Logging.startServerLog(LogFormat.JSON, 7);
+    new LogEvent("epoch", MESSAGE, Map.of("lane", 3)).log(LOGGER);
+
+    assertThat(flushLog().replaceFirst("[-0-9]{10}T[:.0-9]{8,12}Z", "TIME"))
+        .isEqualTo(
+            """
+            {"time":"TIME","level":"INFO","member":7,\
+            "message":"first \\"line\\"\\nsecond {line}","event":"epoch","lane":3}
+            """);
+  }
+
+  @Test
+  void aJsonLineContainsTheStackTraceOfAnError() {
+    Logging.startServerLog(LogFormat.JSON, 7);
+    LOGGER.log(Level.ERROR, MESSAGE, new IllegalStateException("broken"));
+
+    String line = flushLog();
+    assertThat(line).hasLineCount(1);
+    assertThat(JsonMapper.shared().readTree(line).get("stack_trace").asString())
+        .contains("IllegalStateException: broken", getClass().getName());
+  }
+
+  @Test
+  void aMessageCannotAddATextLine() {
+    Logging.startServerLog(LogFormat.TEXT, 7);
+    LOGGER.log(Level.WARNING, MESSAGE);
+
+    assertThat(flushLog()).endsWith("Z WARNING first \"line\" second {line}\n");
+  }
+
+  @Test
+  void aBlockedPipeBlocksNoCallerAndEveryLineIsWrittenOrCounted() throws Exception {
+    int lineCount = 3 * NonBlockingAppender.MAX_QUEUED_LINES;
+    Logging.startServerLog(LogFormat.TEXT, 7);
+    writePermit.acquire();
+    try {
+      CompletableFuture.runAsync(
+              () -> IntStream.range(0, lineCount).forEach(_ -> LOGGER.log(Level.INFO, "early")))
+          .get(30, TimeUnit.SECONDS);
+    } finally {
+      writePermit.release();
+    }
+    waitUntil(
+        "a later line is written",
+        () -> {
+          LOGGER.log(Level.INFO, "late");
+          return output.toString(StandardCharsets.UTF_8).contains("late");
+        });
+
+    String log = flushLog();
+    long droppedCount =
+        Pattern.compile("WARNING (\\d+) log lines were dropped")
+            .matcher(log)
+            .results()
+            .mapToLong(match -> Long.parseLong(match.group(1)))
+            .sum();
+    long writtenCount = log.lines().filter(line -> line.endsWith("early")).count();
+    assertThat(writtenCount).isLessThan(lineCount);
+    assertThat(writtenCount + droppedCount).isGreaterThanOrEqualTo(lineCount);
+  }
+
+  private String flushLog() {
+    Logging.stopServerLog();
+    return output.toString(StandardCharsets.UTF_8);
+  }
+}
