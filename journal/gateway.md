@@ -52,6 +52,18 @@ column families by certified time instead. Times are for one new UUID key, on a 
 - `multiGetAsList` was tried for the same reason. It returns null for a row whose checksum fails, which would
   have paid twice. `RocksKeyTableTest` caught it.
 
+**The table paid twice after slight damage.** We had assumed that RocksDB recovers a prefix of its writes or reports corruption. With the
+last byte of `MANIFEST` lost, or `MANIFEST` copied before the write-ahead log, it forgets the newest column family, skips that family's
+rows in the log and keeps the sequences of the same batches. The table then claimed to cover payments that it lacked.
+
+| Option | Decision |
+|---|---|
+| One column family, or no write-ahead log | Closes these cases, but still trusts RocksDB's recovery for all others |
+| Scan the table against a digest at each start | 260 GB at the largest size |
+| Write each generation's row count with the sequences, and compare it with the table files' properties | Taken. It reads no row. It costs one filter probe for each insertion, because a repeated key must not be counted |
+
+A table of the released version has no counts and may already lack rows, so it is rebuilt from the log once.
+
 ## Latency at 30,000/s
 
 Single runs on a shared machine, so only the large steps are reliable.

@@ -51,7 +51,7 @@ public final class Gateway implements AutoCloseable {
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
               context.getGenesis().computeClusterId(),
-              settings.streams(),
+              settings.streams().member(),
               settings.retention());
       closeSteps.push(table::close);
       ScheduledExecutorService writerThread =

@@ -11,9 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -28,19 +31,23 @@ import org.rocksdb.WriteBatch;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * A {@link KeyTable} in RocksDB, without syncs.
  *
  * <p>Rows are in <em>generations</em>: one column family for each quarter of the retention, named
- * by the time at which it ends. Expiry drops a whole generation, so it writes nothing. The default
- * column family holds the table's owner and each stream's next sequence.
+ * by the time at which it ends. Expiry drops a whole generation.
+ *
+ * <p>RocksDB can open a damaged or inconsistently copied directory without an error, and with rows
+ * missing. The table is therefore trusted only if each generation has the row count that the {@link
+ * TableSummary} states. Checksums cover the content of the rows.
  */
 public final class RocksKeyTable implements KeyTable, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(RocksKeyTable.class.getName());
   private static final int GENERATIONS_PER_RETENTION = 4;
-  private static final byte[] OWNER_KEY = "owner".getBytes(US_ASCII);
+  private static final byte[] SUMMARY_KEY = "summary".getBytes(US_ASCII);
 
   /** Created when a read or write finds corruption, so that the next start rebuilds the table. */
   private static final String DAMAGE_MARKER = "DAMAGED";
@@ -50,7 +57,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   private final Path directory;
   private final int member;
   private final long generationMs;
-  private final RocksSettings settings;
+  private final RocksSettings settings = new RocksSettings();
   private final RocksDB database;
 
   /** By the first timestamp that they do not hold. */
@@ -59,15 +66,23 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   /** Keeps a native handle from being freed while another thread reads through it. */
   private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
-  private RocksKeyTable(Path directory, int member, Duration retention, RocksSettings settings)
+  private TableSummary summary;
+
+  private RocksKeyTable(Path directory, int member, String owner, Duration retention)
       throws RocksDBException {
     this.directory = directory;
     this.member = member;
     this.generationMs = Math.max(1, retention.toMillis() / GENERATIONS_PER_RETENTION);
-    this.settings = settings;
+    this.summary = TableSummary.createEmpty(owner);
     List<ColumnFamilyHandle> families = new ArrayList<>();
-    this.database =
-        RocksDB.open(settings.getDatabaseOptions(), directory.toString(), listFamilies(), families);
+    try {
+      database =
+          RocksDB.open(
+              settings.getDatabaseOptions(), directory.toString(), listFamilies(), families);
+    } catch (RocksDBException e) {
+      settings.close();
+      throw e;
+    }
     for (ColumnFamilyHandle family : families) {
       if (!Arrays.equals(family.getName(), RocksDB.DEFAULT_COLUMN_FAMILY)) {
         generations.put(Long.parseLong(new String(family.getName(), US_ASCII)), family);
@@ -76,46 +91,31 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   }
 
   /**
-   * Opens the table in {@code directory}, or an empty one if there is none or it is damaged.
+   * Opens the table in {@code directory}, or an empty one unless that table is verified complete.
    *
-   * @throws IllegalArgumentException if the table is of another cluster, member or instance
+   * @throws IllegalArgumentException if the table is of another cluster or member
    * @throws IOException if another process has it open, or the disk fails
    */
-  public static RocksKeyTable open(
-      Path directory, Hash clusterId, StreamSet streams, Duration retention) throws IOException {
+  public static RocksKeyTable open(Path directory, Hash clusterId, int member, Duration retention)
+      throws IOException {
     Files.createDirectories(directory);
-    RocksSettings settings = new RocksSettings();
+    String owner = "cluster %s, member %d".formatted(clusterId.toHex(), member);
     try {
-      RocksKeyTable table = openOrReset(directory, streams.member(), retention, settings);
-      table.checkOwner(
-          "format 1, cluster %s, member %d, first stream %d"
-              .formatted(clusterId.toHex(), streams.member(), streams.firstStream()));
-      return table;
-    } catch (RocksDBException e) {
-      settings.close();
-      throw new IOException("cannot open the key table in " + directory + ": " + e.getMessage(), e);
-    }
-  }
-
-  private static RocksKeyTable openOrReset(
-      Path directory, int member, Duration retention, RocksSettings settings)
-      throws RocksDBException, IOException {
-    Path marker = directory.resolve(DAMAGE_MARKER);
-    if (!Files.exists(marker)) {
-      try {
-        return new RocksKeyTable(directory, member, retention, settings);
+      return new RocksKeyTable(directory, member, owner, retention).verifyOrClose();
+    } catch (RocksDBException damage) {
+      try (Options options = new Options()) {
+        // This fails, and deletes nothing, if another process holds the table's lock.
+        RocksDB.destroyDB(directory.toString(), options);
+        Files.deleteIfExists(directory.resolve(DAMAGE_MARKER));
+        LOGGER.log(
+            Logger.Level.WARNING,
+            "rebuilding the key table in " + directory + " from the log: " + damage.getMessage());
+        return new RocksKeyTable(directory, member, owner, retention);
       } catch (RocksDBException e) {
-        if (!isCorruption(e)) {
-          throw e;
-        }
+        throw new IOException(
+            "cannot open the key table in " + directory + ": " + e.getMessage(), e);
       }
     }
-    LOGGER.log(Logger.Level.WARNING, "rebuilding the damaged key table in " + directory);
-    try (Options options = new Options()) {
-      RocksDB.destroyDB(directory.toString(), options);
-    }
-    Files.deleteIfExists(marker);
-    return new RocksKeyTable(directory, member, retention, settings);
   }
 
   @Override
@@ -140,24 +140,25 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
 
   @Override
   public long getNextSequence(int stream) {
-    try {
-      byte[] value = database.get(encodeLong(stream));
-      return value == null ? 0 : ByteBuffer.wrap(value).getLong();
-    } catch (RocksDBException e) {
-      throw reportFailure(e);
-    }
+    return summary.nextSequences().getOrDefault((long) stream, 0L);
   }
 
   @Override
   public void addRows(List<Row> rows, Map<Integer, Long> nextSequences) {
     try (WriteBatch batch = new WriteBatch()) {
+      Set<Map.Entry<Long, String>> batchKeys = new HashSet<>();
       for (Row row : rows) {
-        batch.put(
-            getGeneration(row.timestampMs()), row.key().getBytes(US_ASCII), encodeRow(row.saved()));
+        long endMs = (row.timestampMs() / generationMs + 1) * generationMs;
+        ColumnFamilyHandle generation = getGeneration(endMs);
+        byte[] key = row.key().getBytes(US_ASCII);
+        // Compaction would merge two rows of one key, and so change the generation's row count.
+        if (batchKeys.add(Map.entry(endMs, row.key())) && !database.keyExists(generation, key)) {
+          batch.put(generation, key, encodeRow(row.saved()));
+          summary.rowCounts().merge(endMs, 1L, Long::sum);
+        }
       }
-      for (Map.Entry<Integer, Long> next : nextSequences.entrySet()) {
-        batch.put(encodeLong(next.getKey()), encodeLong(next.getValue()));
-      }
+      nextSequences.forEach((stream, next) -> summary.nextSequences().put((long) stream, next));
+      batch.put(SUMMARY_KEY, summary.toBytes().toArray());
       database.write(settings.getWriteOptions(), batch);
     } catch (RocksDBException e) {
       throw reportFailure(e);
@@ -167,8 +168,10 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   @Override
   public void removeExpiredRows(long cutoffMs) {
     while (!generations.isEmpty() && generations.firstKey() <= cutoffMs) {
+      summary.rowCounts().remove(generations.firstKey());
       handleLock.writeLock().lock();
       try (ColumnFamilyHandle generation = generations.pollFirstEntry().getValue()) {
+        database.put(SUMMARY_KEY, summary.toBytes().toArray());
         database.dropColumnFamily(generation);
       } catch (RocksDBException e) {
         throw reportFailure(e);
@@ -210,26 +213,54 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     }
   }
 
-  private void checkOwner(String expected) throws RocksDBException {
-    byte[] stored = database.get(OWNER_KEY);
-    if (stored == null) {
-      database.put(OWNER_KEY, expected.getBytes(US_ASCII));
-      return;
-    }
-    String owner = new String(stored, US_ASCII);
-    if (!owner.equals(expected)) {
+  private RocksKeyTable verifyOrClose() throws RocksDBException {
+    try {
+      loadSummary();
+      verifyRowCounts();
+      return this;
+    } catch (RocksDBException | RuntimeException e) {
       close();
+      throw e;
     }
-    Checks.checkArgument(
-        owner.equals(expected),
-        "the key table in %s is of %s, expected %s",
-        directory,
-        owner,
-        expected);
   }
 
-  private ColumnFamilyHandle getGeneration(long timestampMs) throws RocksDBException {
-    long endMs = (timestampMs / generationMs + 1) * generationMs;
+  private void loadSummary() throws RocksDBException {
+    if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
+      throw new RocksDBException("an earlier process found it corrupted");
+    }
+    byte[] value = database.get(SUMMARY_KEY);
+    if (value != null) {
+      TableSummary stored = Decoder.decodeAll(Bytes.wrap(value), TableSummary::decode);
+      Checks.checkArgument(
+          stored.owner().equals(summary.owner()),
+          "the key table in %s is of %s, expected %s",
+          directory,
+          stored.owner(),
+          summary.owner());
+      summary = stored;
+    } else {
+      database.put(SUMMARY_KEY, summary.toBytes().toArray());
+    }
+  }
+
+  /** Opening has flushed the write-ahead log, so the table files' properties count every row. */
+  private void verifyRowCounts() throws RocksDBException {
+    Map<Long, Long> rowCounts = new HashMap<>();
+    for (Map.Entry<Long, ColumnFamilyHandle> generation : generations.entrySet()) {
+      Map<String, String> properties =
+          database.getMapProperty(generation.getValue(), "rocksdb.aggregated-table-properties");
+      long rowCount = Long.parseLong(Objects.requireNonNull(properties.get("num_entries")));
+      if (rowCount > 0) {
+        rowCounts.put(generation.getKey(), rowCount);
+      }
+    }
+    if (!rowCounts.equals(summary.rowCounts())) {
+      throw new RocksDBException(
+          "its row counts are " + rowCounts + ", and its summary states " + summary.rowCounts());
+    }
+  }
+
+  private ColumnFamilyHandle getGeneration(long endMs) throws RocksDBException {
     ColumnFamilyHandle generation = generations.get(endMs);
     if (generation == null) {
       byte[] name = Long.toString(endMs).getBytes(US_ASCII);
@@ -239,10 +270,6 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
       generations.put(endMs, generation);
     }
     return generation;
-  }
-
-  private static byte[] encodeLong(long value) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
   private static byte[] encodeRow(SavedPayment saved) {

@@ -1,5 +1,10 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -9,6 +14,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -29,7 +35,7 @@ final class RocksSettings implements AutoCloseable {
   private static final int FILTER_BITS_PER_KEY = 16;
 
   static {
-    RocksDB.loadLibrary();
+    loadNativeLibrary();
   }
 
   private final LRUCache cache = new LRUCache(CACHE_BYTES);
@@ -57,6 +63,18 @@ final class RocksSettings implements AutoCloseable {
                   .setBlockCache(cache)
                   .setFilterPolicy(filter)
                   .setIndexType(IndexType.kTwoLevelIndexSearch));
+
+  /** Deletes the extracted library once it is mapped, so that a killed process leaves no file. */
+  private static void loadNativeLibrary() {
+    try {
+      Path directory = Files.createTempDirectory("tierlog-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      MoreFiles.deleteRecursively(directory);
+      RocksDB.loadLibrary();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot load RocksDB's native library", e);
+    }
+  }
 
   DBOptions getDatabaseOptions() {
     return databaseOptions;

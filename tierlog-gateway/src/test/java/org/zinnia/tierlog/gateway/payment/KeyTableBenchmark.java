@@ -32,7 +32,7 @@ public final class KeyTableBenchmark {
     SplittableRandom random = new SplittableRandom();
     try (RocksKeyTable table =
         RocksKeyTable.open(
-            Path.of(arguments[0]), Hash.ZERO, STREAMS, Duration.ofMillis(retainedCount))) {
+            Path.of(arguments[0]), Hash.ZERO, STREAMS.member(), Duration.ofMillis(retainedCount))) {
       long number = 0;
       for (int report = 1; report <= REPORT_COUNT; report++) {
         long findNs = 0;

@@ -3,12 +3,17 @@ package org.zinnia.tierlog.gateway.payment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,13 +48,13 @@ class RocksKeyTableTest {
   }
 
   @Test
-  void refusesASecondUserAndAnotherInstance() throws IOException {
+  void refusesASecondUserAndAnotherMember() throws IOException {
     try (RocksKeyTable _ = openTable(STREAMS)) {
       assertThatThrownBy(() -> openTable(STREAMS)).hasMessageContaining("LOCK");
     }
-    assertThatThrownBy(() -> openTable(StreamSet.forInstance(3, 1)))
+    assertThatThrownBy(() -> openTable(StreamSet.forInstance(4, 0)))
         .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("first stream 256, expected");
+        .hasMessageContaining("member 3, expected");
   }
 
   @Test
@@ -76,6 +81,73 @@ class RocksKeyTableTest {
     Files.delete(listTableFiles().getFirst());
 
     assertTableIsEmpty();
+  }
+
+  /** A file-by-file backup of a running gateway reads each file at another time, or misses it. */
+  @Test
+  void coversOnlyRowsThatItHasAfterAnyMixOfOlderAndDamagedFiles() throws IOException {
+    List<KeyTable.Row> rows = new ArrayList<>();
+    List<Map<Path, byte[]>> snapshots = new ArrayList<>();
+    for (int run = 0; run < 2; run++) {
+      try (RocksKeyTable table = openTable(STREAMS)) {
+        for (int write = 0; write < 3; write++) {
+          rows.add(createRow(rows.size(), 500L * rows.size()));
+          table.addRows(List.of(rows.getLast()), Map.of(STREAM, (long) rows.size()));
+          snapshots.add(readFiles());
+        }
+      }
+    }
+    Map<Path, byte[]> latest = snapshots.getLast();
+    for (Path file : latest.keySet()) {
+      byte[] content = latest.get(file);
+      List<byte[]> versions = new ArrayList<>();
+      snapshots.stream().skip(2).forEach(snapshot -> versions.add(snapshot.get(file)));
+      for (int length : List.of(content.length - 1, content.length * 9 / 10, content.length / 2)) {
+        versions.add(Arrays.copyOf(content, length));
+        versions.add(Arrays.copyOf(versions.getLast(), content.length));
+      }
+      for (byte[] version : versions) {
+        Map<Path, byte[]> files = new HashMap<>(latest);
+        files.compute(file, (_, _) -> version);
+        replaceFiles(files);
+        try (RocksKeyTable table = openTable(STREAMS)) {
+          assertThat(rows.subList(0, (int) table.getNextSequence(STREAM)))
+              .as("covered rows with version %d of %s", versions.indexOf(version), file)
+              .allMatch(row -> row.saved().equals(findRow(table, row)));
+        }
+      }
+    }
+  }
+
+  @Test
+  void staysTrustedAfterExpiryAndRepeatedKeys() throws IOException {
+    KeyTable.Row repeated = createRow(2, 2000);
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      table.addRows(List.of(createRow(1, 0), repeated, repeated), Map.of(STREAM, 3L));
+      table.addRows(List.of(repeated), Map.of(STREAM, 4L));
+      table.removeExpiredRows(1000);
+    }
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThat(table.getNextSequence(STREAM)).isEqualTo(4);
+    }
+  }
+
+  /** Returns the files that determine the table's content. */
+  private Map<Path, byte[]> readFiles() throws IOException {
+    Map<Path, byte[]> contents = new TreeMap<>();
+    try (var files = Files.newDirectoryStream(directory, "{CURRENT,MANIFEST-*,*.log,*.sst}")) {
+      for (Path file : files) {
+        contents.put(file, Files.readAllBytes(file));
+      }
+    }
+    return contents;
+  }
+
+  private void replaceFiles(Map<Path, byte[]> contents) throws IOException {
+    MoreFiles.deleteDirectoryContents(directory);
+    for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
   }
 
   /** Opening the table a second time moves the rows from the write-ahead log to table files. */
@@ -105,7 +177,7 @@ class RocksKeyTableTest {
   }
 
   private RocksKeyTable openTable(StreamSet streams) throws IOException {
-    return RocksKeyTable.open(directory, Hash.ZERO, streams, RETENTION);
+    return RocksKeyTable.open(directory, Hash.ZERO, streams.member(), RETENTION);
   }
 
   private static KeyTable.Row createRow(int sequence, long timestampMs) {
