@@ -55,6 +55,7 @@ final class ClientListener implements AutoCloseable {
             .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS)
             .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_S, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .addTransportFilter(connections.createTransportFilter())
             .addService(service)
             .build();
     try {

@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +12,13 @@ import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
+import org.zinnia.tierlog.server.runtime.SharedQuota;
 import org.zinnia.tierlog.server.transport.MessageReceiver;
 
 /**
@@ -26,7 +28,7 @@ import org.zinnia.tierlog.server.transport.MessageReceiver;
  */
 final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private static final String ACTIVITY = "the protocol thread";
-  private static final int MAX_QUEUED_BUNDLE_BYTES = 32 << 20;
+  private static final int MAX_QUEUED_BUNDLE_BYTES = 64 << 20;
   private static final int BUNDLE_OVERHEAD_BYTES = 1024;
   private static final int BUSY_RETRY_MS = 100;
 
@@ -42,12 +44,12 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private final Lifecycle lifecycle;
   private final ServerHooks hooks;
   private final long startNs = System.nanoTime();
-  private final Semaphore bundleBytes = new Semaphore(MAX_QUEUED_BUNDLE_BYTES);
+  private final SharedQuota bundleBytes = new SharedQuota(MAX_QUEUED_BUNDLE_BYTES);
   private final CoalescingTask pollTask;
   private final CoalescingTask replyRequestTask;
   private volatile @Nullable ReplicaStatus status;
 
-  private @Nullable Replica replica;
+  private volatile @Nullable Replica replica;
   private @Nullable Future<?> timer;
   private long timerDeadlineMs;
   private long nextStatusMs;
@@ -90,6 +92,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
         });
   }
 
+  @Override
+  public boolean needsBundles(PeerMessage.Scoped message, Epoch epoch) {
+    return Objects.requireNonNull(replica).getInboundFilter().needsBundles(message, epoch);
+  }
+
   /** Queued, because a send from inside the replica can be what fails. */
   @Override
   public void onConnectionLost(int peer) {
@@ -103,16 +110,19 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   @Override
   public CompletableFuture<Admission> submit(VerifiedBundle bundle) {
+    int member = bundle.getHeader().stream().member();
     int costBytes = bundle.getByteCount() + BUNDLE_OVERHEAD_BYTES;
-    if (!lifecycle.isRunning() || !bundleBytes.tryAcquire(costBytes)) {
+    if (!lifecycle.isRunning() || !bundleBytes.tryAcquire(member, costBytes)) {
       String cause =
-          lifecycle.isRunning() ? "the protocol thread's queue is full" : "the replica has stopped";
+          lifecycle.isRunning()
+              ? "the member's share of the protocol thread's queue is full"
+              : "the replica has stopped";
       return CompletableFuture.completedFuture(new Admission.Refused(cause, BUSY_RETRY_MS));
     }
     CompletableFuture<Admission> admission = new CompletableFuture<>();
     queueEvent(
         target -> {
-          bundleBytes.release(costBytes);
+          bundleBytes.releaseBytes(member, costBytes);
           admission.complete(hooks.submitBundle(target, bundle));
         });
     return admission;

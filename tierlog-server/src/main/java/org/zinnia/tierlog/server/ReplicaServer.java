@@ -95,7 +95,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
       TransportSettings settings =
           TransportSettings.derive(
-              configuration.parameters().roundTripMs(), Runtime.getRuntime().maxMemory());
+              configuration.parameters(),
+              configuration.listActiveMembers().size(),
+              Runtime.getRuntime().maxMemory());
       EventLoops loops = addResource(new EventLoops(coreCount));
       protocol = new ProtocolThread(loops.getControlLoop(), lifecycle, hooks);
       transport = new Transport(epochs, self, identity, settings, loops, protocol, hooks);
@@ -113,6 +115,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   service,
                   lifecycle,
                   hooks,
+                  transport::chargeMisbehavior,
                   readThreadCount));
       Network network = hooks.decorateNetwork(transport);
       protocol.startReplica(

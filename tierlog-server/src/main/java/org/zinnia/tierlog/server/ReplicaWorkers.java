@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntConsumer;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.execution.StateTransfer;
@@ -31,6 +32,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final Lifecycle lifecycle;
   private final LogService service;
   private final ServerHooks hooks;
+  private final IntConsumer misbehaviorPenalty;
   private final LogExecutor executor;
   private final CoalescingTask syncTask;
   private final CoalescingTask executionTask;
@@ -42,11 +44,13 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
       LogService service,
       Lifecycle lifecycle,
       ServerHooks hooks,
+      IntConsumer misbehaviorPenalty,
       int readThreadCount) {
     this.readPool = new WorkerPool("peer-read", readThreadCount, MAX_QUEUED_PEER_READS);
     this.lifecycle = lifecycle;
     this.service = service;
     this.hooks = hooks;
+    this.misbehaviorPenalty = misbehaviorPenalty;
     this.executor =
         new LogExecutor(
             genesis,
@@ -114,6 +118,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   @Override
   public void onMisbehavior(int member, String cause) {
     misbehaviorLog.logEvent("member " + member + " misbehaved: " + cause);
+    misbehaviorPenalty.accept(member);
   }
 
   @Override

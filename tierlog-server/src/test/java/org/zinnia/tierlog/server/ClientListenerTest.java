@@ -8,13 +8,19 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptors;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +31,7 @@ import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
+import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.runtime.EventLoops;
 import org.zinnia.tierlog.server.transport.TlsIdentity;
 
@@ -43,6 +50,15 @@ class ClientListenerTest {
         }
       };
 
+  private final List<Channel> accepted = new CopyOnWriteArrayList<>();
+  private final ServerHooks hooks =
+      new ServerHooks() {
+        @Override
+        public void onClientAccepted(Channel channel) {
+          accepted.add(channel);
+        }
+      };
+
   @Test
   void closesOnlyTheConnectionWhoseUnreadResponsesExceedTheBound(@TempDir Path directory)
       throws Exception {
@@ -50,14 +66,7 @@ class ClientListenerTest {
     Member member = cluster.getEpoch().getMember(0);
     ManagedChannel reader = openChannel(member.clientAddress());
     ManagedChannel stalled = openChannel(member.clientAddress());
-    List<Channel> accepted = new CopyOnWriteArrayList<>();
-    ServerHooks hooks =
-        new ServerHooks() {
-          @Override
-          public void onClientAccepted(Channel channel) {
-            accepted.add(channel);
-          }
-        };
+
     try (EventLoops loops = new EventLoops(2);
         ClientListener _ =
             new ClientListener(
@@ -65,7 +74,7 @@ class ClientListenerTest {
                 new TlsIdentity(cluster.readKey(0, KeyFile.Kind.TLS), member.tlsCertificate()),
                 LogGrpc.bindService(SERVICE),
                 loops.getBulkGroup(),
-                new ClientConnections(MAX_BUFFER_BYTES, hooks))) {
+                new ClientConnections(8, MAX_BUFFER_BYTES, hooks))) {
       for (int index = 0; index < 12; index++) {
         assertThat(LogGrpc.newBlockingStub(reader).getBalance(REQUEST)).isEqualTo(RESPONSE);
       }
@@ -85,6 +94,51 @@ class ClientListenerTest {
       reader.shutdownNow();
       stalled.shutdownNow();
     }
+  }
+
+  @Test
+  void idleSocketsDisplaceNeitherANewClientNorAnAuthenticatedOne(@TempDir Path directory)
+      throws Exception {
+    int maxConnectionCount = 8;
+    TestCluster cluster = new TestCluster(directory);
+    Member member = cluster.getEpoch().getMember(0);
+    Address address = member.clientAddress();
+    ManagedChannel earlier = openChannel(address);
+    ManagedChannel later = openChannel(address);
+    List<Socket> idleSockets = new ArrayList<>();
+    try (EventLoops loops = new EventLoops(2);
+        ClientListener _ =
+            new ClientListener(
+                address,
+                new TlsIdentity(cluster.readKey(0, KeyFile.Kind.TLS), member.tlsCertificate()),
+                ServerInterceptors.intercept(
+                    LogGrpc.bindService(SERVICE), ClientListenerTest::authenticateCall),
+                loops.getBulkGroup(),
+                new ClientConnections(maxConnectionCount, MAX_BUFFER_BYTES, hooks))) {
+      assertThat(LogGrpc.newBlockingStub(earlier).getBalance(REQUEST)).isEqualTo(RESPONSE);
+      while (idleSockets.size() < 2 * maxConnectionCount) {
+        idleSockets.add(new Socket(address.host(), address.port()));
+      }
+      waitUntil("every socket is accepted", () -> accepted.size() > idleSockets.size());
+
+      assertThat(LogGrpc.newBlockingStub(later).getBalance(REQUEST)).isEqualTo(RESPONSE);
+      assertThat(accepted)
+          .filteredOn(Channel::isOpen)
+          .hasSize(maxConnectionCount)
+          .contains(accepted.getFirst());
+    } finally {
+      earlier.shutdownNow();
+      later.shutdownNow();
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static <Q, R> ServerCall.Listener<Q> authenticateCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Objects.requireNonNull(call.getAttributes().get(LogService.CALLER_LISTENER)).accept(1);
+    return next.startCall(call, headers);
   }
 
   private static void startCallWithoutReading(ManagedChannel channel) {

@@ -31,19 +31,29 @@ public final class TestCluster {
   public static final Crypto CRYPTO = new Crypto(new BlstScheme(), new NativeEd25519Scheme());
 
   /** Outgoing connections take their ports on 127.0.0.1, so they cannot take one chosen here. */
-  private static final String HOST = "127.0.0.2";
+  public static final String HOST = "127.0.0.2";
 
   private final Path directory;
   private final Epoch epoch;
 
   public TestCluster(Path directory) throws IOException {
+    this(directory, HOST);
+  }
+
+  /** Creates a cluster whose genesis names {@code peerHost} in each member's peer address. */
+  public TestCluster(Path directory, String peerHost) throws IOException {
     this.directory = directory;
     List<Address> addresses = findFreeAddresses(2 * MEMBER_COUNT);
     List<Member> members = new ArrayList<>();
     for (int member = 0; member < MEMBER_COUNT; member++) {
       MemberProfile profile =
           new MemberProfile(
-              "bank-" + member, "local", addresses.removeLast(), addresses.removeLast(), 10, 1000);
+              "bank-" + member,
+              "local",
+              new Address(peerHost, addresses.removeLast().port()),
+              addresses.removeLast(),
+              10,
+              1000);
       members.add(KeyGenerator.generateMember(profile, getConfig(member).keyDirectory(), CRYPTO));
     }
     Genesis genesis = new Genesis("test", Hash.ZERO, 1, Parameters.derive(1, 2, 1), members);

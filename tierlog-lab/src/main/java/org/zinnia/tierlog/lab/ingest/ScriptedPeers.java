@@ -195,7 +195,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   private TransportSettings createSettings() {
     TransportSettings defaults =
         TransportSettings.derive(
-            epoch.getParameters().roundTripMs(), Runtime.getRuntime().maxMemory());
+            epoch.getParameters(), epoch.getMembers().size(), Runtime.getRuntime().maxMemory());
     return new TransportSettings(
         defaults.tickMs(),
         defaults.networkTimeoutMs(),
@@ -205,6 +205,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
         (int) VOTE_TIMEOUT.toMillis(),
         defaults.controlBounds(),
         new TransportSettings.QueueBounds(Long.MAX_VALUE, Long.MAX_VALUE),
-        defaults.maxInboundBytes());
+        defaults.maxInboundBytes(),
+        /* preconnectIntervalMs= */ 0);
   }
 }

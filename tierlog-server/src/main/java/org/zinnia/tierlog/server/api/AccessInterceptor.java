@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -69,6 +70,10 @@ final class AccessInterceptor implements ServerInterceptor {
     Caller caller;
     try {
       caller = authenticateCaller(headers);
+      IntConsumer listener = call.getAttributes().get(LogService.CALLER_LISTENER);
+      if (listener != null) {
+        listener.accept(caller.member());
+      }
     } catch (DecodeException | InvalidProofException e) {
       if (!isPublic) {
         return refuseCall(call, Status.UNAUTHENTICATED, "invalid client token: " + e.getMessage());

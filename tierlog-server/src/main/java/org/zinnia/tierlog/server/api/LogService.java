@@ -1,14 +1,18 @@
 package org.zinnia.tierlog.server.api;
 
+import io.grpc.Attributes;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -21,6 +25,8 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.server.runtime.CpuBudget;
+import org.zinnia.tierlog.server.runtime.FairScheduler;
 
 /**
  * The service of log.proto, with its authentication. No method blocks, so the gRPC server may use a
@@ -36,6 +42,10 @@ public final class LogService implements BindableService, AutoCloseable {
    */
   public static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_BUNDLE_BYTES;
 
+  /** An attribute of a connection, which is told the member of each call with a valid token. */
+  public static final Attributes.Key<IntConsumer> CALLER_LISTENER =
+      Attributes.Key.create("tierlog-caller-listener");
+
   /** A request for replies lasts about 3 s, and is renewed while anything waits for them. */
   private static final long REPLY_REQUEST_INTERVAL_MS = 1000;
 
@@ -44,6 +54,8 @@ public final class LogService implements BindableService, AutoCloseable {
           1,
           Thread.ofPlatform().name("api-submit").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final FairScheduler submitScheduler = new FairScheduler(submitThread);
+  private final Map<Integer, Executor> memberQueues = new ConcurrentHashMap<>();
   private final ReplicaHandle replica;
   private final BlockCache blocks;
   private final ReceiptTracker tracker;
@@ -87,7 +99,8 @@ public final class LogService implements BindableService, AutoCloseable {
     reads = new ReadScheduler(replica, readExecutor, limits.maxWaitMs());
     ProofBuilder proofs = new ProofBuilder(log, executionStore, blocks);
     SubmitHandler submitHandler =
-        new SubmitHandler(epochs, replica, this::runOnSubmitThread, tracker, reads, proofs);
+        new SubmitHandler(
+            epochs, replica, this::runOnSubmitThread, this::getMemberQueue, tracker, reads, proofs);
     ReadHandlers handlers = new ReadHandlers(epochs, proofs, new BlockPages(log));
     definition =
         ServerInterceptors.intercept(
@@ -166,6 +179,14 @@ public final class LogService implements BindableService, AutoCloseable {
     if (tracker.isAwaitingReplies() || reads.isAwaitingReplies()) {
       replica.requestReplies();
     }
+  }
+
+  /** Returns the queue through which {@code member} gets its share of the submit thread. */
+  private Executor getMemberQueue(int member) {
+    Executor queue =
+        memberQueues.computeIfAbsent(
+            member, _ -> submitScheduler.createQueue(new CpuBudget(1, () -> 1, System.nanoTime())));
+    return task -> queue.execute(guardTask(task));
   }
 
   private void runOnSubmitThread(Runnable task) {

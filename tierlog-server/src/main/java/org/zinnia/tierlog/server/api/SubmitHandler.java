@@ -7,6 +7,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.query.LocatedRun;
@@ -33,6 +34,7 @@ final class SubmitHandler {
   private final EpochChain epochs;
   private final ReplicaHandle replica;
   private final Executor submitThread;
+  private final IntFunction<Executor> memberQueues;
   private final ReceiptTracker tracker;
   private final ReadScheduler reads;
   private final ProofBuilder proofs;
@@ -41,12 +43,14 @@ final class SubmitHandler {
       EpochChain epochs,
       ReplicaHandle replica,
       Executor submitThread,
+      IntFunction<Executor> memberQueues,
       ReceiptTracker tracker,
       ReadScheduler reads,
       ProofBuilder proofs) {
     this.epochs = epochs;
     this.replica = replica;
     this.submitThread = submitThread;
+    this.memberQueues = memberQueues;
     this.tracker = tracker;
     this.reads = reads;
     this.proofs = proofs;
@@ -56,6 +60,7 @@ final class SubmitHandler {
   StreamObserver<SubmitRequest> openCall(
       MemberQuota caller, ServerCallStreamObserver<SubmitResponse> responses) {
     SubmitCall call = new SubmitCall(caller, responses);
+    Executor requests = memberQueues.apply(caller.member());
     responses.disableAutoRequest();
     responses.setOnReadyHandler(() -> submitThread.execute(call::refillWindow));
     responses.setOnCancelHandler(() -> submitThread.execute(() -> abandonCall(call)));
@@ -64,7 +69,7 @@ final class SubmitHandler {
     return new StreamObserver<>() {
       @Override
       public void onNext(SubmitRequest request) {
-        submitThread.execute(() -> handleRequest(call, request));
+        requests.execute(() -> handleRequest(call, request));
       }
 
       @Override
@@ -74,7 +79,7 @@ final class SubmitHandler {
 
       @Override
       public void onCompleted() {
-        submitThread.execute(call::onHalfClosed);
+        requests.execute(call::onHalfClosed);
       }
     };
   }

@@ -6,9 +6,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -25,7 +25,7 @@ public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup controlGroup;
   private final EventLoopGroup bulkGroup;
   private final List<EventLoop> bulkLoops;
-  private final List<ExecutorService> verifiers;
+  private final List<ScheduledExecutorService> verifiers;
 
   /** Creates the control loop, and a bulk loop for each further core. */
   public EventLoops(int coreCount) {
@@ -34,7 +34,8 @@ public final class EventLoops implements AutoCloseable {
     bulkGroup = createGroup("bulk", bulkLoopCount);
     bulkLoops = Stream.generate(bulkGroup::next).limit(bulkLoopCount).toList();
     ThreadFactory threads = new DefaultThreadFactory("verifier");
-    verifiers = bulkLoops.stream().map(_ -> Executors.newSingleThreadExecutor(threads)).toList();
+    verifiers =
+        bulkLoops.stream().map(_ -> Executors.newSingleThreadScheduledExecutor(threads)).toList();
   }
 
   private static EventLoopGroup createGroup(String name, int threadCount) {
@@ -54,7 +55,7 @@ public final class EventLoops implements AutoCloseable {
     return bulkLoops;
   }
 
-  public Executor getVerifier(EventLoop bulkLoop) {
+  public ScheduledExecutorService getVerifier(EventLoop bulkLoop) {
     return verifiers.get(bulkLoops.indexOf(bulkLoop));
   }
 

@@ -17,12 +17,15 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 
 /** One TCP connection of a {@link PeerLink}, above TLS. The link's event loop makes every call. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports results to listeners.
-final class Connection extends ChannelInboundHandlerAdapter implements PartialFrames.Holder {
+final class Connection extends ChannelInboundHandlerAdapter implements InboundMemory.Holder {
   /**
    * How much is encrypted ahead of the socket. The rest of a multicast stays in its shared frame,
    * so that a large batch is not copied whole for each recipient.
    */
   private static final int MAX_CHUNK_BYTES = 128 << 10;
+
+  /** Empty frames bypass the peer's budget. A correct peer sends at most one in a tick. */
+  private static final int MAX_ACKS_PER_TICK = 1024;
 
   private enum State {
     /** Dialled, with TCP or TLS in progress. */
@@ -43,9 +46,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
   private long handshakeAgeMs;
   private long confirmedNs;
   private int pendingWriteCount;
+  private int acksSinceTick;
   private boolean hasSentSinceTick;
 
-  /** What {@link PartialFrames} has been told. */
+  /** What {@link InboundMemory} has been told. */
   private int chargedBytes;
 
   Connection(TransportContext context, PeerLink link, Channel channel) {
@@ -70,6 +74,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
     return state == State.CONFIRMED && confirmedNs - timeNs < 0;
   }
 
+  void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+  }
+
   /** Writes one chunk of the link's queue, unless the socket has not taken the last one yet. */
   void writeChunk(SendQueues queues) {
     if (pendingWriteCount == 0) {
@@ -84,6 +92,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
 
   void onTick(boolean isAtFrameBoundary) {
     TransportSettings settings = context.settings();
+    acksSinceTick = 0;
     if (state != State.CONFIRMED) {
       handshakeAgeMs += settings.tickMs();
       if (handshakeAgeMs > settings.handshakeTimeoutMs()) {
@@ -155,6 +164,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
         chargeBytes(decoder.getAllocatedBytes());
         onFrameProgress(frame);
       }
+      if (link.isInboxFull()) {
+        setReading(false);
+      }
     } finally {
       in.release();
     }
@@ -177,18 +189,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
   /** The only method that another event loop may call. */
   @Override
   public void onEvicted() {
-    link.getLoop()
-        .execute(
-            () ->
-                close(
-                    new DecodeException(
-                        "its unfinished frame is the costliest, and memory for frames is full")));
+    link.getLoop().execute(() -> close(new DecodeException(InboundMemory.EVICTION_CAUSE)));
   }
 
   private void chargeBytes(int byteCount) {
     if (byteCount != chargedBytes) {
       chargedBytes = byteCount;
-      context.dispatcher().getPartialFrames().setByteCount(this, byteCount, System.nanoTime());
+      context.inbound().memory().setByteCount(this, byteCount, System.nanoTime());
     }
   }
 
@@ -202,9 +209,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements PartialFr
       confirm();
     } else if (frame.isEmpty()) {
       liveness.onAckReceived();
+      if (++acksSinceTick > MAX_ACKS_PER_TICK) {
+        throw new DecodeException("more than " + MAX_ACKS_PER_TICK + " empty frames in one tick");
+      }
     } else {
       liveness.onDataReceived();
-      context.dispatcher().dispatchFrame(link.getPeer(), link.getTrafficClass(), channel, frame);
+      link.onFrame(frame);
     }
   }
 

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
-import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
@@ -25,7 +23,7 @@ record Frame(Class<?> type, List<Bytes> parts, int length) {
     for (Bytes part : parts) {
       messageBytes += part.getLength();
     }
-    Checks.checkRange("size in bytes of a sent message", messageBytes, 1, Limits.MAX_MESSAGE_BYTES);
+
     parts.addFirst(new Encoder(PREFIX_BYTES).writeInt(messageBytes).toBytes());
     return new Frame(TrafficCounters.getType(message), parts, PREFIX_BYTES + messageBytes);
   }

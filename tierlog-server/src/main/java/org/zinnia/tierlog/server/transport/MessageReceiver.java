@@ -1,11 +1,18 @@
 package org.zinnia.tierlog.server.transport;
 
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /** Where the transport delivers. Its methods must not throw or block. */
 public interface MessageReceiver {
   /** Called on the control loop, for messages of both traffic classes. */
   void onMessage(int sender, InboundMessage message);
+
+  /** Returns false if the bundles of {@code message} need no verification. Called on any thread. */
+  default boolean needsBundles(PeerMessage.Scoped message, Epoch epoch) {
+    return true;
+  }
 
   /** Called on the control loop when a control connection to {@code peer} has failed. */
   default void onConnectionLost(int peer) {}

@@ -18,14 +18,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
  * The connections to one peer for one traffic class: at most one dialled and one accepted. One
  * event loop owns the state.
  *
  * <p>The link sends on the first connection that opens, for as long as that lasts, and receives on
- * both. It dials only when it has a message and no connection. If both sides open at once, both
- * connections stay and each carries one direction, so no message is lost or reordered.
+ * both. It dials when it has no connection, and a message or a call of {@link #openConnection}. If
+ * both sides open at once, both connections stay and each carries one direction, so no message is
+ * lost or reordered.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports results to listeners.
 final class PeerLink {
@@ -43,10 +45,16 @@ final class PeerLink {
   private @Nullable Connection accepted;
   private @Nullable Connection sending;
 
+  /** Created by the first frame. It outlasts connections, so reconnecting gains a peer nothing. */
+  private @Nullable Inbox inbox;
+
   /** Set during a name look-up, and during the delay after a failure. */
   private boolean isDialDeferred;
 
   private int redialDelayMs = MIN_REDIAL_DELAY_MS;
+
+  /** Whether a frame has expired since the last connection. */
+  private boolean hasExpiredFrames;
 
   PeerLink(
       TransportContext context,
@@ -82,15 +90,44 @@ final class PeerLink {
     }
     if (sending != null) {
       sending.writeChunk(queues);
-    } else if (dialed == null && !isDialDeferred && queues.hasFrames(peer)) {
+    } else if (queues.hasFrames(peer)) {
+      openConnection();
+    }
+  }
+
+  /** Dials once, unless the link has a connection or is already dialling. */
+  void openConnection() {
+    if (sending == null && dialed == null && !isDialDeferred) {
       resolveAddress();
+    }
+  }
+
+  void onFrame(Bytes frame) {
+    if (inbox == null) {
+      inbox = new Inbox(context.inbound(), this);
+    }
+    inbox.addFrame(frame);
+  }
+
+  boolean isInboxFull() {
+    return inbox != null && inbox.isFull();
+  }
+
+  /** Resumes reading if the inbox has room, and closes the connections if it has failed. */
+  void onInboxChanged() {
+    Throwable failure = inbox == null ? null : inbox.getFailure();
+    if (failure == null) {
+      streamConnections().forEach(connection -> connection.setReading(!isInboxFull()));
+    } else {
+      inbox = null;
+      closeConnections();
+      onFailure(failure);
     }
   }
 
   void onTick(long nowNs) {
     if (sending == null) {
-      queues.expireFrames(
-          peer, nowNs - TimeUnit.MILLISECONDS.toNanos(context.settings().queueTimeoutMs()));
+      expireFrames(nowNs);
     }
     tickConnection(dialed);
     tickConnection(accepted);
@@ -122,9 +159,7 @@ final class PeerLink {
   }
 
   void closeConnections() {
-    Stream.of(dialed, accepted)
-        .filter(Objects::nonNull)
-        .forEach(connection -> connection.close(null));
+    streamConnections().forEach(connection -> connection.close(null));
   }
 
   void onDialOpened() {
@@ -133,6 +168,7 @@ final class PeerLink {
   }
 
   void onConfirmed() {
+    hasExpiredFrames = false;
     redialDelayMs = MIN_REDIAL_DELAY_MS;
   }
 
@@ -157,6 +193,22 @@ final class PeerLink {
     }
   }
 
+  private Stream<Connection> streamConnections() {
+    return Stream.of(dialed, accepted).filter(Objects::nonNull);
+  }
+
+  /**
+   * Batches behind an expired one cannot be stored until the peer has fetched the gap, and would
+   * only delay that. So after an expiry, bulk frames wait for one tick at most.
+   */
+  private void expireFrames(long nowNs) {
+    int timeoutMs =
+        hasExpiredFrames && trafficClass == TrafficClass.BULK
+            ? 0
+            : context.settings().queueTimeoutMs();
+    hasExpiredFrames |= queues.expireFrames(peer, nowNs - TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+  }
+
   private void tickConnection(@Nullable Connection connection) {
     if (connection != null) {
       connection.onTick(!connection.equals(sending) || queues.isAtFrameBoundary(peer));
@@ -167,9 +219,11 @@ final class PeerLink {
     Address address = currentAddress.get();
     String host = address.host();
     boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-    Executor resolver = isLiteral ? Runnable::run : context.resolver();
+    // A look-up blocks in native code. On its own thread it delays no other link.
+    Executor resolver =
+        isLiteral ? Runnable::run : Thread.ofPlatform().name("resolver").daemon()::start;
     isDialDeferred = true;
-    CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, address.port()), resolver)
+    CompletableFuture.supplyAsync(() -> context.hooks().resolveAddress(address), resolver)
         .thenAcceptAsync(this::dial, getLoop());
   }
 

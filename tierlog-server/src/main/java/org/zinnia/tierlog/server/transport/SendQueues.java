@@ -121,12 +121,17 @@ final class SendQueues {
     queue.isTruncated = false;
   }
 
-  /** Drops the frames enqueued before {@code cutoffNs}. The peer must have no connection. */
-  synchronized void expireFrames(int peer, long cutoffNs) {
+  /**
+   * Drops the frames enqueued before {@code cutoffNs}, and returns whether there were any. The peer
+   * must have no connection.
+   */
+  synchronized boolean expireFrames(int peer, long cutoffNs) {
     PeerQueue queue = queues.get(peer);
+    int previousCount = queue.entries.size();
     while (!queue.entries.isEmpty() && queue.entries.getFirst().enqueuedNs - cutoffNs < 0) {
       removeHead(queue, Direction.DROPPED);
     }
+    return queue.entries.size() < previousCount;
   }
 
   synchronized boolean hasFrames(int peer) {

@@ -14,9 +14,9 @@ public final class TrafficCounters {
   public enum Direction {
     /** Passed to TLS in full. */
     SENT,
-    /** Decoded and verified. */
+    /** Decoded. */
     RECEIVED,
-    /** Not sent, because a queue was full or the peer was unreachable. */
+    /** Not sent, because it was too large, a queue was full or the peer was unreachable. */
     DROPPED
   }
 

@@ -5,11 +5,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -17,21 +15,26 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.EventLoops;
+import org.zinnia.tierlog.server.runtime.FairScheduler;
+import org.zinnia.tierlog.server.runtime.RateLimitedLog;
 
 /** A replica's {@link Network}. It runs until its event loops are closed. Thread-safe. */
 public final class Transport implements Network {
-  private static final int RESOLVER_THREAD_COUNT = 2;
-  private static final int RESOLVER_IDLE_S = 5;
+  /** The first seconds belong to recovery and to the connections that it needs. */
+  private static final int PRECONNECT_DELAY_INTERVALS = 25;
 
   private final int self;
   private final EventLoops loops;
   private final TrafficCounters counters = new TrafficCounters();
+  private final RateLimitedLog oversizedLog =
+      new RateLimitedLog(System.getLogger(Transport.class.getName()), System.Logger.Level.WARNING);
   private final TransportContext context;
   private final Links controlLinks;
   private final Links bulkLinks;
@@ -39,6 +42,9 @@ public final class Transport implements Network {
 
   /** Replaced only once each of its members has links. */
   private volatile Configuration configuration;
+
+  /** Until then, the receiver may not be ready for messages. */
+  private volatile boolean isListening;
 
   /**
    * The links of one traffic class. A replica has one supplier in each committee, so the links are
@@ -78,19 +84,19 @@ public final class Transport implements Network {
             epoch.getClusterId(),
             settings,
             new PeerTls(identity, self),
-            new InboundDispatcher(
-                new MessageReader(epochs),
-                new VerificationQueue(
-                    loops,
-                    message -> isOtherLanesBatch(message, epochs.getLatestEpoch()),
-                    Math.toIntExact(settings.maxInboundBytes() / 2)),
+            new InboundContext(
+                new MessageReader(epochs, receiver::needsBundles),
                 receiver,
                 counters,
-                controlLoop,
-                settings.maxInboundBytes()),
+                new PeerBudgets(epochs, self),
+                new InboundMemory(settings.maxInboundBytes()),
+                new FairScheduler(controlLoop),
+                loops.getBulkLoops().stream()
+                    .collect(
+                        Collectors.toUnmodifiableMap(
+                            loop -> loop, loop -> new FairScheduler(loops.getVerifier(loop))))),
             hooks,
-            new ConnectionLog(receiver),
-            createResolver());
+            new ConnectionLog(receiver));
     this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), epoch, receiver);
     this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), epoch, receiver);
     this.flushAfterPoll =
@@ -103,6 +109,24 @@ public final class Transport implements Network {
     addLinks(configuration, 0);
     context.tls().setPeers(configuration);
     epochs.addListener(this::applyConfiguration);
+    if (settings.preconnectIntervalMs() > 0) {
+      startPreconnector(settings.preconnectIntervalMs());
+    }
+  }
+
+  private void startPreconnector(long intervalMs) {
+    Preconnector preconnector = new Preconnector(self, this::getLink);
+    Runnable step =
+        () -> {
+          if (isListening) {
+            preconnector.openNextLink(configuration);
+          }
+        };
+    var _ =
+        loops
+            .getControlLoop()
+            .scheduleWithFixedDelay(
+                step, PRECONNECT_DELAY_INTERVALS * intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
   /** Presents {@code identity} on new connections. Peers close the old ones. */
@@ -131,6 +155,7 @@ public final class Transport implements Network {
   public void listen(Address address) throws IOException {
     new PeerListener(context, this::getLink, configuration.memberships().size())
         .bind(address, loops.getBulkGroup());
+    isListening = true;
   }
 
   /** What the control loop sends leaves after its current task, in one flush per link. */
@@ -143,8 +168,23 @@ public final class Transport implements Network {
       return;
     }
     Checks.checkArgument(!members.contains(self), "member %d sends a message to itself", self);
+    Frame frame = Frame.encodeMessage(message);
+    if (frame.length() > Frame.PREFIX_BYTES + Limits.MAX_MESSAGE_BYTES) {
+      // An answer may be assembled from a peer's input, so its size must not stop the replica.
+      members.forEach(
+          _ ->
+              counters.countMessage(
+                  TrafficCounters.Direction.DROPPED, frame.type(), frame.length()));
+      oversizedLog.logEvent(
+          "dropped an outgoing %s of %d bytes, expected at most %d"
+              .formatted(
+                  frame.type().getSimpleName(),
+                  frame.length() - Frame.PREFIX_BYTES,
+                  Limits.MAX_MESSAGE_BYTES));
+      return;
+    }
     Links links = getLinks(message.getTrafficClass());
-    links.queues().enqueueFrame(Frame.encodeMessage(message), members);
+    links.queues().enqueueFrame(frame, members);
     for (int member : members) {
       links.getGroup(member).markPending(member);
     }
@@ -153,6 +193,13 @@ public final class Transport implements Network {
     } else {
       links.requestFlush();
     }
+  }
+
+  /**
+   * Charges {@code peer} for a message that no correct replica sends, which delays its next ones.
+   */
+  public void chargeMisbehavior(int peer) {
+    context.inbound().budgets().chargeMisbehavior(peer);
   }
 
   public TrafficCounters getCounters() {
@@ -167,11 +214,6 @@ public final class Transport implements Network {
   /** Returns how many connections were closed for a bad certificate, hello or frame. */
   public long getRejectionCount() {
     return context.log().getRejectionCount();
-  }
-
-  private boolean isOtherLanesBatch(PeerMessage message, Epoch epoch) {
-    return message instanceof PeerMessage.BatchDelivery delivery
-        && delivery.engine().lane() != epoch.getLane(self);
   }
 
   private Links getLinks(TrafficClass trafficClass) {
@@ -209,19 +251,5 @@ public final class Transport implements Network {
         group.addLink(new PeerLink(context, group, links.queues(), peer, address, trafficClass));
       }
     }
-  }
-
-  /** Its threads exist only while there are look-ups. Each link queues at most one. */
-  private static Executor createResolver() {
-    ThreadPoolExecutor resolver =
-        new ThreadPoolExecutor(
-            RESOLVER_THREAD_COUNT,
-            RESOLVER_THREAD_COUNT,
-            RESOLVER_IDLE_S,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("resolver").daemon().factory());
-    resolver.allowCoreThreadTimeOut(true);
-    return resolver;
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.server.transport;
 
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
  * The transport's timeouts and memory bounds.
@@ -13,8 +14,8 @@ import org.zinnia.tierlog.core.message.TrafficClass;
  * @param ackDelayMs how long received data may go unanswered before an empty frame is sent
  * @param silenceTimeoutMs how long sent data may go unanswered before the connection is closed
  * @param queueTimeoutMs how long a message waits for a connection
- * @param maxInboundBytes how much the bulk loops read ahead of the protocol thread. Partly received
- *     frames may occupy four times as much, and those that wait for a verifier half as much.
+ * @param maxInboundBytes the bound on the partly received and queued frames of all peers
+ * @param preconnectIntervalMs the time between two dials that no message needs yet, or 0 for none
  */
 public record TransportSettings(
     int tickMs,
@@ -25,11 +26,15 @@ public record TransportSettings(
     int queueTimeoutMs,
     QueueBounds controlBounds,
     QueueBounds bulkBounds,
-    long maxInboundBytes) {
+    long maxInboundBytes,
+    int preconnectIntervalMs) {
   private static final long MIB = 1 << 20;
   private static final int TICK_MS = 500;
   private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
   private static final int ACK_DELAY_MS = 2000;
+
+  /** With the accepted ones, ten handshakes a second: a tenth of a core in a cold JVM. */
+  private static final int PRECONNECT_INTERVAL_MS = 200;
 
   /** Has room for an answer to a pull, which is about 8 MiB, besides relayed batches. */
   private static final long BULK_PEER_BYTES = 16 * MIB;
@@ -41,8 +46,14 @@ public record TransportSettings(
    */
   public record QueueBounds(long peerBytes, long totalBytes) {}
 
-  /** Derives the settings from the genesis parameter {@code roundTripMs} and the heap size. */
-  public static TransportSettings derive(int roundTripMs, long maxHeapBytes) {
+  /** Derives the settings from the cluster's parameters and the heap size. */
+  public static TransportSettings derive(
+      Parameters parameters, int memberCount, long maxHeapBytes) {
+    int roundTripMs = parameters.roundTripMs();
+    // A slower pace means that replicas share cores, and cannot afford a full mesh.
+    boolean hasOwnCore =
+        parameters.laneIntervalMs()
+            <= Parameters.derive(roundTripMs, 1, 1).scaleForMembers(memberCount).laneIntervalMs();
     int networkTimeoutMs = Math.max(3000, 4 * roundTripMs);
     return new TransportSettings(
         TICK_MS,
@@ -53,7 +64,8 @@ public record TransportSettings(
         networkTimeoutMs,
         new QueueBounds(MIB, Math.clamp(maxHeapBytes / 32, 8 * MIB, 64 * MIB)),
         new QueueBounds(BULK_PEER_BYTES, Math.clamp(maxHeapBytes / 4, BULK_PEER_BYTES, 512 * MIB)),
-        Math.clamp(maxHeapBytes / 16, 4 * MIB, 32 * MIB));
+        Math.clamp(maxHeapBytes / 4, 16 * MIB, 256 * MIB),
+        hasOwnCore ? PRECONNECT_INTERVAL_MS : 0);
   }
 
   QueueBounds getBounds(TrafficClass trafficClass) {

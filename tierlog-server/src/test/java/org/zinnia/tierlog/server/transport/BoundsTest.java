@@ -6,12 +6,16 @@ import static org.zinnia.tierlog.server.Conditions.waitUntil;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.server.Conditions;
 import org.zinnia.tierlog.server.TestCluster;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
@@ -52,6 +56,87 @@ class BoundsTest extends TransportFixture {
     assertThat(receiver.countMessages(Direction.RECEIVED)).isEqualTo(4);
     latch.countDown();
     waitUntil("every message is delivered", () -> receiver.inbox.size() == messageCount);
+  }
+
+  @Test
+  void aPeerWithCostlyMessagesDoesNotDelayAnother() throws Exception {
+    TestNode receiver = startNode(0);
+    TestNode costly = startNode(1);
+    TestNode correct = startNode(2);
+    correct.transport.send(0, createControlMessage(0));
+    receiver.takeMessage();
+    Bytes work = Bytes.wrap(new byte[4 * MIB]);
+    receiver.handler =
+        received -> {
+          if (received.sender() == 1) {
+            var _ = Hash.compute(work);
+          }
+        };
+    int floodCount = 5000;
+
+    costly
+        .loops
+        .getControlLoop()
+        .execute(
+            () ->
+                IntStream.range(0, floodCount)
+                    .forEach(number -> costly.transport.send(0, createControlMessage(number))));
+    receiver.takeMessage();
+    correct.transport.send(0, createControlMessage(1));
+
+    int earlierCount = 1;
+    while (receiver.takeMessage().sender() == 1) {
+      earlierCount++;
+    }
+    receiver.handler = _ -> {};
+    assertThat(earlierCount).isLessThan(floodCount / 2);
+  }
+
+  @Test
+  void aBlockedVerifierPausesOnlyThePeerThatWaitsForIt() throws Exception {
+    TestNode receiver = startNode(0);
+    TestNode busy = startNode(1);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    receiver
+        .loops
+        .getBulkLoops()
+        .forEach(loop -> receiver.loops.getVerifier(loop).execute(release::join));
+    try {
+      for (int number = 0; number < 8; number++) {
+        busy.transport.send(0, createBulkMessage(number, MIB / 2));
+      }
+      waitUntil(
+          "the connection is paused",
+          () ->
+              receiver.acceptedChannels.stream()
+                  .anyMatch(channel -> !channel.config().isAutoRead()));
+      busy.transport.send(0, createBulkMessage(8, 10));
+      startNode(2).transport.send(0, createBulkMessage(0, 10));
+
+      assertThat(receiver.takeMessage().sender()).isEqualTo(2);
+    } finally {
+      release.complete(true);
+    }
+    for (int number = 0; number <= 8; number++) {
+      assertThat(receiver.takeMessage().message().toBytes())
+          .isEqualTo(createBulkMessage(number, number < 8 ? MIB / 2 : 10).toBytes());
+    }
+  }
+
+  @Test
+  void dropsAnOversizedOutgoingMessageAndSendsTheNext() throws Exception {
+    TestNode sender = startNode(0);
+    TestNode receiver = startNode(1);
+    SyncMessage oversized =
+        new SyncMessage.StateRange(
+            new SyncMessage.StateRequest(1, 0, 1), Bytes.wrap(new byte[Limits.MAX_MESSAGE_BYTES]));
+
+    sender.transport.send(1, new PeerMessage.Sync(oversized));
+    sender.transport.send(1, createBulkMessage(1, 10));
+
+    assertThat(receiver.takeMessage().message().toBytes())
+        .isEqualTo(createBulkMessage(1, 10).toBytes());
+    assertThat(sender.countMessages(Direction.DROPPED)).isOne();
   }
 
   /** The memory for unfinished frames holds two of the largest. */

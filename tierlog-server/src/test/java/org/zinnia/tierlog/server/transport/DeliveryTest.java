@@ -3,14 +3,20 @@ package org.zinnia.tierlog.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.server.TestCluster;
 import org.zinnia.tierlog.server.transport.TestNode.Received;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Count;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
@@ -133,6 +139,68 @@ class DeliveryTest extends TransportFixture {
 
     waitUntil("the message is dropped", () -> sender.countMessages(Direction.DROPPED) == 1);
     assertThat(sender.transport.getQueuedBytes()).isZero();
+  }
+
+  @Test
+  void dropsTheBulkMessagesBehindAnExpiredOne() throws Exception {
+    TestNode sender = startNode(0, createSettings(NEVER_MS, NEVER_MS, 1000));
+    PeerMessage message = createBulkMessage(0, 10);
+
+    waitUntil(
+        "the queue is empty although a message was added less than a timeout ago",
+        () -> {
+          boolean isCleared =
+              sender.countMessages(Direction.DROPPED) > 0 && sender.transport.getQueuedBytes() == 0;
+          sender.transport.send(1, message);
+          return isCleared;
+        });
+  }
+
+  @Test
+  void opensBothClassesToEveryPeerWithoutAMessage() throws Exception {
+    List<TestNode> nodes = new ArrayList<>();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      nodes.add(startNode(member, createSettings(NEVER_MS, NEVER_MS, NEVER_MS, 10)));
+    }
+
+    waitUntil(
+        "each node has six links",
+        () -> nodes.stream().allMatch(node -> node.countConnectedLinks() == 6));
+  }
+
+  @Test
+  void opensConnectionsInAdvanceOnlyWithACorePerReplica() {
+    for (int memberCount : List.of(4, 300, 1000)) {
+      for (double coreCount : List.of(0.1, 0.5, 1.0, 4.0)) {
+        Parameters parameters = Parameters.derive(154, coreCount, 1).scaleForMembers(memberCount);
+
+        assertThat(
+                TransportSettings.derive(parameters, memberCount, 1 << 30).preconnectIntervalMs()
+                    > 0)
+            .isEqualTo(coreCount >= 1);
+      }
+    }
+  }
+
+  @Test
+  void anUnansweredLookUpDelaysNoOtherPeer() throws Exception {
+    cluster = new TestCluster(Files.createDirectory(directory.resolve("named")), "peer.invalid");
+    TestNode sender = startNode(0);
+    TestNode receiver = startNode(3);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    closeAfterTest(() -> release.complete(true));
+    sender.resolver =
+        address -> {
+          if (!address.equals(getAddress(3))) {
+            release.join();
+          }
+          return new InetSocketAddress(InetAddress.ofLiteral(TestCluster.HOST), address.port());
+        };
+
+    sender.transport.multicast(List.of(1, 2), createBulkMessage(0, 10));
+    sender.transport.multicast(List.of(1, 2, 3), createControlMessage(1));
+
+    assertThat(receiver.takeMessage().sender()).isZero();
   }
 
   @Test

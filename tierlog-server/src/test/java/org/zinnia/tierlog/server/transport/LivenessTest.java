@@ -3,9 +3,11 @@ package org.zinnia.tierlog.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 class LivenessTest {
-  private static final TransportSettings SETTINGS = TransportSettings.derive(100, 1 << 30);
+  private static final TransportSettings SETTINGS =
+      TransportSettings.derive(Parameters.derive(100, 2, 1), 4, 1 << 30);
 
   private final Liveness liveness = new Liveness(SETTINGS);
 

@@ -108,6 +108,12 @@ class RejectionTest extends TransportFixture {
   }
 
   @Test
+  void rejectsAFloodOfEmptyFrames() throws Exception {
+    sendAfterHello(encodeHello(TrafficClass.CONTROL), Bytes.wrap(new byte[12_000]));
+    assertRejected("empty frames in one tick");
+  }
+
+  @Test
   void rejectsAnInvalidBundle() throws Exception {
     sendAfterHello(encodeHello(TrafficClass.BULK), encodeInvalidBundle());
 

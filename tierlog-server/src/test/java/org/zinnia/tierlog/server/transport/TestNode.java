@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -31,6 +37,9 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
   final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
   final List<Channel> dialedChannels = new CopyOnWriteArrayList<>();
   final List<Channel> acceptedChannels = new CopyOnWriteArrayList<>();
+  volatile Consumer<Received> handler = _ -> {};
+  volatile Function<Address, InetSocketAddress> resolver = ConnectionHooks.super::resolveAddress;
+  private final Map<Channel, String> linkNames = new ConcurrentHashMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   TestNode(TestCluster cluster, int member, TransportSettings settings) throws IOException {
@@ -40,7 +49,7 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
     transport =
         new Transport(
             new EpochChain(cluster.getEpoch()), member, identity, settings, loops, this, this);
-    transport.listen(self.peerAddress());
+    transport.listen(new Address(TestCluster.HOST, self.peerAddress().port()));
   }
 
   Received takeMessage() throws InterruptedException {
@@ -53,6 +62,14 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
     return transport.getCounters().getCounts(direction).values().stream()
         .mapToLong(Count::messageCount)
         .sum();
+  }
+
+  long countConnectedLinks() {
+    return linkNames.keySet().stream()
+        .filter(Channel::isActive)
+        .map(linkNames::get)
+        .distinct()
+        .count();
   }
 
   /** Blocks the control loop until the returned latch is counted down. */
@@ -70,7 +87,14 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
     if (!loops.getControlLoop().inEventLoop()) {
       failures.add(new AssertionError("delivered on " + Thread.currentThread()));
     }
-    inbox.add(new Received(sender, message.getMessage()));
+    Received received = new Received(sender, message.getMessage());
+    handler.accept(received);
+    inbox.add(received);
+  }
+
+  @Override
+  public InetSocketAddress resolveAddress(Address address) {
+    return resolver.apply(address);
   }
 
   @Override
@@ -81,11 +105,13 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
   @Override
   public void onPeerDialed(Channel channel, int peer, TrafficClass trafficClass) {
     dialedChannels.add(channel);
+    linkNames.put(channel, trafficClass + " " + peer);
   }
 
   @Override
   public void onPeerAccepted(Channel channel, int peer, TrafficClass trafficClass) {
     acceptedChannels.add(channel);
+    linkNames.put(channel, trafficClass + " " + peer);
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -34,6 +35,11 @@ abstract class TransportFixture {
 
   static TransportSettings createSettings(
       int handshakeTimeoutMs, int silenceTimeoutMs, int queueTimeoutMs) {
+    return createSettings(handshakeTimeoutMs, silenceTimeoutMs, queueTimeoutMs, 0);
+  }
+
+  static TransportSettings createSettings(
+      int handshakeTimeoutMs, int silenceTimeoutMs, int queueTimeoutMs, int preconnectIntervalMs) {
     return new TransportSettings(
         20,
         NEVER_MS,
@@ -43,7 +49,8 @@ abstract class TransportFixture {
         queueTimeoutMs,
         BOUNDS,
         BOUNDS,
-        MIB);
+        2L * Limits.MAX_MESSAGE_BYTES,
+        preconnectIntervalMs);
   }
 
   @BeforeEach

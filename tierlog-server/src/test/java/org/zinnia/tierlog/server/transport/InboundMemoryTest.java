@@ -6,15 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class PartialFramesTest {
-  private final PartialFrames frames = new PartialFrames(100);
+class InboundMemoryTest {
+  private final InboundMemory frames = new InboundMemory(100);
   private final List<String> evictedNames = new ArrayList<>();
 
   @Test
   void oldSmallFramesAreEvictedBeforeANewLargeOne() {
     frames.setByteCount(() -> evictedNames.add("oldest"), 30, 0);
     frames.setByteCount(() -> evictedNames.add("old"), 30, 500);
-    PartialFrames.Holder growing = () -> evictedNames.add("new");
+    InboundMemory.Holder growing = () -> evictedNames.add("new");
     frames.setByteCount(growing, 10, 990);
     frames.setByteCount(growing, 60, 1000);
 
@@ -23,7 +23,7 @@ class PartialFramesTest {
 
   @Test
   void aFinishedFrameFreesItsBytes() {
-    PartialFrames.Holder finished = () -> evictedNames.add("finished");
+    InboundMemory.Holder finished = () -> evictedNames.add("finished");
     frames.setByteCount(finished, 100, 0);
     frames.setByteCount(finished, 0, 1);
     frames.setByteCount(() -> evictedNames.add("next"), 100, 2);

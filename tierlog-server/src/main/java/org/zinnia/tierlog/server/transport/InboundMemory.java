@@ -6,12 +6,18 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the memory of all partly received frames. Above the bound it evicts the frame with the
- * largest product of size and age, so a peer that leaves frames unfinished loses its connection
- * before one that sends a large frame quickly. Thread-safe.
+ * Bounds the memory of all peers' partly received and queued frames. Above the bound it evicts the
+ * holder with the largest product of size and time without progress, so a peer that leaves frames
+ * unfinished or exceeds its CPU budget loses its connection before one whose large frames pass
+ * quickly. Thread-safe.
  */
-final class PartialFrames {
-  /** A connection. It is told of an eviction on any thread, and must then discard its frame. */
+final class InboundMemory {
+  static final String EVICTION_CAUSE =
+      "its frames are the costliest, and memory for frames is full";
+
+  /**
+   * A connection or an inbox. It is told of an eviction on any thread, and then frees its bytes.
+   */
   interface Holder {
     void onEvicted();
   }
@@ -26,16 +32,25 @@ final class PartialFrames {
   private final Map<Holder, Charge> charges = new HashMap<>();
   private long totalByteCount;
 
-  PartialFrames(long maxByteCount) {
+  InboundMemory(long maxByteCount) {
     this.maxByteCount = maxByteCount;
   }
 
-  /** Records that the holder's frame occupies {@code byteCount} bytes, or 0 once it is gone. */
+  /**
+   * Returns whether links should stop reading ahead, to leave room for the frames they have begun.
+   */
+  synchronized boolean isScarce() {
+    return totalByteCount > maxByteCount / 4;
+  }
+
+  /** Records that the holder occupies {@code byteCount} bytes. A decrease counts as progress. */
   synchronized void setByteCount(Holder holder, int byteCount, long nowNs) {
     Charge previous = charges.remove(holder);
     totalByteCount += byteCount - (previous == null ? 0 : previous.byteCount());
     if (byteCount > 0) {
-      charges.put(holder, new Charge(byteCount, previous == null ? nowNs : previous.startNs()));
+      long startNs =
+          previous == null || byteCount < previous.byteCount() ? nowNs : previous.startNs();
+      charges.put(holder, new Charge(byteCount, startNs));
     }
     while (totalByteCount > maxByteCount) {
       Map.Entry<Holder, Charge> evicted =
