@@ -47,6 +47,9 @@ public final class Engine {
   private final Recovery recovery;
   private final NoncePool nonces;
 
+  /** Limits the signatures and syncs that a candidate can cause by repeating its claim. */
+  private final Deadline nextRepeatedAnswer;
+
   private QuorumCertificate highest;
   private @Nullable QuorumCertificate highestCommit;
   private Voter voter;
@@ -76,6 +79,7 @@ public final class Engine {
     this.chain = chain;
     this.host = host;
     this.clock = clock;
+    this.nextRepeatedAnswer = new Deadline(clock);
     this.peers = new Peers(config, host, clock);
     this.safety = new SafetyRules(config, chain, host, state);
     // Validators pass a boundary within about two round trips of each other.
@@ -178,6 +182,22 @@ public final class Engine {
   }
 
   /**
+   * Returns whether a proposal or a heartbeat of {@code author} would advance this validator if it
+   * were valid. It verifies nothing, so a host asks it before checking a forwarded message.
+   */
+  public boolean isNew(int author, EngineMessage message) {
+    return peers.isAccepted(author)
+        && switch (message) {
+          case Propose(Proposal proposal, _) when proposal.getView().equals(getView()) ->
+              author == getLeader() && voter.isNew(proposal);
+          case Propose(Proposal proposal, _) ->
+              proposal.getView().isAbove(getView()) && isUsable(proposal.getView());
+          case Heartbeat(QuorumCertificate certificate) -> certificate.isAbove(highest);
+          default -> false;
+        };
+  }
+
+  /**
    * Returns whether this is a new proposal of the current leader, which the host must add to the
    * chain.
    */
@@ -196,6 +216,13 @@ public final class Engine {
       peers.markFaulty(sender, "wrong justify in " + proposal);
       return false;
     }
+    if (!isNew(sender, message)) {
+      if (proposal.getView().equals(getView()) && sender == getLeader()) {
+        noteLeaderAlive();
+        voter.repeatVote(proposal.getRef());
+      }
+      return false;
+    }
     ViewCertificate viewCertificate = message.viewCertificate();
     if (!peers.verify(sender, justify)
         || (viewCertificate != null && !peers.verify(sender, viewCertificate))) {
@@ -211,11 +238,11 @@ public final class Engine {
     }
     noteLeaderAlive();
 
-    boolean isNew = voter.acceptProposal(message);
-    if (isNew && proposal.needsCommit() && proposal.getHeight() > getCommittedHeight()) {
+    voter.addProposal(message);
+    if (proposal.needsCommit() && proposal.getHeight() > getCommittedHeight()) {
       delayWatch.onProposal(proposal.getHeight());
     }
-    return isNew;
+    return true;
   }
 
   /**
@@ -232,7 +259,10 @@ public final class Engine {
    * Verifies a certificate that the host received, unless the engine knows it, and then follows it.
    */
   public boolean verifyCertificate(int sender, QuorumCertificate certificate) {
-    boolean isValid = peers.isAccepted(sender) && peers.verify(sender, certificate);
+    boolean isValid =
+        peers.isAccepted(sender)
+            && isUsable(certificate.getView())
+            && peers.verify(sender, certificate);
     if (isValid) {
       onVerifiedCertificate(certificate);
     }
@@ -405,11 +435,17 @@ public final class Engine {
     } else if (view.round() != pacemaker.getRound()) {
       peers.send(sender, new Report(getProgress()));
     } else if (validators.getLeader(view) == sender) {
-      observeCertificate(sender, newView.highest());
-      if (peers.isAccepted(sender) && !getView().isAbove(view)) {
+      QuorumCertificate base = newView.highest();
+      if (view.equals(getView()) && !voter.isNew(base)) {
+        handover.onLeaderAlive();
+        if (nextRepeatedAnswer.restartIfExpired(config.roundTripMs())) {
+          voter.repeatAnswer();
+        }
+      } else if ((safety.getState().lock().isAbove(base) || verifyCertificate(sender, base))
+          && !getView().isAbove(view)) {
         enterView(view);
         handover.onLeaderAlive();
-        voter.onNewView(newView.highest());
+        voter.onNewView(base);
       }
     }
   }
@@ -443,7 +479,9 @@ public final class Engine {
   }
 
   private void observeComplaints(int sender, ComplaintCertificate certificate) {
-    if (certificate.getNextRound() > pacemaker.getRound() && peers.verify(sender, certificate)) {
+    if (certificate.getNextRound() > pacemaker.getRound()
+        && isUsable(new View(certificate.getNextRound(), 0))
+        && peers.verify(sender, certificate)) {
       enterRound(certificate);
     }
   }
@@ -475,7 +513,8 @@ public final class Engine {
    * that has not, and that must not stop its correct members, which also vote in tier 2.
    */
   private boolean isUsable(View view) {
-    return view.round() < Limits.MAX_COUNTER && validators.getLeader(view) >= 0;
+    return view.round() < Limits.MAX_COUNTER
+        && view.candidate() < validators.getCandidates(0).size();
   }
 
   private boolean isNewCommit(QuorumCertificate certificate) {

@@ -22,6 +22,7 @@ final class Voter {
   /** Proposals that await data or recovery, in ascending order. The pipeline depth bounds them. */
   private final Deque<EngineMessage.Propose> pending = new ArrayDeque<>();
 
+  private @Nullable QuorumCertificate highestBase;
   private long acceptedHeight;
   private long contentHeight;
   private @Nullable QuorumCertificate requestedBase;
@@ -52,22 +53,35 @@ final class Voter {
     return pending.isEmpty() ? null : pending.getLast().proposal().getRef();
   }
 
+  /** Returns whether {@code base} ranks above every one that the leader has asked about. */
+  boolean isNew(QuorumCertificate base) {
+    return highestBase == null || base.isAbove(highestBase);
+  }
+
+  /** A validator takes one proposal for each height. */
+  boolean isNew(Proposal proposal) {
+    return proposal.getHeight() > Math.max(acceptedHeight, chain.getRoot().height());
+  }
+
   void onNewView(QuorumCertificate base) {
+    highestBase = base;
     requestedBase = base;
   }
 
-  /**
-   * Takes one proposal for each height, and answers a retransmitted one with the vote it already
-   * has.
-   */
-  boolean acceptProposal(EngineMessage.Propose message) {
-    Proposal proposal = message.proposal();
-    if (proposal.getHeight() <= acceptedHeight) {
-      if (lastVote != null && lastVote.statement().proposal().equals(proposal.getRef())) {
-        peers.send(leader, lastVote);
-      }
-      return false;
+  /** Answers a retransmitted claim. */
+  void repeatAnswer() {
+    requestedBase = highestBase;
+  }
+
+  /** Answers a retransmitted proposal, if the last vote is for it. */
+  void repeatVote(ProposalRef proposal) {
+    if (lastVote != null && lastVote.statement().proposal().equals(proposal)) {
+      peers.send(leader, lastVote);
     }
+  }
+
+  void addProposal(EngineMessage.Propose message) {
+    Proposal proposal = message.proposal();
     acceptedHeight = proposal.getHeight();
     if (proposal.needsCommit()) {
       contentHeight = acceptedHeight;
@@ -75,7 +89,6 @@ final class Voter {
     pending.add(message);
     pending.removeIf(
         other -> other.proposal().getHeight() <= acceptedHeight - EngineConfig.PIPELINE_DEPTH);
-    return true;
   }
 
   /** Answers what it can. Called only while the validator may sign. */

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -150,6 +151,47 @@ class FollowerTest {
     IntStream.range(0, 100).forEach(_ -> fixture.deliver(faultyMember, forged));
 
     assertThat(fixture.cluster.getBls().getVerificationCount()).isOne();
+  }
+
+  @Test
+  void replayedCertificatesCauseNoVerification() {
+    List<QuorumCertificate> certificates = new ArrayList<>(List.of(genesis));
+    while (certificates.size() < 40) {
+      Propose proposal = fixture.createProposal(View.FIRST, certificates.getLast());
+      fixture.deliver(leader, proposal);
+      certificates.add(fixture.certify(proposal));
+    }
+    certificates.removeLast();
+    int verificationCount = fixture.cluster.getBls().getVerificationCount();
+
+    for (QuorumCertificate certificate : certificates) {
+      Propose leaderless =
+          fixture.createProposal(new View(1, fixture.validators.getSize()), certificate);
+      for (int sender : List.of(faultyMember, leader)) {
+        fixture.deliver(sender, fixture.createProposal(View.FIRST, certificate));
+        fixture.deliver(sender, new Heartbeat(certificate));
+        fixture.deliver(sender, leaderless);
+        fixture.deliver(sender, new Heartbeat(fixture.certify(leaderless)));
+      }
+    }
+
+    assertThat(fixture.cluster.getBls().getVerificationCount()).isEqualTo(verificationCount);
+  }
+
+  @Test
+  void aRepeatedClaimIsAnsweredOnceInARoundTrip() {
+    View view = fixture.findPeerView();
+    int candidate = fixture.validators.getLeader(view);
+    NewView newView = fixture.createNewView(view, genesis);
+    fixture.deliver(candidate, newView);
+
+    for (int roundTrip = 0; roundTrip < 2; roundTrip++) {
+      fixture.runFor(ValidatorFixture.ROUND_TRIP_MS);
+      host.sent.clear();
+      IntStream.range(0, 10).forEach(_ -> fixture.deliver(candidate, newView));
+
+      assertThat(host.sent).filteredOn(sent -> sent.message() instanceof ViewAnswer).hasSize(1);
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -39,6 +40,8 @@ final class RecordingShell implements Network, ReplicaListener, StateTransfer {
   @Override
   public void multicast(Collection<Integer> recipients, PeerMessage message) {
     Bytes frame = message.toBytes();
+    Checks.checkRange(
+        "size in bytes of a sent message", frame.getLength(), 1, Limits.MAX_MESSAGE_BYTES);
     for (int recipient : recipients) {
       Checks.checkState(
           members.contains(recipient) && recipient != keys.member(),

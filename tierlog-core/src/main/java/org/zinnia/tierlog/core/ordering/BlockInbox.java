@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -22,11 +23,24 @@ final class BlockInbox {
   private static final int MAX_HEIGHT_AHEAD = 256;
 
   private static final int MAX_BLOCKS = MAX_HEIGHT_AHEAD + 2 * PeerMessage.BlockResponse.MAX_BLOCKS;
-  private static final int MAX_COMMITS = MAX_HEIGHT_AHEAD;
+
+  /** Has room for two answers to a pull, and for the proposals that arrive meanwhile. */
+  private static final int MAX_BYTES = 4 * Limits.MAX_MESSAGE_BYTES;
 
   private final BlockChain chain;
   private final Map<ProposalRef, Entry> entries = new LinkedHashMap<>();
   private final NavigableMap<Long, QuorumCertificate> commits = new TreeMap<>();
+  private long byteCount;
+
+  /** Where a block came from. */
+  enum Source {
+    /** The leader of the block's view, which is accountable for it. */
+    LEADER,
+    /** Any peer. Only a hash vouches for the block, so the view that it names may be false. */
+    PULL,
+    /** An earlier incarnation, which validated it. */
+    STORE
+  }
 
   /** How far the validation of a received block has come. */
   enum Stage {
@@ -37,12 +51,15 @@ final class BlockInbox {
 
   static final class Entry {
     final Proposal proposal;
-    final boolean isStored;
-    Stage stage = Stage.RECEIVED;
+    final Source source;
+    private final int byteCount;
+    Stage stage;
 
-    private Entry(Proposal proposal, boolean isStored) {
+    private Entry(Proposal proposal, Source source) {
       this.proposal = proposal;
-      this.isStored = isStored;
+      this.source = source;
+      this.byteCount = proposal.toBytes().getLength();
+      this.stage = source == Source.STORE ? Stage.HEADER_VALID : Stage.RECEIVED;
     }
   }
 
@@ -53,7 +70,7 @@ final class BlockInbox {
   /** Adds a block that the engine has accepted from the leader. */
   void addProposed(Proposal proposal) {
     if (proposal.getHeight() <= chain.getRoot().height() + MAX_HEIGHT_AHEAD) {
-      add(proposal, false);
+      add(proposal, Source.LEADER);
     }
   }
 
@@ -66,7 +83,7 @@ final class BlockInbox {
     ProposalRef expected = tip;
     for (Proposal block : blocks.reversed()) {
       if (block.getRef().equals(expected)) {
-        isAnyNew |= add(block, false);
+        isAnyNew |= add(block, Source.PULL);
         expected = block.getParent();
       }
     }
@@ -77,14 +94,17 @@ final class BlockInbox {
    * Adds a block, and returns whether it was new. At the limit it starts over: anything can be
    * pulled again.
    */
-  boolean add(Proposal proposal, boolean isStored) {
+  boolean add(Proposal proposal, Source source) {
     if (chain.hasReached(proposal.getRef()) || entries.containsKey(proposal.getRef())) {
       return false;
     }
-    if (entries.size() >= MAX_BLOCKS) {
+    Entry entry = new Entry(proposal, source);
+    if (entries.size() >= MAX_BLOCKS || byteCount + entry.byteCount > MAX_BYTES) {
       entries.clear();
+      byteCount = 0;
     }
-    entries.put(proposal.getRef(), new Entry(proposal, isStored));
+    entries.put(proposal.getRef(), entry);
+    byteCount += entry.byteCount;
     return true;
   }
 
@@ -96,10 +116,31 @@ final class BlockInbox {
     long height = certificate.getCommitted().height();
     if (height > chain.getRoot().height()) {
       commits.putIfAbsent(height, certificate);
-      if (commits.size() > MAX_COMMITS) {
+      if (commits.size() > MAX_BLOCKS) {
         commits.remove(commits.lowerKey(commits.lastKey()));
       }
     }
+  }
+
+  /** Returns whether a verified certificate that commits {@code block} is at hand. */
+  boolean hasCommit(ProposalRef block) {
+    QuorumCertificate certificate = commits.get(block.height());
+    return certificate != null && certificate.commits(block);
+  }
+
+  /** Returns whether {@code blocks} lead from the root to {@code tip} without a gap. */
+  boolean connectsToRoot(List<Proposal> blocks, ProposalRef tip) {
+    ProposalRef expected = tip;
+    for (Proposal block : blocks.reversed()) {
+      if (!block.getRef().equals(expected)) {
+        return false;
+      }
+      expected = block.getParent();
+      if (expected.equals(chain.getRoot())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Nullable QuorumCertificate getLowestCommit() {
@@ -155,6 +196,7 @@ final class BlockInbox {
   /** Drops whatever is now held or has been passed by the root. */
   void removeReached() {
     entries.keySet().removeIf(chain::hasReached);
+    byteCount = entries.values().stream().mapToLong(entry -> entry.byteCount).sum();
     commits.headMap(chain.getRoot().height(), true).clear();
   }
 

@@ -147,8 +147,10 @@ final class BlockProcessor {
       String fault = tryValidate(entry);
       if (fault != null) {
         entry.stage = BlockInbox.Stage.INVALID;
-        int proposer = epoch.getValidators().getLeader(entry.proposal.getView());
-        context.listener().onMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
+        if (entry.source == BlockInbox.Source.LEADER) {
+          int proposer = epoch.getValidators().getLeader(entry.proposal.getView());
+          context.listener().onMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
+        }
       }
     }
   }
@@ -182,7 +184,7 @@ final class BlockProcessor {
         && (stateDigest == null || !rules.isCheckpointValid(parent, block, log, stateDigest))) {
       return "its checkpoint differs from the recomputed one";
     }
-    if (!entry.isStored) {
+    if (entry.source != BlockInbox.Source.STORE) {
       context.store().appendBlock(proposal);
     }
     chain.add(proposal, log);

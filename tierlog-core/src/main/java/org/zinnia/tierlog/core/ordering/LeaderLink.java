@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.ordering;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +40,9 @@ final class LeaderLink {
 
   /** The other members of this replica's group. */
   private final List<Integer> groupPeers;
+
+  /** Hubs that have passed on an invalid signature. It may be the leader's, so none is blamed. */
+  private final BitSet ignoredHubs = new BitSet();
 
   /** The replica that passed on the latest proposal, and so takes the answers. */
   private int upstream;
@@ -139,12 +143,19 @@ final class LeaderLink {
     }
   }
 
-  boolean isAuthentic(int sender, GroupBroadcast broadcast) {
-    return broadcast.hub() == context.getSelf()
-        ? sender == broadcast.leader()
-        : sender == broadcast.hub()
-            && broadcast.members().contains(context.getSelf())
-            && BroadcastSignatures.verifyBroadcast(epoch, broadcast);
+  /** Checks a broadcast's route and novelty, and only then its signature. */
+  boolean acceptBroadcast(int sender, GroupBroadcast broadcast) {
+    if (broadcast.hub() == context.getSelf()) {
+      return sender == broadcast.leader();
+    }
+    if (sender != broadcast.hub()
+        || ignoredHubs.get(sender)
+        || !broadcast.members().contains(context.getSelf())
+        || !engine.isNew(broadcast.leader(), broadcast.message())) {
+      return false;
+    }
+    ignoredHubs.set(sender, !BroadcastSignatures.verifyBroadcast(epoch, broadcast));
+    return !ignoredHubs.get(sender);
   }
 
   /**

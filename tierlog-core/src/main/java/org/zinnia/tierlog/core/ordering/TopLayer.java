@@ -144,7 +144,7 @@ public final class TopLayer extends TierHost {
 
   /** Puts back an uncommitted block that an earlier incarnation stored. */
   public void restoreBlock(Proposal proposal) {
-    inbox.add(proposal, true);
+    inbox.add(proposal, BlockInbox.Source.STORE);
   }
 
   /** Returns the known uncommitted blocks above {@code height} that lead to {@code tip}. */
@@ -176,7 +176,7 @@ public final class TopLayer extends TierHost {
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
       case PeerMessage.Status status -> getLink().onStatus(sender, status);
       case PeerMessage.BlockResponse response -> onBlocks(sender, response);
-      default -> throw new IllegalArgumentException("not a message of tier 2: " + message);
+      default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }
 
@@ -186,7 +186,7 @@ public final class TopLayer extends TierHost {
   }
 
   private void onBroadcast(int sender, GroupBroadcast broadcast) {
-    if (!getLink().isAuthentic(sender, broadcast)) {
+    if (!getLink().acceptBroadcast(sender, broadcast)) {
       return;
     }
     boolean isNew =
@@ -229,13 +229,19 @@ public final class TopLayer extends TierHost {
   private void onBlocks(int sender, PeerMessage.BlockResponse response) {
     QuorumCertificate certificate = response.certificate();
     ProposalRef tip = pullTarget;
-    if (certificate != null
-        && certificate.isCommit()
-        && certificate.getCommitted().height() > chain.getRoot().height()
-        && engine.verifyCertificate(sender, certificate)) {
-      inbox.addCommit(certificate);
-      tip = certificate.getCommitted();
-      follower.onCommittedBlocks(sender);
+    if (certificate != null && certificate.isCommit()) {
+      ProposalRef committed = certificate.getCommitted();
+      boolean isConnected = inbox.connectsToRoot(response.blocks(), committed);
+      // Any other old certificate would cost a pairing, and bring the log no further.
+      if ((isConnected || committed.height() > chain.getRoot().height() + getCommitLag())
+          && !inbox.hasCommit(committed)
+          && engine.verifyCertificate(sender, certificate)) {
+        inbox.addCommit(certificate);
+      }
+      if (isConnected && inbox.hasCommit(committed)) {
+        tip = committed;
+        follower.onCommittedBlocks(sender);
+      }
     }
     if (tip != null && inbox.addChain(response.blocks(), tip)) {
       puller.onProgress(sender);
@@ -298,7 +304,7 @@ public final class TopLayer extends TierHost {
   /** The leader validates its own block like any other. */
   @Override
   public void addOwnProposal(Proposal proposal) {
-    inbox.add(proposal, false);
+    inbox.add(proposal, BlockInbox.Source.LEADER);
   }
 
   /**

@@ -128,9 +128,11 @@ record HistoryReader(ReplicaStore store, Network network) {
   }
 
   private static long computeCost(List<Proposal> blocks) {
-    return blocks.stream()
-        .mapToLong(block -> RECORD_COST_BYTES + block.toBytes().getLength())
-        .sum();
+    return countBytes(blocks) + (long) blocks.size() * RECORD_COST_BYTES;
+  }
+
+  private static long countBytes(List<Proposal> blocks) {
+    return blocks.stream().mapToLong(block -> block.toBytes().getLength()).sum();
   }
 
   private long sendOrderedBatch(int peer, StoredBatch stored) {
@@ -185,14 +187,12 @@ record HistoryReader(ReplicaStore store, Network network) {
       if (block == null) {
         break;
       }
+      int start = blocks.size();
       blocks.add(block.proposal());
       blocks.addAll(block.descendants());
-      byteCount += block.proposal().toBytes().getLength();
-      boolean isFull =
-          blocks.size() > BlockResponse.MAX_BLOCKS
-              || (certificate != null
-                  && (blocks.size() > preferredCount || byteCount > MAX_ANSWER_BYTES));
-      if (isFull) {
+      byteCount += countBytes(blocks.subList(start, blocks.size()));
+      if (byteCount > MAX_ANSWER_BYTES
+          || blocks.size() > (certificate == null ? BlockResponse.MAX_BLOCKS : preferredCount)) {
         break;
       }
       if (block.certificate() != null) {

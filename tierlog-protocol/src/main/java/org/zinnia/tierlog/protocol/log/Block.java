@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.log;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -25,6 +26,12 @@ public record Block(
     @Nullable Bytes seedSignature,
     @Nullable LaneEvidence evidence)
     implements Payload {
+  /**
+   * Bounds a block before it is validated. The largest valid one has 100 KiB of lane tips, evidence
+   * and a governance record.
+   */
+  public static final int MAX_BYTES = 320 << 10;
+
   public Block {
     cut = List.copyOf(cut);
   }
@@ -35,11 +42,15 @@ public record Block(
   }
 
   public static Block decode(Decoder decoder) {
-    return new Block(
-        decoder.readList(Limits.MAX_COMMITTEES, LaneTip::decode),
-        Checkpoint.decode(decoder),
-        decoder.readOptional(in -> in.readFixedBytes(BlsScheme.SIGNATURE_BYTES)),
-        decoder.readOptional(LaneEvidence::decode));
+    int start = decoder.getOffset();
+    Block block =
+        new Block(
+            decoder.readList(Limits.MAX_COMMITTEES, LaneTip::decode),
+            Checkpoint.decode(decoder),
+            decoder.readOptional(in -> in.readFixedBytes(BlsScheme.SIGNATURE_BYTES)),
+            decoder.readOptional(LaneEvidence::decode));
+    Checks.checkRange("block size in bytes", decoder.getOffset() - start, 0, MAX_BYTES);
+    return block;
   }
 
   @Override
