@@ -1,17 +1,22 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.LoadFault;
+import org.zinnia.tierlog.lab.simulation.LoadResult;
 import org.zinnia.tierlog.lab.simulation.LoadScenario;
 import org.zinnia.tierlog.lab.simulation.LoadSimulation;
-import org.zinnia.tierlog.lab.simulation.Scenario;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import picocli.CommandLine.Command;
@@ -27,12 +32,16 @@ final class SimulateLoadCommand implements Callable<Integer> {
   private static final int MAX_MEGABYTES_PER_S = 10_000;
   private static final int MAX_SPREAD_PERCENT = 90;
   private static final int MAX_DURATION_S = 3600;
+  private static final int MAX_RUN_COUNT = 10_000;
+  private static final long RUN_HEAP_BYTES = 3L << 30;
 
   @Option(
       names = "--fault",
       paramLabel = "F",
-      description = "One of ${COMPLETION-CANDIDATES}. Default: each, in parallel.")
-  List<LoadScenario.Fault> faults = new ArrayList<>();
+      split = ",",
+      description =
+          "Faults such as pause:even, censor:packed or split. Default: all standard ones.")
+  List<String> faultNames = new ArrayList<>();
 
   @Option(names = "--members", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int memberCount = 300;
@@ -43,7 +52,7 @@ final class SimulateLoadCommand implements Callable<Integer> {
   @Option(
       names = "--network",
       paramLabel = "FILE",
-      description = "Network file, without its bandwidth. Default: three continental regions.")
+      description = "Network file. Default: networks/continental.json without its bandwidth.")
   @Nullable Path networkFile;
 
   @Option(
@@ -56,22 +65,53 @@ final class SimulateLoadCommand implements Callable<Integer> {
       names = "--capacity-mb-s",
       paramLabel = "C",
       description = "MB/s in plus out that saturate the mean machine. Default: ${DEFAULT-VALUE}.")
-  int capacityMegabytesPerS = 150;
+  int capacityMegabytesPerS = 480;
 
   @Option(
       names = "--spread-percent",
       paramLabel = "P",
       description = "How far machines differ from that capacity. Default: ${DEFAULT-VALUE}.")
-  int capacitySpreadPercent = 15;
+  int capacitySpreadPercent = 33;
+
+  @Option(
+      names = "--warm-up-s",
+      paramLabel = "T",
+      description = "Load before the fault. Default: ${DEFAULT-VALUE}.")
+  int warmUpS = 5;
 
   @Option(
       names = "--duration-s",
       paramLabel = "T",
-      description = "Measured time from the fault on. Default: ${DEFAULT-VALUE}.")
-  int durationS = 15;
+      description = "Duration of the fault. Default: ${DEFAULT-VALUE}.")
+  int durationS = 12;
+
+  @Option(
+      names = "--recovery-s",
+      paramLabel = "T",
+      description = "Measured time after the fault; 0 never undoes it. Default: ${DEFAULT-VALUE}.")
+  int recoveryS = 6;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "R",
+      description = "Seeds for each fault. Default: ${DEFAULT-VALUE}.")
+  int runCount = 1;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      description = "Concurrent runs. Default: as many as the cores and the heap allow.")
+  int threadCount =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / RUN_HEAP_BYTES,
+          1,
+          Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--details", description = "Also print each second, leader change and stage.")
+  boolean hasDetails;
 
   @Mixin Output output = new Output();
 
@@ -84,16 +124,33 @@ final class SimulateLoadCommand implements Callable<Integer> {
     Checks.checkRange("--spread-percent", capacitySpreadPercent, 1, MAX_SPREAD_PERCENT);
     Checks.checkRange("--duration-s", durationS, 1, MAX_DURATION_S);
     Checks.checkRange("--seed", seed, 0, Limits.MAX_COUNTER);
+    Checks.checkRange("--warm-up-s", warmUpS, 2, MAX_DURATION_S);
+    Checks.checkRange("--recovery-s", recoveryS, 0, MAX_DURATION_S);
+    Checks.checkRange("--runs", runCount, 1, MAX_RUN_COUNT);
+    Checks.checkRange("--threads", threadCount, 1, MAX_RUN_COUNT);
     NetworkProfile network =
-        networkFile == null ? Scenario.CONTINENTAL : NetworkProfile.readFile(networkFile);
-    List<LoadSimulation.Result> results =
-        (faults.isEmpty() ? List.of(LoadScenario.Fault.values()) : faults)
-            .parallelStream().map(fault -> runScenario(network, fault)).toList();
-    output.printResult(results, () -> formatTable(results));
+        networkFile == null ? LoadScenario.CONTINENTAL : NetworkProfile.readFile(networkFile);
+    List<LoadFault> faults =
+        faultNames.isEmpty()
+            ? LoadFault.listStandardFaults()
+            : faultNames.stream().map(LoadFault::parse).toList();
+    printText(LoadReport.HEADING);
+    List<CompletableFuture<LoadResult>> runs = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      for (long runSeed : LongStream.range(seed, seed + runCount).toArray()) {
+        for (LoadFault fault : faults) {
+          runs.add(
+              CompletableFuture.supplyAsync(() -> runScenario(network, fault, runSeed), executor));
+        }
+      }
+    }
+    output.printResult(
+        runs.stream().map(CompletableFuture::join).toList(),
+        () -> "Deposed counts honest leaders, of lanes + of tier 2. See docs/simulator.md.");
     return ExitCodes.SUCCESS;
   }
 
-  private LoadSimulation.Result runScenario(NetworkProfile network, LoadScenario.Fault fault) {
+  private LoadResult runScenario(NetworkProfile network, LoadFault fault, long runSeed) {
     LoadScenario scenario =
         new LoadScenario(
             memberCount,
@@ -103,59 +160,27 @@ final class SimulateLoadCommand implements Callable<Integer> {
             capacityMegabytesPerS,
             capacitySpreadPercent,
             fault,
-            durationS);
-    return new LoadSimulation(scenario, seed).runLoad();
-  }
-
-  private static String formatTable(List<LoadSimulation.Result> results) {
-    Table table =
-        new Table(
-            "fault",
-            "p50 ms",
-            "p99 ms",
-            "fair p99 ms",
-            "saved MB/s",
-            "over 2 s",
-            "unsaved",
-            "duplicate",
-            "pulled",
-            "upload MB/s",
-            "CPU %",
-            "stages ms",
-            "p99 s by second");
-    for (LoadSimulation.Result result : results) {
-      table.addRow(
-          result.fault(),
-          result.p50Ms(),
-          result.p99Ms(),
-          result.fairP99Ms(),
-          formatDecimal(
-              result.savedMegabytesBySecond().stream()
-                  .collect(Collectors.averagingDouble(Double::doubleValue))),
-          formatDecimal(result.latePercent()) + "%",
-          formatDecimal(result.unsavedPercent()) + "%",
-          formatDecimal(result.duplicatePercent()) + "%",
-          formatDecimal(result.pulledPercent()) + "%",
-          formatSpread(result.uploadMegabytesPerS()),
-          formatSpread(result.cpuPercent()),
-          result.stages().values().stream()
-              .map(stage -> Long.toString(stage.meanMs()))
-              .collect(Collectors.joining("+")),
-          result.p99BySecondMs().stream()
-              .map(latencyMs -> formatDecimal(latencyMs / 1000.0))
-              .collect(Collectors.joining(" ")));
+            warmUpS,
+            durationS,
+            recoveryS);
+    try {
+      LoadResult result = new LoadSimulation(scenario, runSeed).runLoad();
+      printText(
+          LoadReport.formatSummary(result)
+              + (hasDetails ? "\n" + LoadReport.formatDetails(result, network) : ""));
+      return result;
+    } catch (RuntimeException e) {
+      StringWriter trace = new StringWriter();
+      e.printStackTrace(new PrintWriter(trace));
+      output.printProgress("%s fails with seed %d: %s".formatted(fault, runSeed, trace));
+      throw e;
     }
-    return table.formatText()
-        + "Upload and CPU are min/p50/p90/max of the honest replicas.\n"
-        + "Stages are the mean times to the bundle, batch, lane commit, block, commit and receipt.";
   }
 
-  private static String formatSpread(LoadSimulation.Spread spread) {
-    return String.format(
-        Locale.ROOT, "%.0f/%.0f/%.0f/%.0f", spread.min(), spread.p50(), spread.p90(), spread.max());
-  }
-
-  private static String formatDecimal(double value) {
-    return String.format(Locale.ROOT, "%.1f", value);
+  private synchronized void printText(String text) {
+    if (!output.isJson) {
+      output.getOut().println(text);
+      output.getOut().flush();
+    }
   }
 }

@@ -63,8 +63,10 @@ public sealed interface FaultSelector {
     TOP_LAYER_LEADER("leader:top_layer"),
     BUSIEST_LANE_LEADER("leader:one_committee"),
     EVERY_LANE_LEADER("leader:every_committee"),
+    EVERY_LEADER("leader:all"),
     BUSIEST_COMMITTEE("committee:busiest"),
     EVEN_THIRD("third:even"),
+    BUSIEST_THIRD("third:busiest"),
     PACKED_THIRD("third:packed");
 
     private final String text;

@@ -14,6 +14,9 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /** Turns selectors into members, for one run. A {@code third:} selector is resolved only once. */
 public final class SelectorResolver {
+  /** The load generators rank members by id, so this one offers the most. */
+  public static final int BUSIEST_MEMBER = 0;
+
   /** Hosts sample the lanes' loads at slightly different times, and so compare them coarsely. */
   private static final int COARSE_LOAD_LEVELS = 5;
 
@@ -34,10 +37,9 @@ public final class SelectorResolver {
     this.source = source;
   }
 
-  /** Resolves {@code third:packed} or {@code third:even} for a cluster outside a lab. */
-  public static List<Integer> resolveThird(ClusterRoles roles, int memberCount, boolean isPacked) {
-    return new SelectorResolver(memberCount, false, () -> roles)
-        .selectMembers(isPacked ? Role.PACKED_THIRD : Role.EVEN_THIRD, roles);
+  /** Resolves {@code role} for a cluster outside a lab. */
+  public static List<Integer> resolveRole(Role role, ClusterRoles roles, int memberCount) {
+    return new SelectorResolver(memberCount, false, () -> roles).selectMembers(role, roles);
   }
 
   /** Returns the members in ascending order. */
@@ -45,16 +47,16 @@ public final class SelectorResolver {
     return switch (selector) {
       case FaultSelector.Members listed -> listed.members();
       case Role role ->
-          resolvedThirds.containsKey(role) ? resolvedThirds.get(role) : resolveRole(role);
+          resolvedThirds.containsKey(role) ? resolvedThirds.get(role) : resolveCurrentRole(role);
     };
   }
 
-  private List<Integer> resolveRole(Role role) throws IOException {
+  private List<Integer> resolveCurrentRole(Role role) throws IOException {
     if (role == Role.ALL) {
       return IntStream.range(0, memberCount).boxed().toList();
     }
     List<Integer> members = selectMembers(role, source.readRoles());
-    if (role == Role.EVEN_THIRD || role == Role.PACKED_THIRD) {
+    if (role == Role.EVEN_THIRD || role == Role.BUSIEST_THIRD || role == Role.PACKED_THIRD) {
       resolvedThirds.put(role, members);
     }
     return members;
@@ -77,22 +79,29 @@ public final class SelectorResolver {
           lanes.stream()
               .map(roles.laneLeaders()::get)
               .filter(leader -> leader != roles.topLayerLeader());
-      case BUSIEST_COMMITTEE -> listLeadersFirst(roles, lanes.getFirst());
-      case EVEN_THIRD ->
+      case EVERY_LEADER ->
+          Stream.concat(
+                  Stream.of(roles.topLayerLeader()), lanes.stream().map(roles.laneLeaders()::get))
+              .distinct();
+      case BUSIEST_COMMITTEE -> listLeadersFirst(role, roles, lanes.getFirst());
+      case EVEN_THIRD, BUSIEST_THIRD ->
           lanes.stream()
               .flatMap(
                   lane ->
-                      listLeadersFirst(roles, lane)
+                      listLeadersFirst(role, roles, lane)
                           .limit(Quorums.getFaultTolerance(roles.committees().get(lane).size())));
-      case PACKED_THIRD -> lanes.stream().flatMap(lane -> listLeadersFirst(roles, lane));
+      case PACKED_THIRD -> lanes.stream().flatMap(lane -> listLeadersFirst(role, roles, lane));
       case ALL -> throw new AssertionError("all is resolved without roles");
     };
   }
 
-  private static Stream<Integer> listLeadersFirst(ClusterRoles roles, int lane) {
+  private static Stream<Integer> listLeadersFirst(Role role, ClusterRoles roles, int lane) {
     List<Integer> committee = roles.committees().get(lane);
-    return Stream.concat(
-            Stream.of(roles.topLayerLeader(), roles.laneLeaders().get(lane)), committee.stream())
+    return Stream.of(
+            List.of(roles.topLayerLeader(), roles.laneLeaders().get(lane)),
+            role == Role.BUSIEST_THIRD ? List.of(BUSIEST_MEMBER) : List.<Integer>of(),
+            committee)
+        .flatMap(List::stream)
         .filter(committee::contains)
         .distinct();
   }

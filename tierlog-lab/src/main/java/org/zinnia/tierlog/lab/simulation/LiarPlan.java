@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.lab.cluster.ClusterRoles;
+import org.zinnia.tierlog.lab.fault.FaultSelector;
 import org.zinnia.tierlog.lab.fault.SelectorResolver;
 import org.zinnia.tierlog.lab.liar.Lie;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -67,13 +68,22 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
           .sorted()
           .toList();
     }
-    ClusterRoles roles =
-        new ClusterRoles(
-            0,
-            epoch.getValidators().getLeader(View.FIRST),
-            committees.stream().map(committee -> committee.getLeader(View.FIRST)).toList(),
-            committees.stream().map(ValidatorSet::getMembers).toList(),
-            random.longs(committees.size(), 0, Integer.MAX_VALUE).boxed().toList());
-    return SelectorResolver.resolveThird(roles, memberCount, placement == Placement.PACKED);
+    return SelectorResolver.resolveRole(
+        placement == Placement.PACKED
+            ? FaultSelector.Role.PACKED_THIRD
+            : FaultSelector.Role.EVEN_THIRD,
+        createRoles(epoch, random),
+        memberCount);
+  }
+
+  /** Returns the roles in the first views. {@code random} decides the loads of the lanes. */
+  static ClusterRoles createRoles(Epoch epoch, RandomGenerator random) {
+    List<ValidatorSet> committees = epoch.getCommittees();
+    return new ClusterRoles(
+        0,
+        epoch.getValidators().getLeader(View.FIRST),
+        committees.stream().map(committee -> committee.getLeader(View.FIRST)).toList(),
+        committees.stream().map(ValidatorSet::getMembers).toList(),
+        random.longs(committees.size(), 0, Integer.MAX_VALUE).boxed().toList());
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import java.util.List;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 
 /**
@@ -8,7 +9,10 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
  * @param loadMegabytesPerS the offered rate of instruction bytes, of all members together
  * @param capacityMegabytesPerS what the mean machine can send and receive together
  * @param capacitySpreadPercent how far a machine's capacity differs from the mean at most
- * @param durationS for how long the run is measured, from the fault on
+ * @param warmUpS the load before the fault. Its rate rises during the first half.
+ * @param faultS the duration of a fault other than a split or a power cut, which have their own
+ * @param recoveryS for how long the run is measured after the fault is undone. With 0 it is not
+ *     undone.
  */
 public record LoadScenario(
     int memberCount,
@@ -17,25 +21,37 @@ public record LoadScenario(
     double loadMegabytesPerS,
     double capacityMegabytesPerS,
     int capacitySpreadPercent,
-    Fault fault,
-    int durationS) {
-  public enum Fault {
-    NONE,
-    /** Tier 2's leader is killed. */
-    KILL_TOP_LEADER,
-    /** The leader of every lane is killed. */
-    KILL_LANE_LEADERS,
-    /** As many members of each committee as it tolerates are killed, leaders first. */
-    KILL_THIRD,
-    /** The same members stop, but their connections stay open. */
-    SILENCE_THIRD,
-    /** The same members withhold data. */
-    WITHHOLD_THIRD,
-    /** The members of whole committees equivocate, so that their lanes are suspended. */
-    EQUIVOCATE_PACKED,
-    /** The epoch ends, so that all committees are reshuffled. */
-    END_EPOCH,
-    /** {@link #KILL_THIRD} and an even split of 10 s, from whose end the run is measured. */
-    HEAL_SPLIT
+    LoadFault fault,
+    int warmUpS,
+    int faultS,
+    int recoveryS) {
+  /** networks/continental.json without its bandwidth, which exceeds what a replica uses. */
+  public static final NetworkProfile CONTINENTAL =
+      new NetworkProfile(
+          List.of("east", "central", "west", "overseas"),
+          List.of("east", "central", "west", "east", "central", "west", "east", "overseas"),
+          List.of(
+              List.of(2.0, 26.0, 66.0, 80.0),
+              List.of(26.0, 2.0, 46.0, 102.0),
+              List.of(66.0, 46.0, 2.0, 140.0),
+              List.of(80.0, 102.0, 140.0, 2.0)),
+          10,
+          0.01,
+          null);
+
+  /** A cluster sustains a log of about this fraction of its mean machine's capacity. */
+  private static final double SUSTAINABLE_FRACTION = 0.27;
+
+  public LoadScenario {
+    faultS = fault.action().getOutageS() > 0 ? fault.action().getOutageS() : faultS;
+  }
+
+  /** Returns the offered rate while the fault lasts. */
+  double getFaultLoadMegabytesPerS() {
+    return switch (fault.action()) {
+      case OVERLOAD_2X -> 2 * SUSTAINABLE_FRACTION * capacityMegabytesPerS;
+      case OVERLOAD_5X -> 5 * SUSTAINABLE_FRACTION * capacityMegabytesPerS;
+      default -> loadMegabytesPerS;
+    };
   }
 }

@@ -1,45 +1,37 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.bench.ZipfDistribution;
-import org.zinnia.tierlog.lab.liar.Lie;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
-import org.zinnia.tierlog.lab.simulation.cluster.Observer;
-import org.zinnia.tierlog.lab.simulation.cluster.Processor;
 import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.lab.simulation.cluster.Usage;
 import org.zinnia.tierlog.lab.simulation.invariant.LogsAgree;
 import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 
-/** Runs a {@link LoadScenario}, and measures latency and the traffic of each honest replica. */
+/** Runs a {@link LoadScenario}: the load, the fault and its end. */
 public final class LoadSimulation {
   private static final int START_MS = 2000;
 
-  /** The rate rises during the first half of this time. */
-  private static final int WARM_UP_MS = 7000;
+  /** The measurement starts this long before the fault. */
+  private static final int LEAD_S = 1;
 
   /** The load goes on after the measurement until all of that is saved, for this long at most. */
-  private static final int MAX_DRAIN_MS = 5000;
+  private static final int MAX_DRAIN_MS = 10_000;
 
-  private static final int SPLIT_MS = 10_000;
   private static final int LATENCY_BOUND_MS = 2000;
   private static final double ZIPF_EXPONENT = 1.2;
-
   private static final int MEAN_PAUSE_GAP_MS = 5000;
   private static final int MAX_PAUSE_MS = 100;
 
@@ -47,196 +39,146 @@ public final class LoadSimulation {
   private static final int LONG_PAUSE_PERIOD = 50;
 
   private static final int MAX_LONG_PAUSE_MS = 700;
-  private static final int MAX_DETECTION_MS = 100;
+  private static final int SLOW_SYNC_MS = 250;
+  private static final double THROTTLED_FRACTION = 0.1;
 
   private final LoadScenario scenario;
   private final long seed;
+  private final long faultStartMs;
+  private final long faultEndMs;
+  private final List<Integer> faultyMembers;
   private final SimulatedLiars liars;
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final StageTimer stageTimer;
+  private final LeaderChangeLog leaderChanges;
+  private final TrafficMeter trafficMeter;
+  private final LatencyRecorder latencies;
 
   /** Apart from the cluster's, so that load and pauses do not depend on the protocol. */
   private final RandomGenerator random;
 
   private final ZipfDistribution memberRanks;
   private final List<LoadClient> clients = new ArrayList<>();
-  private final Map<Machine, Long> storedBytes = new HashMap<>();
-
-  /** By the second of the measurement in which the instruction was created. */
-  private final List<Histogram> latenciesMs;
-
-  /** By member: the measured instructions that are unsaved, by creation time. */
-  private final List<Map<Long, Integer>> unsavedCounts = new ArrayList<>();
-
-  private final List<Histogram> memberLatenciesMs = new ArrayList<>();
-
-  /** By the second of the measurement in which the instructions were saved. */
-  private final long[] savedCounts;
-
   private double instructionCredit;
 
-  /**
-   * The least, the median, the 90th percentile and the greatest, of the running honest replicas.
-   */
-  public record Spread(double min, double p50, double p90, double max) {}
-
-  /**
-   * What one run measured.
-   *
-   * @param p99BySecondMs of the instructions created in each second after the fault
-   * @param savedMegabytesBySecond in each second after the fault
-   * @param fairP99Ms of the members that offer at most an equal share of what is saved
-   * @param latePercent of the instructions, that took more than 2 s
-   * @param unsavedPercent of the instructions; each has its age at the end as its latency
-   * @param duplicatePercent the batch bytes that were received and not stored, of those stored
-   * @param pulledPercent the batch bytes that were pulled, of those stored
-   */
-  public record Result(
-      LoadScenario.Fault fault,
-      long seed,
-      long p50Ms,
-      long p99Ms,
-      List<Long> p99BySecondMs,
-      List<Double> savedMegabytesBySecond,
-      long fairP99Ms,
-      double latePercent,
-      double unsavedPercent,
-      double duplicatePercent,
-      double pulledPercent,
-      Spread uploadMegabytesPerS,
-      Spread cpuPercent,
-      Map<StageTimer.Stage, StageTimer.Latency> stages) {}
-
   public LoadSimulation(LoadScenario scenario, long seed) {
+    LoadFault fault = scenario.fault();
+    this.scenario = scenario;
+    this.seed = seed;
+    this.faultStartMs = START_MS + 1000L * scenario.warmUpS();
+    this.faultEndMs = faultStartMs + 1000L * scenario.faultS();
     ClusterSpec spec =
         ClusterSpec.create(scenario.memberCount(), scenario.committeeCount(), scenario.network())
             .withLeaderRegion();
-    if (scenario.fault() == LoadScenario.Fault.END_EPOCH) {
-      spec = spec.withEpochDurationMs(Machine.START_UNIX_TIME_MS + START_MS + WARM_UP_MS);
+    if (fault.action() == LoadFault.Action.END_EPOCH) {
+      spec = spec.withEpochDurationMs(Machine.START_UNIX_TIME_MS + faultStartMs);
     }
-    this.scenario = scenario;
-    this.seed = seed;
-    this.liars = new SimulatedLiars(createLiarPlan(scenario.fault()), spec, seed);
+    Epoch epoch = Epoch.createFirst(SimulatedKeys.createGenesis(spec, seed), SimulatedKeys.CRYPTO);
+    this.faultyMembers = fault.selectMembers(epoch, new SplittableRandom(~seed));
+    this.liars =
+        fault.lie() == null
+            ? new SimulatedLiars(List.of(), List.of(), spec)
+            : new SimulatedLiars(List.of(fault.lie()), faultyMembers, spec);
     this.cluster = new Cluster(liars.getSpec(), seed);
     this.scheduler = cluster.getScheduler();
     this.stageTimer = new StageTimer(scheduler);
+    this.leaderChanges = new LeaderChangeLog(cluster);
+    this.trafficMeter = new TrafficMeter(cluster, faultyMembers);
+    this.latencies =
+        new LatencyRecorder(
+            scenario.memberCount(),
+            faultStartMs - 1000L * LEAD_S,
+            LEAD_S + scenario.faultS() + scenario.recoveryS(),
+            fault.action().getOutageS() > 0 ? faultEndMs : 0);
     this.random = new SplittableRandom(-seed);
     this.memberRanks = new ZipfDistribution(scenario.memberCount(), ZIPF_EXPONENT);
-    this.latenciesMs =
-        IntStream.range(0, scenario.durationS()).mapToObj(_ -> new Histogram(3)).toList();
-    this.savedCounts = new long[scenario.durationS()];
     double spread = scenario.capacitySpreadPercent() / 100.0;
     cluster.limitProcessors(
         () -> scenario.capacityMegabytesPerS() * random.nextDouble(1 - spread, 1 + spread));
-    cluster.addObserver(stageTimer);
-    cluster.addObserver(new LogsAgree());
-    cluster.addObserver(new NoFalseAccusation());
-    cluster.addObserver(
-        new Observer() {
-          @Override
-          public void onProposalAppended(Machine machine, Proposal proposal) {
-            if (!proposal.getEngine().isTopLayer()
-                && cluster.getValidators(proposal.getEngine()).getLeader(proposal.getView())
-                    != machine.getMember()) {
-              storedBytes.merge(machine, (long) proposal.getBatch().byteCount(), Long::sum);
-            }
-          }
-        });
-  }
-
-  private static LiarPlan createLiarPlan(LoadScenario.Fault fault) {
-    return switch (fault) {
-      case WITHHOLD_THIRD -> new LiarPlan(List.of(Lie.WITHHOLD_DATA), LiarPlan.Placement.EVEN);
-      case EQUIVOCATE_PACKED -> new LiarPlan(List.of(Lie.EQUIVOCATE), LiarPlan.Placement.PACKED);
-      default -> LiarPlan.NONE;
-    };
+    List.of(stageTimer, leaderChanges, trafficMeter, new LogsAgree(), new NoFalseAccusation())
+        .forEach(cluster::addObserver);
   }
 
   public Cluster getCluster() {
     return cluster;
   }
 
-  public Result runLoad() {
+  public LoadResult runLoad() {
     cluster.getMachines().forEach(Machine::startProcess);
     scheduler.runFor(START_MS);
     for (Machine machine : cluster.getMachines()) {
-      int member = machine.getMember();
-      clients.add(cluster.addLoadClient(member, this::onSaved));
-      unsavedCounts.add(new HashMap<>());
-      memberLatenciesMs.add(new Histogram(3));
+      clients.add(cluster.addLoadClient(machine.getMember(), this::onSaved));
       schedulePause(machine);
     }
     createInstructions();
-    scheduler.runFor(WARM_UP_MS);
-
-    applyFault();
-    List<Machine> measured =
-        cluster.getHonestMachines().stream().filter(each -> each.getStatus() != null).toList();
-    List<Processor.Usage> before =
-        measured.stream().map(machine -> machine.getProcessor().getUsage()).toList();
-    storedBytes.clear();
-    scheduler.runFor(1000L * scenario.durationS());
-    List<Processor.Usage> usages =
-        IntStream.range(0, measured.size())
-            .mapToObj(i -> measured.get(i).getProcessor().getUsage().subtract(before.get(i)))
-            .toList();
-    long storedByteCount = measured.stream().mapToLong(m -> storedBytes.getOrDefault(m, 0L)).sum();
-    scheduler.runUntil(() -> unsavedCounts.stream().allMatch(Map::isEmpty), MAX_DRAIN_MS);
-    return createResult(usages, Math.max(1, storedByteCount));
+    scheduler.scheduleAt(faultStartMs, () -> setFault(true));
+    if (scenario.recoveryS() > 0) {
+      scheduler.scheduleAt(faultEndMs, () -> setFault(false));
+    }
+    scheduler.runFor(1000L * (scenario.warmUpS() - LEAD_S));
+    trafficMeter.takeSample();
+    List<LoadResult.Traffic> traffic = new ArrayList<>();
+    for (int second = -LEAD_S; second < scenario.faultS() + scenario.recoveryS(); second++) {
+      scheduler.runFor(1000);
+      traffic.add(trafficMeter.takeSample());
+    }
+    // The backlog of an overload takes many times its duration to drain.
+    boolean isOverloaded = scenario.getFaultLoadMegabytesPerS() > scenario.loadMegabytesPerS();
+    scheduler.runUntil(latencies::isAllSaved, isOverloaded ? 2 * LATENCY_BOUND_MS : MAX_DRAIN_MS);
+    return createResult(traffic);
   }
 
-  private void applyFault() {
-    ReplicaStatus status = Objects.requireNonNull(cluster.getMachines().getFirst().getStatus());
-    List<Integer> victims =
-        switch (scenario.fault()) {
-          case KILL_TOP_LEADER -> List.of(status.topLayerLeader());
-          case KILL_LANE_LEADERS -> status.laneLeaders();
-          case KILL_THIRD, SILENCE_THIRD, HEAL_SPLIT ->
-              LiarPlan.placeMembers(LiarPlan.Placement.EVEN, cluster.getLatestEpoch(), random);
-          case NONE, WITHHOLD_THIRD, EQUIVOCATE_PACKED, END_EPOCH -> List.of();
-        };
-    liars.setLying(true);
-    cluster.reportMilestone(scenario.fault() + " " + victims);
-    for (int victim : victims) {
-      cluster.getMachines().get(victim).killProcess();
-      if (scenario.fault() != LoadScenario.Fault.SILENCE_THIRD) {
-        for (Machine peer : cluster.getMachines()) {
-          scheduler.scheduleAfter(
-              random.nextInt(MAX_DETECTION_MS / 2, MAX_DETECTION_MS),
-              () -> peer.reportConnectionLost(victim));
+  private void setFault(boolean isActive) {
+    cluster.reportMilestone(
+        (isActive ? "start " : "end ") + scenario.fault() + " " + faultyMembers);
+    List<Machine> machines = cluster.getMachines();
+    List<Machine> targets = faultyMembers.stream().map(machines::get).toList();
+    switch (scenario.fault().action()) {
+      case NONE, END_EPOCH, OVERLOAD_2X, OVERLOAD_5X -> {}
+      case CRASH -> targets.forEach(isActive ? Machine::killProcess : Machine::startProcess);
+      case CUT_POWER -> machines.forEach(isActive ? Machine::cutPower : Machine::startProcess);
+      case PAUSE -> targets.forEach(isActive ? Machine::beginPause : Machine::endPause);
+      case SLOW_DISK ->
+          targets.forEach(machine -> machine.setMinSyncMs(isActive ? SLOW_SYNC_MS : 0));
+      case THROTTLE_UPLOAD ->
+          targets.forEach(isActive ? this::throttleUpload : cluster.getNetwork()::restoreUpload);
+      case LIE -> liars.setLying(isActive);
+      case SPLIT -> {
+        if (isActive) {
+          targets.forEach(Machine::killProcess);
+          List<Machine> first = machines.subList(0, machines.size() / 2);
+          List<Machine> second = machines.subList(first.size(), machines.size());
+          scheduler.scheduleAt(faultEndMs, cluster.getNetwork().blockLinks(first, second));
+          scheduler.scheduleAt(faultEndMs, cluster.getNetwork().blockLinks(second, first));
         }
       }
     }
-    if (scenario.fault() == LoadScenario.Fault.HEAL_SPLIT) {
-      runSplit();
-    }
   }
 
-  private void runSplit() {
-    List<Machine> machines = cluster.getMachines();
-    List<Machine> first = machines.subList(0, machines.size() / 2);
-    List<Machine> second = machines.subList(first.size(), machines.size());
-    List<Runnable> healActions =
-        List.of(
-            cluster.getNetwork().blockLinks(first, second),
-            cluster.getNetwork().blockLinks(second, first));
-    scheduler.runFor(SPLIT_MS);
-    healActions.forEach(Runnable::run);
+  private void throttleUpload(Machine machine) {
+    // The ramp makes the warm-up equivalent to three quarters of its duration at the full rate.
+    double bytesPerS =
+        machine.getProcessor().getUsage().getCount(Usage.Counter.SENT_BYTES)
+            / (0.75 * scenario.warmUpS());
+    cluster.getNetwork().limitUpload(machine, THROTTLED_FRACTION * bytesPerS * Byte.SIZE / 1e6);
   }
 
   /** Creates the instructions of one millisecond. */
   private void createInstructions() {
     long nowMs = scheduler.getNowMs();
-    double rateFraction = Math.min(1, 2.0 * (nowMs - START_MS) / WARM_UP_MS);
-    instructionCredit +=
-        rateFraction * scenario.loadMegabytesPerS() * 1000 / LoadClient.INSTRUCTION_BYTES;
+    boolean isFaultActive =
+        nowMs >= faultStartMs && (nowMs < faultEndMs || scenario.recoveryS() == 0);
+    double megabytesPerS =
+        isFaultActive
+            ? scenario.getFaultLoadMegabytesPerS()
+            : scenario.loadMegabytesPerS()
+                * Math.min(1, 2.0 * (nowMs - START_MS) / (faultStartMs - START_MS));
+    instructionCredit += megabytesPerS * 1000 / LoadClient.INSTRUCTION_BYTES;
     for (; instructionCredit >= 1; instructionCredit--) {
       int member = memberRanks.drawRank(random);
       clients.get(member).createInstruction();
-      if (isMeasured(nowMs)) {
-        unsavedCounts.get(member).merge(nowMs, 1, Integer::sum);
-      }
+      latencies.onCreated(member, nowMs);
     }
     scheduler.scheduleAfter(1, this::createInstructions);
   }
@@ -245,89 +187,82 @@ public final class LoadSimulation {
     long gapMs = (long) (MEAN_PAUSE_GAP_MS * random.nextExponential());
     int pauseMs =
         random.nextInt(random.nextInt(LONG_PAUSE_PERIOD) == 0 ? MAX_LONG_PAUSE_MS : MAX_PAUSE_MS);
-    scheduler.scheduleAfter(gapMs, () -> machine.setPaused(true));
+    scheduler.scheduleAfter(gapMs, machine::beginPause);
     scheduler.scheduleAfter(
         gapMs + pauseMs,
         () -> {
-          machine.setPaused(false);
+          machine.endPause();
           schedulePause(machine);
         });
   }
 
   private void onSaved(BundleHeader bundle, long creationMs, long sealedMs) {
-    int member = bundle.stream().member();
-    if (isMeasured(scheduler.getNowMs())) {
-      savedCounts[(int) getSecond(scheduler.getNowMs())]++;
-    }
-    if (isMeasured(creationMs)) {
-      unsavedCounts
-          .get(member)
-          .computeIfPresent(creationMs, (_, count) -> count == 1 ? null : count - 1);
-      recordLatency(member, creationMs, 1);
+    latencies.onSaved(bundle.stream().member(), creationMs, scheduler.getNowMs());
+    if (latencies.isMeasured(creationMs)) {
       stageTimer.recordInstruction(bundle, creationMs, sealedMs);
     }
   }
 
-  private void recordLatency(int member, long creationMs, int count) {
-    memberLatenciesMs.get(member).recordValueWithCount(scheduler.getNowMs() - creationMs, count);
-    latenciesMs
-        .get((int) getSecond(creationMs))
-        .recordValueWithCount(scheduler.getNowMs() - creationMs, count);
-  }
-
-  private boolean isMeasured(long creationMs) {
-    return getSecond(creationMs) >= 0 && getSecond(creationMs) < scenario.durationS();
-  }
-
-  private long getSecond(long timeMs) {
-    int outageMs = scenario.fault() == LoadScenario.Fault.HEAL_SPLIT ? SPLIT_MS : 0;
-    return Math.floorDiv(timeMs - START_MS - WARM_UP_MS - outageMs, 1000);
-  }
-
-  private long computeFairP99Ms() {
-    long shareCount = Arrays.stream(savedCounts).sum() / scenario.memberCount();
-    Histogram fair = new Histogram(3);
-    memberLatenciesMs.stream()
-        .filter(latencies -> latencies.getTotalCount() <= shareCount)
-        .forEach(fair::add);
-    return fair.getValueAtPercentile(99);
-  }
-
-  private Result createResult(List<Processor.Usage> usages, long storedByteCount) {
-    long unsavedCount = 0;
-    for (int member = 0; member < unsavedCounts.size(); member++) {
-      for (Map.Entry<Long, Integer> unsaved : unsavedCounts.get(member).entrySet()) {
-        recordLatency(member, unsaved.getKey(), unsaved.getValue());
-        unsavedCount += unsaved.getValue();
-      }
-    }
-    Histogram total = new Histogram(3);
-    latenciesMs.forEach(total::add);
-    long receivedBytes = usages.stream().mapToLong(Processor.Usage::receivedBatchBytes).sum();
-    return new Result(
+  private LoadResult createResult(List<LoadResult.Traffic> traffic) {
+    long unsavedCount = latencies.recordUnsaved(scheduler.getNowMs());
+    List<LoadResult.Second> seconds =
+        IntStream.range(0, traffic.size())
+            .mapToObj(
+                index ->
+                    new LoadResult.Second(
+                        index - LEAD_S, latencies.summarizeSecond(index), traffic.get(index)))
+            .toList();
+    List<LoadResult.LeaderChange> changes = leaderChanges.listChanges(faultStartMs);
+    Usage usage =
+        Usage.compute(
+            counter ->
+                traffic.stream()
+                    .skip(LEAD_S)
+                    .mapToLong(second -> second.mean().getCount(counter))
+                    .sum());
+    long storedBytes = Math.max(1, usage.getCount(Usage.Counter.STORED_BYTES));
+    return new LoadResult(
         scenario.fault(),
         seed,
-        total.getValueAtPercentile(50),
-        total.getValueAtPercentile(99),
-        latenciesMs.stream().map(second -> second.getValueAtPercentile(99)).toList(),
-        Arrays.stream(savedCounts)
-            .mapToObj(count -> count * LoadClient.INSTRUCTION_BYTES / 1e6)
-            .toList(),
-        computeFairP99Ms(),
-        100 - total.getPercentileAtOrBelowValue(LATENCY_BOUND_MS),
-        100.0 * unsavedCount / total.getTotalCount(),
-        100.0 * Math.max(0, receivedBytes - storedByteCount) / storedByteCount,
-        100.0 * usages.stream().mapToLong(Processor.Usage::pulledBytes).sum() / storedByteCount,
-        computeSpread(usages, usage -> usage.sentBytes() / 1e6 / scenario.durationS()),
-        computeSpread(usages, usage -> usage.busyMs() / 10.0 / scenario.durationS()),
+        latencies.computeP50Ms(),
+        seconds.stream().mapToLong(second -> second.latencies().p99Ms()).max().orElseThrow(),
+        seconds.stream().mapToLong(second -> second.latencies().smallP99Ms()).max().orElseThrow(),
+        latencies.computeFairP99Ms(),
+        findRecoveredS(seconds),
+        unsavedCount,
+        countDeposedHonestLeaders(changes, false),
+        countDeposedHonestLeaders(changes, true),
+        seconds.subList(LEAD_S + scenario.faultS() / 2, LEAD_S + scenario.faultS()).stream()
+            .collect(Collectors.averagingDouble(second -> second.latencies().savedMegabytes())),
+        100.0
+            * Math.max(0, usage.getCount(Usage.Counter.RECEIVED_BYTES) - storedBytes)
+            / storedBytes,
+        100.0 * usage.getCount(Usage.Counter.PULLED_BYTES) / storedBytes,
+        faultyMembers,
+        seconds,
+        changes,
         stageTimer.computeLatencies());
   }
 
-  private static Spread computeSpread(
-      List<Processor.Usage> usages, ToDoubleFunction<Processor.Usage> function) {
-    double[] values = usages.stream().mapToDouble(function).toArray();
-    Arrays.sort(values);
-    int count = values.length;
-    return new Spread(values[0], values[count / 2], values[count * 9 / 10], values[count - 1]);
+  private @Nullable Integer findRecoveredS(List<LoadResult.Second> seconds) {
+    int lastLateSecond =
+        seconds.stream()
+            .filter(second -> second.latencies().p99Ms() > LATENCY_BOUND_MS)
+            .mapToInt(LoadResult.Second::number)
+            .max()
+            .orElse(-1);
+    return lastLateSecond == seconds.getLast().number()
+        ? null
+        : Math.max(0, lastLateSecond + 1 - scenario.fault().action().getOutageS());
+  }
+
+  private long countDeposedHonestLeaders(
+      List<LoadResult.LeaderChange> changes, boolean isTopLayer) {
+    return changes.stream()
+        .filter(
+            change ->
+                change.engine().isTopLayer() == isTopLayer
+                    && !faultyMembers.contains(change.previousLeader()))
+        .count();
   }
 }

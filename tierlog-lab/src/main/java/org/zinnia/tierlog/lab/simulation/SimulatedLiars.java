@@ -21,7 +21,7 @@ import org.zinnia.tierlog.storage.MemoryDisk;
 
 /** The liars of one simulated cluster, and a count of what they have done. */
 final class SimulatedLiars implements LiarEnvironment {
-  private final LiarPlan plan;
+  private final List<Lie> lies;
   private final List<Integer> members;
   private final List<Liar> liars = new ArrayList<>();
   private final Map<Deviation, Long> deviationCounts = new EnumMap<>(Deviation.class);
@@ -29,10 +29,17 @@ final class SimulatedLiars implements LiarEnvironment {
 
   /** Chooses the liars among the members of {@code honestSpec}. They are honest until told. */
   SimulatedLiars(LiarPlan plan, ClusterSpec honestSpec, long seed) {
-    Epoch epoch =
-        Epoch.createFirst(SimulatedKeys.createGenesis(honestSpec, seed), SimulatedKeys.CRYPTO);
-    this.plan = plan;
-    this.members = plan.chooseMembers(epoch, new SplittableRandom(~seed));
+    this(
+        plan.lies(),
+        plan.chooseMembers(
+            Epoch.createFirst(SimulatedKeys.createGenesis(honestSpec, seed), SimulatedKeys.CRYPTO),
+            new SplittableRandom(~seed)),
+        honestSpec);
+  }
+
+  SimulatedLiars(List<Lie> lies, List<Integer> members, ClusterSpec honestSpec) {
+    this.lies = lies;
+    this.members = members;
     this.spec = honestSpec;
     for (int member : members) {
       liars.add(new Liar(member, this));
@@ -54,8 +61,8 @@ final class SimulatedLiars implements LiarEnvironment {
   }
 
   void setLying(boolean isLying) {
-    Set<Lie> lies = isLying ? Set.copyOf(plan.lies()) : Set.of();
-    liars.forEach(liar -> liar.setLies(lies, Set.copyOf(members)));
+    Set<Lie> activeLies = isLying ? Set.copyOf(lies) : Set.of();
+    liars.forEach(liar -> liar.setLies(activeLies, Set.copyOf(members)));
   }
 
   @Override

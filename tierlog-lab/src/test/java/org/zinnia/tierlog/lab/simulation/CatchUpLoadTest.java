@@ -24,7 +24,9 @@ class CatchUpLoadTest {
     NetworkProfile network = NetworkProfile.readFile(Path.of("../networks/continental.json"));
     LoadSimulation simulation =
         new LoadSimulation(
-            new LoadScenario(MEMBER_COUNT, 4, network, 16, 80, 10, LoadScenario.Fault.NONE, 25), 1);
+            new LoadScenario(
+                MEMBER_COUNT, 4, network, 16, 80, 10, LoadFault.parse("none"), 7, 25, 0),
+            1);
     Cluster cluster = simulation.getCluster();
     PrimitiveIterator.OfDouble capacities =
         IntStream.range(0, MEMBER_COUNT)

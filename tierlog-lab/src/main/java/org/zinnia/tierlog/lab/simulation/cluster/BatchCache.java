@@ -17,7 +17,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 
 /**
  * One copy of each batch for a whole cluster, so that hundreds of replicas can run at the real byte
- * rate. Disks then hold batches without their bodies, and no replica can restart.
+ * rate. Disks then hold batches without their bodies.
  */
 final class BatchCache {
   /** Covers the batches that are being relayed at any time. */

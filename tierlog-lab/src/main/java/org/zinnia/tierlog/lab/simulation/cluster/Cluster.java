@@ -12,12 +12,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.lab.simulation.crypto.MeteredBlsScheme;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -32,6 +34,7 @@ public final class Cluster {
   private final SplittableRandom random;
   private final Scheduler scheduler = new Scheduler();
   private final ObserverList observers = new ObserverList();
+  private final MeteredBlsScheme bls = new MeteredBlsScheme();
   private final EpochChain epochs;
   private final List<Machine> machines = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
@@ -47,7 +50,9 @@ public final class Cluster {
     this.random = new SplittableRandom(seed);
     epochs =
         new EpochChain(
-            Epoch.createFirst(SimulatedKeys.createGenesis(spec, seed), SimulatedKeys.CRYPTO));
+            Epoch.createFirst(
+                SimulatedKeys.createGenesis(spec, seed),
+                new Crypto(bls, SimulatedKeys.CRYPTO.ed25519())));
     for (ClusterSpec.MachineSpec machine : spec.machines()) {
       machines.add(
           new Machine(
@@ -138,6 +143,10 @@ public final class Cluster {
 
   public Epoch getLatestEpoch() {
     return epochs.getLatestEpoch();
+  }
+
+  MeteredBlsScheme getBls() {
+    return bls;
   }
 
   EpochChain getEpochs() {

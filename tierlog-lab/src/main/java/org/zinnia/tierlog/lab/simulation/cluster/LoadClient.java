@@ -32,7 +32,7 @@ public final class LoadClient {
   /** An instruction stands for 40 of 400 B, which keeps execution out of the run time. */
   public static final int INSTRUCTION_BYTES = 16_000;
 
-  private static final int MAX_BUNDLE_INSTRUCTIONS = 16;
+  private static final int MAX_BUNDLE_INSTRUCTIONS = 4;
   private static final int CHECK_INTERVAL_MS = 100;
   private static final double STALL_RESEND_TIMEOUTS = 1.5;
   private static final int MAX_ROUND_INTERVAL_TIMEOUTS = 3;
@@ -198,6 +198,10 @@ public final class LoadClient {
     if (calls.isEmpty()) {
       openCall(_ -> true);
     }
+    if (calls.isEmpty()) {
+      scheduler.scheduleAfter(CHECK_INTERVAL_MS, this::checkConnection);
+      return;
+    }
     List<PendingBundle> unsaved = listUnsaved();
     long stallStartMs = nowMs - (long) (STALL_RESEND_TIMEOUTS * resendTimeoutMs);
     if (unsaved.isEmpty() || unsaved.getFirst().sealedMs() > stallStartMs) {
@@ -240,7 +244,11 @@ public final class LoadClient {
   private boolean openCall(Predicate<LogCondition> isUseful) {
     List<Machine> unused =
         cluster.getMachines().stream()
-            .filter(machine -> machine.getProcess() != null && findCall(machine) == null)
+            .filter(
+                machine ->
+                    machine.getProcess() != null
+                        && !machine.isPaused()
+                        && findCall(machine) == null)
             .toList();
     if (unused.isEmpty()) {
       return false;

@@ -18,6 +18,9 @@ import org.zinnia.tierlog.storage.SegmentStore;
 public final class Machine {
   public static final long START_UNIX_TIME_MS = 1_800_000_000_000L;
 
+  /** How long the kernel takes to close the sockets of a killed process. */
+  static final int PROCESS_EXIT_MS = 50;
+
   private final Cluster cluster;
   private final int index;
   private final ClusterSpec.MachineSpec spec;
@@ -27,6 +30,9 @@ public final class Machine {
   private @Nullable ReplicaProcess process;
   private @Nullable Processor processor;
   private long clockSkewMs;
+  private int stopCount;
+  private int pauseCount;
+  private int minSyncMs;
   private int extraSyncMs;
   private int extraExecutionMs;
 
@@ -85,7 +91,9 @@ public final class Machine {
     if (process != null) {
       process.stopThreads();
       process = null;
+      stopCount++;
       disk.killProcess();
+      cluster.getNetwork().onProcessStopped(this);
     }
   }
 
@@ -111,6 +119,16 @@ public final class Machine {
     if (processor != null) {
       processor.setPaused(isPaused);
     }
+  }
+
+  /** Starts one of several pauses that may overlap. */
+  public void beginPause() {
+    pauseCount++;
+    setPaused(true);
+  }
+
+  public void endPause() {
+    setPaused(--pauseCount > 0);
   }
 
   /** Tells the replica that its connection to {@code member} has failed. */
@@ -155,6 +173,10 @@ public final class Machine {
     clockSkewMs = skewMs;
   }
 
+  public void setMinSyncMs(int delayMs) {
+    minSyncMs = delayMs;
+  }
+
   public void setExtraSyncMs(int delayMs) {
     extraSyncMs = delayMs;
   }
@@ -187,6 +209,18 @@ public final class Machine {
 
   long getWallClockMs() {
     return START_UNIX_TIME_MS + cluster.getScheduler().getNowMs() + clockSkewMs;
+  }
+
+  boolean isPaused() {
+    return pauseCount > 0;
+  }
+
+  int getStopCount() {
+    return stopCount;
+  }
+
+  int getMinSyncMs() {
+    return minSyncMs;
   }
 
   int getExtraSyncMs() {

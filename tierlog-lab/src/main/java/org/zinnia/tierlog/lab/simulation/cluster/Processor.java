@@ -1,10 +1,11 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 
 /**
- * The CPU of a machine, as a limit on the bytes that it sends and receives together. Its busy
- * connections share it equally. See journal/dissemination.md for the calibration.
+ * The four cores of a machine, as a limit on the bytes that it sends and receives together. Its
+ * busy connections share it equally. See journal/load-simulator.md for the calibration.
  */
 public final class Processor {
   /** What a message costs besides its bytes: system calls, packets and wake-ups. */
@@ -13,49 +14,36 @@ public final class Processor {
   /** A client's byte passes through gRPC, and costs this many bytes between replicas. */
   private static final int CLIENT_BYTE_COST = 2;
 
+  private static final int CORE_COUNT = 4;
+  private static final int ED25519_VERIFICATION_US = 50;
+  private static final int HANDSHAKE_US = 3000;
+  private static final int PROTOCOL_THREAD_QUEUE = Integer.MIN_VALUE;
+
   private final Scheduler scheduler;
   private final SharedLink link;
-  private final double bytesPerMs;
-  private long costBytes;
-  private long sentBytes;
-  private long receivedBatchBytes;
-  private long pulledBytes;
+  private final double bytesPerUs;
+  private final Usage usage = new Usage();
   private long lastSampleMs;
-  private long lastSampleCostBytes;
-
-  /**
-   * Totals since the machine was created.
-   *
-   * @param busyMs the CPU time that all accepted work needs
-   * @param receivedBatchBytes of all batch bodies, including duplicates and pulled ones
-   */
-  public record Usage(long busyMs, long sentBytes, long receivedBatchBytes, long pulledBytes) {
-    public Usage subtract(Usage earlier) {
-      return new Usage(
-          busyMs - earlier.busyMs,
-          sentBytes - earlier.sentBytes,
-          receivedBatchBytes - earlier.receivedBatchBytes,
-          pulledBytes - earlier.pulledBytes);
-    }
-  }
+  private long lastSampleBusyUs;
 
   Processor(Scheduler scheduler, double megabytesPerS) {
     this.scheduler = scheduler;
     this.link = new SharedLink(scheduler, megabytesPerS * Byte.SIZE);
-    this.bytesPerMs = megabytesPerS * 1000;
+    this.bytesPerUs = megabytesPerS;
   }
 
+  /** Returns the live totals since the machine was created. */
   public Usage getUsage() {
-    return new Usage((long) (costBytes / bytesPerMs), sentBytes, receivedBatchBytes, pulledBytes);
+    return usage;
   }
 
   /** Returns the load since the last call. */
   int measureLoadPercent() {
-    double busyMs = (costBytes - lastSampleCostBytes) / bytesPerMs;
+    long busyUs = usage.getCount(Usage.Counter.BUSY_US) - lastSampleBusyUs;
     long elapsedMs = Math.max(1, scheduler.getNowMs() - lastSampleMs);
     lastSampleMs = scheduler.getNowMs();
-    lastSampleCostBytes = costBytes;
-    return (int) Math.min(100, 100 * busyMs / elapsedMs);
+    lastSampleBusyUs += busyUs;
+    return (int) Math.min(100, busyUs / 10 / elapsedMs);
   }
 
   void setPaused(boolean isPaused) {
@@ -63,34 +51,43 @@ public final class Processor {
   }
 
   void sendMessage(int connection, int byteCount, Runnable onSent) {
-    process(
-        connection,
-        byteCount,
-        () -> {
-          sentBytes += byteCount;
-          onSent.run();
-        });
+    usage.addCount(Usage.Counter.SENT_BYTES, byteCount);
+    usage.addCount(Usage.Counter.SENT_MESSAGES, 1);
+    process(connection, byteCount + MESSAGE_COST_BYTES, onSent);
   }
 
-  void receiveMessage(int connection, int byteCount, PeerMessage message, Runnable onReceived) {
-    if (message instanceof PeerMessage.BatchDelivery batch) {
-      receivedBatchBytes += batch.body().getLength();
-      pulledBytes += batch.pulled() ? batch.body().getLength() : 0;
+  void receiveMessage(int connection, int byteCount, InboundMessage message, Runnable onReceived) {
+    if (message.getMessage() instanceof PeerMessage.BatchDelivery batch) {
+      usage.addCount(Usage.Counter.RECEIVED_BYTES, batch.body().getLength());
+      usage.addCount(Usage.Counter.PULLED_BYTES, batch.pulled() ? batch.body().getLength() : 0);
+    } else if (!message.getBundles().isEmpty()) {
+      usage.addCount(Usage.Counter.FORWARDED_BYTES, byteCount);
     }
-    process(connection, byteCount, onReceived);
+    int signatureBytes = convertToBytes(message.getBundles().size() * ED25519_VERIFICATION_US);
+    process(connection, byteCount + MESSAGE_COST_BYTES + signatureBytes, onReceived);
   }
 
   void receiveBundle(int connection, int byteCount, Runnable onReceived) {
-    process(connection, CLIENT_BYTE_COST * byteCount, onReceived);
+    usage.addCount(Usage.Counter.SUBMITTED_BYTES, byteCount);
+    process(connection, CLIENT_BYTE_COST * byteCount + MESSAGE_COST_BYTES, onReceived);
   }
 
-  private void process(int connection, int byteCount, Runnable onCompleted) {
-    link.transmit(
-        connection,
-        byteCount + MESSAGE_COST_BYTES,
-        () -> {
-          costBytes += byteCount + MESSAGE_COST_BYTES;
-          onCompleted.run();
-        });
+  /** Does one side's part of a TLS handshake. */
+  void performHandshake(int connection, Runnable onCompleted) {
+    usage.addCount(Usage.Counter.HANDSHAKES, 1);
+    process(connection, convertToBytes(HANDSHAKE_US), onCompleted);
+  }
+
+  void chargeProtocolThread(int coreUs) {
+    process(PROTOCOL_THREAD_QUEUE, convertToBytes(coreUs), () -> {});
+  }
+
+  private int convertToBytes(int coreUs) {
+    return (int) (coreUs * bytesPerUs / CORE_COUNT);
+  }
+
+  private void process(int connection, int costBytes, Runnable onCompleted) {
+    usage.addCount(Usage.Counter.BUSY_US, Math.round(costBytes / bytesPerUs));
+    link.transmit(connection, costBytes, onCompleted);
   }
 }

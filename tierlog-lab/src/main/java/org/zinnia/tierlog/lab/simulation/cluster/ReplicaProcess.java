@@ -50,6 +50,10 @@ final class ReplicaProcess implements ReplicaListener {
 
   private final List<Runnable> pausedEvents = new ArrayList<>();
   private final Deque<Runnable> sliceEvents = new ArrayDeque<>();
+
+  /** Until then the protocol thread computes the signatures of its last slice. */
+  private long busyUntilMs;
+
   private boolean isStopped;
   private boolean isPaused;
   private boolean isDiskFailureExpected;
@@ -86,7 +90,7 @@ final class ReplicaProcess implements ReplicaListener {
     this.replica =
         new Replica(
             epochs,
-            new SimulatedKeys.AllGenerations(machine.getMember()),
+            new SimulatedKeys.AllGenerations(machine.getMember(), cluster.getBls()),
             observedStore,
             machine
                 .getHooks()
@@ -228,7 +232,7 @@ final class ReplicaProcess implements ReplicaListener {
     long position = store.sync();
     observer.onSynced(machine);
     scheduleEvent(
-        drawSyncStepMs(),
+        machine.getMinSyncMs() + drawSyncStepMs(),
         () -> {
           isSyncing = false;
           callReplica(target -> target.onSynced(position));
@@ -311,16 +315,23 @@ final class ReplicaProcess implements ReplicaListener {
       return;
     }
     if (sliceEvents.isEmpty()) {
-      scheduler.scheduleAfter(
-          Math.floorMod(machine.getIndex() - scheduler.getNowMs(), SLICE_PERIOD_MS),
+      long earliestMs = Math.max(scheduler.getNowMs(), busyUntilMs);
+      scheduler.scheduleAt(
+          earliestMs + Math.floorMod(machine.getIndex() - earliestMs, SLICE_PERIOD_MS),
           this::runSlice);
     }
     sliceEvents.add(event);
   }
 
   private void runSlice() {
+    long startUs = cluster.getBls().getElapsedUs();
     for (; !sliceEvents.isEmpty(); sliceEvents.removeFirst()) {
       executeEvent(sliceEvents.getFirst());
+    }
+    int signatureUs = (int) (cluster.getBls().getElapsedUs() - startUs);
+    busyUntilMs = scheduler.getNowMs() + signatureUs / 1000;
+    if (signatureUs > 0) {
+      machine.getProcessor().chargeProtocolThread(signatureUs);
     }
   }
 

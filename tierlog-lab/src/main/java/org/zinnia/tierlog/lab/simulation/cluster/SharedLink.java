@@ -14,7 +14,7 @@ final class SharedLink {
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
   private final Scheduler scheduler;
-  private final long bytesPerMs;
+  private long bytesPerMs;
 
   /** The connections that have bytes waiting, in service order. */
   private final SequencedMap<Integer, Backlog> queues = new LinkedHashMap<>();
@@ -42,7 +42,11 @@ final class SharedLink {
 
   SharedLink(Scheduler scheduler, double bandwidthMbitS) {
     this.scheduler = scheduler;
-    this.bytesPerMs = Math.round(bandwidthMbitS * 1000 / Byte.SIZE);
+    setBandwidth(bandwidthMbitS);
+  }
+
+  void setBandwidth(double bandwidthMbitS) {
+    bytesPerMs = Math.max(1, Math.round(bandwidthMbitS * 1000 / Byte.SIZE));
   }
 
   void setPaused(boolean isPaused) {

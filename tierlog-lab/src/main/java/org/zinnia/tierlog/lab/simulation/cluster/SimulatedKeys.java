@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -33,22 +34,22 @@ public final class SimulatedKeys {
   private SimulatedKeys() {}
 
   public static ReplicaKeys createReplicaKeys(int member) {
-    return createReplicaKeys(member, 0);
+    return createReplicaKeys(member, 0, CRYPTO.bls());
   }
 
-  private static ReplicaKeys createReplicaKeys(int member, long generation) {
+  private static ReplicaKeys createReplicaKeys(int member, long generation, BlsScheme bls) {
     return new ReplicaKeys(
         member,
-        CRYPTO.bls().createSigner(createSecret("vote", member, generation)),
+        bls.createSigner(createSecret("vote", member, generation)),
         CRYPTO.ed25519().createSigner(createSecret("reply", member, generation)));
   }
 
   /** Holds a member's replica keys of every generation. */
-  record AllGenerations(int member) implements Keyring {
+  record AllGenerations(int member, BlsScheme bls) implements Keyring {
     @Override
     public ReplicaKeys selectKeys(Configuration configuration) {
       return LongStream.rangeClosed(0, configuration.number())
-          .mapToObj(generation -> createReplicaKeys(member, generation))
+          .mapToObj(generation -> createReplicaKeys(member, generation, bls))
           .filter(
               keys ->
                   !configuration.isActive(member)
@@ -89,7 +90,7 @@ public final class SimulatedKeys {
 
   /** Returns the member's vote key in {@code configuration}. */
   public static Signer findVoteSigner(int member, Configuration configuration) {
-    return new AllGenerations(member).selectKeys(configuration).voteSigner();
+    return new AllGenerations(member, CRYPTO.bls()).selectKeys(configuration).voteSigner();
   }
 
   public static Genesis createGenesis(ClusterSpec spec, long seed) {
@@ -111,7 +112,7 @@ public final class SimulatedKeys {
 
   public static Member createMember(
       ClusterSpec spec, int member, long generation, List<Bytes> clientKeys) {
-    ReplicaKeys keys = createReplicaKeys(member, generation);
+    ReplicaKeys keys = createReplicaKeys(member, generation, CRYPTO.bls());
     Address address = new Address("simulation.invalid", 1 + member);
     return new Member(
         "member-" + member,

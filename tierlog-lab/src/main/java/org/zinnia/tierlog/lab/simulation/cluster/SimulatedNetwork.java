@@ -1,12 +1,13 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -14,6 +15,7 @@ import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.server.transport.TransportSettings;
 
 /**
  * One connection for each ordered pair of machines and each traffic class. A connection keeps its
@@ -27,6 +29,8 @@ public final class SimulatedNetwork {
   private static final int BYTES_PER_MS = 125_000;
 
   private static final int PACKET_BYTES = 1448;
+  private static final double UNLIMITED_MBIT_S = 1e6;
+  private static final long HEAP_BYTES = 2L << 30;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -42,10 +46,15 @@ public final class SimulatedNetwork {
   /** By connection: no later message arrives before this time. */
   private final long[] lastArrivalsMs;
 
-  /** By machine; empty if the network has no bandwidth. */
-  private final List<SharedLink> uplinks = new ArrayList<>();
+  /** By machine; null without a limit. */
+  private final @Nullable SharedLink[] uplinks;
 
-  private final List<SharedLink> downlinks = new ArrayList<>();
+  private final @Nullable SharedLink[] downlinks;
+
+  /** By connection, once a machine with a {@link Processor} has used it. */
+  private final @Nullable LoadConnection[] loadConnections;
+
+  private final TransportSettings transportSettings;
 
   private double lossProbability;
   private long messageCount;
@@ -61,11 +70,16 @@ public final class SimulatedNetwork {
     this.delaysMs = new int[machineCount * machineCount];
     this.blockCounts = new int[delaysMs.length];
     this.lastArrivalsMs = new long[delaysMs.length * CLASSES.size()];
+    this.uplinks = new SharedLink[machineCount];
+    this.downlinks = new SharedLink[machineCount];
+    this.loadConnections = new LoadConnection[lastArrivalsMs.length];
+    this.transportSettings =
+        TransportSettings.derive(cluster.getSpec().parameters().roundTripMs(), HEAP_BYTES);
     Double bandwidthMbitS = cluster.getSpec().network().bandwidthMbitS();
     for (Machine from : machines) {
       if (bandwidthMbitS != null) {
-        uplinks.add(new SharedLink(scheduler, bandwidthMbitS));
-        downlinks.add(new SharedLink(scheduler, bandwidthMbitS));
+        uplinks[from.getIndex()] = new SharedLink(scheduler, bandwidthMbitS);
+        downlinks[from.getIndex()] = new SharedLink(scheduler, bandwidthMbitS);
       }
       for (Machine to : machines) {
         double roundTripMs =
@@ -101,6 +115,60 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Replaces the bandwidth of what a machine with a {@link Processor} sends to replicas. */
+  public void limitUpload(Machine machine, double bandwidthMbitS) {
+    SharedLink uplink = getUplink(machine);
+    if (uplink == null) {
+      uplinks[machine.getIndex()] = new SharedLink(scheduler, bandwidthMbitS);
+    } else {
+      uplink.setBandwidth(bandwidthMbitS);
+    }
+  }
+
+  public void restoreUpload(Machine machine) {
+    limitUpload(
+        machine,
+        Objects.requireNonNullElse(cluster.getSpec().network().bandwidthMbitS(), UNLIMITED_MBIT_S));
+  }
+
+  @Nullable SharedLink getUplink(Machine machine) {
+    return uplinks[machine.getIndex()];
+  }
+
+  @Nullable SharedLink getDownlink(Machine machine) {
+    return downlinks[machine.getIndex()];
+  }
+
+  int getDelayMs(Machine sender, Machine receiver) {
+    return delaysMs[getLink(sender, receiver)];
+  }
+
+  boolean isBlocked(Machine sender, Machine receiver) {
+    return blockCounts[getLink(sender, receiver)] > 0;
+  }
+
+  LoadConnection getLoadConnection(Machine sender, Machine receiver, TrafficClass trafficClass) {
+    int number = getConnection(getLink(sender, receiver), trafficClass);
+    LoadConnection connection = loadConnections[number];
+    if (connection == null) {
+      connection =
+          new LoadConnection(cluster, transportSettings, sender, receiver, trafficClass, number);
+      loadConnections[number] = connection;
+    }
+    return connection;
+  }
+
+  void onProcessStopped(Machine machine) {
+    for (Machine peer : cluster.getMachines()) {
+      for (TrafficClass trafficClass : CLASSES) {
+        Optional.ofNullable(loadConnections[getConnection(getLink(machine, peer), trafficClass)])
+            .ifPresent(LoadConnection::onSenderStopped);
+        Optional.ofNullable(loadConnections[getConnection(getLink(peer, machine), trafficClass)])
+            .ifPresent(LoadConnection::onReceiverStopped);
+      }
+    }
+  }
+
   /** Encodes and reads the message once. All receivers share the result, which is immutable. */
   void multicast(Machine from, Collection<Integer> members, PeerMessage message) {
     from.getObserver().onMessageSent(from, members, message);
@@ -130,6 +198,11 @@ public final class SimulatedNetwork {
     int byteCount = frame.getLength();
     int link = getLink(from, to);
     messageCount++;
+    if (cluster.getBatchCache() != null) {
+      getLoadConnection(from, to, message.getMessage().getTrafficClass())
+          .sendMessage(message, byteCount);
+      return;
+    }
     if (blockCounts[link] > 0 || (lossProbability > 0 && random.nextDouble() < lossProbability)) {
       return;
     }
@@ -141,50 +214,27 @@ public final class SimulatedNetwork {
             arrival.run();
           }
         };
-    if (cluster.getBatchCache() != null) {
-      sendThroughProcessors(from, to, message.getMessage(), byteCount, delivery);
-    } else if (uplinks.isEmpty()) {
+    SharedLink uplink = getUplink(from);
+    SharedLink downlink = getDownlink(to);
+    if (uplink == null || downlink == null) {
       propagateMessage(link, connection, byteCount / BYTES_PER_MS, delivery);
     } else {
-      Runnable download =
-          () -> downlinks.get(to.getIndex()).transmit(connection, byteCount, delivery);
-      uplinks
-          .get(from.getIndex())
-          .transmit(connection, byteCount, () -> propagateMessage(link, connection, 0, download));
+      Runnable download = () -> downlink.transmit(connection, byteCount, delivery);
+      uplink.transmit(connection, byteCount, () -> propagateMessage(link, connection, 0, download));
     }
-  }
-
-  /**
-   * A message costs nothing if its receiver is down, and dies with its sender while it is queued.
-   */
-  private void sendThroughProcessors(
-      Machine from, Machine to, PeerMessage message, int byteCount, Runnable delivery) {
-    if (to.getProcess() == null) {
-      return;
-    }
-    int link = getLink(from, to);
-    int connection = getConnection(link, message.getTrafficClass());
-    Runnable download =
-        () -> to.getProcessor().receiveMessage(connection, byteCount, message, delivery);
-    Runnable propagation =
-        () -> {
-          if (from.getProcess() != null) {
-            delayLostPackets(link, connection, byteCount);
-            propagateMessage(link, connection, 0, download);
-          }
-        };
-    from.getProcessor().sendMessage(connection, byteCount, propagation);
   }
 
   /**
    * A lost packet holds up its connection for a round trip. Congestion windows are not modelled.
    */
-  private void delayLostPackets(int link, int connection, int byteCount) {
+  void propagateWithLoss(int connection, int byteCount, Runnable onArrival) {
+    int link = connection / CLASSES.size();
     double packetLossProbability = cluster.getSpec().network().lossPercent() / 100;
     if (random.nextDouble() < packetLossProbability * Math.ceilDiv(byteCount, PACKET_BYTES)) {
       lastArrivalsMs[connection] =
           Math.max(lastArrivalsMs[connection], scheduler.getNowMs() + 3L * delaysMs[link]);
     }
+    propagateMessage(link, connection, 0, onArrival);
   }
 
   private void propagateMessage(int link, int connection, int transmissionMs, Runnable onArrival) {

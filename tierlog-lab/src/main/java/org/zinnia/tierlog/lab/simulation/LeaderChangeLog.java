@@ -1,0 +1,89 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+
+/** Records the rounds that honest replicas enter, in both tiers. */
+final class LeaderChangeLog implements Observer {
+  private final Cluster cluster;
+  private final Map<EngineId, NavigableMap<Long, Round>> roundsByEngine = new LinkedHashMap<>();
+
+  private static final class Round {
+    final long startMs;
+    View view;
+    @Nullable Long firstProposalMs;
+
+    Round(long startMs, View view) {
+      this.startMs = startMs;
+      this.view = view;
+    }
+  }
+
+  LeaderChangeLog(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void onEngineStateAppended(Machine machine, EngineState state) {
+    if (state.view().round() > 0) {
+      Round round = getRound(state.lock().statement().engine(), state.view());
+      if (state.view().isAbove(round.view)) {
+        round.view = state.view();
+      }
+    }
+  }
+
+  @Override
+  public void onProposalAppended(Machine machine, Proposal proposal) {
+    if (proposal.getView().round() > 0) {
+      Round round = getRound(proposal.getEngine(), proposal.getView());
+      if (round.firstProposalMs == null) {
+        round.firstProposalMs = cluster.getScheduler().getNowMs();
+      }
+    }
+  }
+
+  /** Lists the changes in chronological order, with times relative to {@code originMs}. */
+  List<LoadResult.LeaderChange> listChanges(long originMs) {
+    List<LoadResult.LeaderChange> changes = new ArrayList<>();
+    roundsByEngine.forEach(
+        (engine, rounds) -> {
+          ValidatorSet validators = cluster.getValidators(engine);
+          int previousLeader = validators.getLeader(View.FIRST);
+          for (Round round : rounds.values()) {
+            int leader = validators.getLeader(round.view);
+            changes.add(
+                new LoadResult.LeaderChange(
+                    round.startMs - originMs,
+                    engine,
+                    round.view,
+                    previousLeader,
+                    leader,
+                    round.firstProposalMs == null ? null : round.firstProposalMs - originMs));
+            previousLeader = leader;
+          }
+        });
+    changes.sort(Comparator.comparingLong(LoadResult.LeaderChange::timeMs));
+    return changes;
+  }
+
+  private Round getRound(EngineId engine, View view) {
+    return roundsByEngine
+        .computeIfAbsent(engine, _ -> new TreeMap<>())
+        .computeIfAbsent(view.round(), _ -> new Round(cluster.getScheduler().getNowMs(), view));
+  }
+}
