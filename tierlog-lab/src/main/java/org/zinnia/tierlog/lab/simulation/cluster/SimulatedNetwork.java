@@ -74,7 +74,7 @@ public final class SimulatedNetwork {
     this.downlinks = new SharedLink[machineCount];
     this.loadConnections = new LoadConnection[lastArrivalsMs.length];
     this.transportSettings =
-        TransportSettings.derive(cluster.getSpec().parameters().roundTripMs(), HEAP_BYTES);
+        TransportSettings.derive(cluster.getSpec().parameters(), machineCount, HEAP_BYTES);
     Double bandwidthMbitS = cluster.getSpec().network().bandwidthMbitS();
     for (Machine from : machines) {
       if (bandwidthMbitS != null) {
