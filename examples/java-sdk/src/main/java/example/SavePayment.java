@@ -1,5 +1,7 @@
 package example;
 
+import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.client.PreparedSubmission;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.zinnia.tierlog.client.ClientContext;
@@ -31,10 +33,11 @@ public final class SavePayment {
       Bytes transfer =
           new Transfer(new AccountId(member, 0), new AccountId(0, 0), 100, Bytes.EMPTY).toBytes();
 
-      // A real program stores the retry token with the payment, to repeat it after a crash.
-      Submission submission = client.submit(transfer);
-      Receipt receipt = submission.receipt().join();
-      Receipt repeated = client.retry(submission.retryToken(), transfer).join();
+      PreparedSubmission prepared = client.prepare(transfer);
+      // A real program stores the token with the payment here, to repeat it after a crash.
+      RetryToken token = prepared.getRetryToken();
+      Receipt receipt = prepared.send().join();
+      Receipt repeated = client.retry(token, transfer).join();
 
       System.out.printf(
           "%s is %s; its retry has the same index: %b%n",

@@ -1,30 +1,32 @@
 package org.zinnia.tierlog.cli;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.server.monitoring.HealthChecks;
 
 /**
- * A summary of what the replicas say about themselves. Nothing in it is proven, so each
- * cluster-wide value comes from an answer that f liars cannot have put ahead of the correct ones.
+ * A summary of what the replicas say. Nothing in it is proven, so a cluster-wide value needs the
+ * support of more than f answers, and is null without it. A liar decides only its own row.
  *
- * @param spareCount how many more active replicas may stop before the log does
+ * @param spareCount how many more replicas may stop or lose their disks. It is negative only if the
+ *     active ones are no quorum; backfilling ones are active, but never spare.
  */
 record ClusterStatus(
     long epoch,
-    long height,
-    long logSize,
-    int topLayerLeader,
-    long topLayerRound,
+    @Nullable Long height,
+    @Nullable Long logSize,
+    @Nullable Integer topLayerLeader,
+    @Nullable Long topLayerRound,
     int activeCount,
     int quorum,
     int spareCount,
@@ -34,18 +36,32 @@ record ClusterStatus(
   private static final long MAX_LAG_MS = HealthChecks.MAX_COMMIT_AGE_MS;
 
   static final String ACTIVE = "active";
+  private static final String BACKFILLING = "backfilling";
 
   /** One replica's answer, and the local Unix time of its arrival. */
   record Answer(GetStatusResponse response, Checkpoint checkpoint, long receivedAtMs) {}
 
-  /** {@code state} is ok, suspended, no_quorum or stalled. */
+  /**
+   * {@code state} is ok, suspended, no_quorum or stalled.
+   *
+   * @param stallReportCount how many replicas call it stalled; only those that send to it can tell
+   */
   record Lane(
-      int lane, String state, @Nullable Integer leader, int activeCount, int size, int quorum) {}
+      int lane,
+      String state,
+      @Nullable Integer leader,
+      int activeCount,
+      int size,
+      int quorum,
+      int stallReportCount) {}
+
+  private record Leadership(long round, int leader) {}
 
   /**
-   * {@code state} is active, recovering, behind or unreachable.
+   * {@code state} is active, backfilling, recovering, behind or unreachable.
    *
-   * @param lagMs the age of its last committed block, or null before its first
+   * @param lagMs how long it has not committed, or how far its last block trails the others; null
+   *     before its first
    * @param executionLagBlocks committed blocks that it has not executed
    */
   record Replica(
@@ -55,53 +71,81 @@ record ClusterStatus(
       String state,
       @Nullable Long height,
       @Nullable Long lagMs,
-      @Nullable Long executionLagBlocks) {}
+      @Nullable Long executionLagBlocks,
+      @Nullable Long missingBlockCount) {}
 
-  /** Summarises {@code answers}, which are keyed by member and not empty. */
+  /** Summarises {@code answers}, which are keyed by member. */
   static ClusterStatus create(Epoch epoch, Map<Integer, Answer> answers) {
     ValidatorSet validators = epoch.getValidators();
-    List<Answer> newestFirst =
-        answers.values().stream()
-            .sorted(
-                Comparator.comparingLong((Answer answer) -> answer.checkpoint().height())
-                    .reversed())
-            .toList();
-    Answer reference =
-        newestFirst.get(
-            Math.min(Quorums.getFaultTolerance(validators.getSize()), newestFirst.size() - 1));
+    Reports<Answer> reports = Reports.collect(validators, answers);
+    // Relative to this, the offset between the leader's clock and the local one cancels out.
+    Long clockOffsetMs = reports.findBoundedValue(ClusterStatus::getClockOffsetMs);
     List<Replica> replicas =
         validators.getMembers().stream()
-            .map(member -> describeReplica(epoch, member, answers.get(member)))
+            .map(member -> describeReplica(epoch, member, answers.get(member), clockOffsetMs))
             .toList();
-    List<Lane> lanes =
-        IntStream.range(0, epoch.getLaneCount())
-            .mapToObj(lane -> describeLane(epoch, lane, reference, answers, replicas))
-            .toList();
-    int activeCount =
+    Optional<Leadership> leadership =
+        selectEpoch(reports, epoch)
+            .listConfirmedValues(
+                answer ->
+                    new Leadership(
+                        answer.response().getTopLayerRound(),
+                        answer.response().getTopLayerLeader()))
+            .stream()
+            .max(Comparator.comparingLong(Leadership::round));
+    int activeCount = countActive(replicas.stream());
+    int completeCount =
         (int) replicas.stream().filter(replica -> replica.state().equals(ACTIVE)).count();
+    int quorum = validators.getQuorum();
     return new ClusterStatus(
         epoch.getNumber(),
-        reference.checkpoint().height(),
-        reference.checkpoint().logSize(),
-        reference.response().getTopLayerLeader(),
-        reference.response().getTopLayerRound(),
+        reports.findBoundedValue(answer -> answer.checkpoint().height()),
+        reports.findBoundedValue(answer -> answer.checkpoint().logSize()),
+        leadership.map(Leadership::leader).orElse(null),
+        leadership.map(Leadership::round).orElse(null),
         activeCount,
-        validators.getQuorum(),
-        activeCount - validators.getQuorum(),
-        lanes,
+        quorum,
+        Math.min(activeCount - quorum, Math.max(0, completeCount - quorum)),
+        IntStream.range(0, epoch.getLaneCount())
+            .mapToObj(lane -> describeLane(epoch, lane, answers, replicas))
+            .toList(),
         replicas);
   }
 
-  private static Replica describeReplica(Epoch epoch, int member, @Nullable Answer answer) {
+  private static long getClockOffsetMs(Answer answer) {
+    return answer.checkpoint().timestampMs() - answer.receivedAtMs();
+  }
+
+  /** Rounds, leaders and lanes mean nothing outside their epoch. */
+  private static Reports<Answer> selectEpoch(Reports<Answer> reports, Epoch epoch) {
+    return reports.selectAnswers(answer -> answer.response().getEpoch() == epoch.getNumber());
+  }
+
+  private static int countActive(Stream<Replica> replicas) {
+    return (int) replicas.map(Replica::state).filter(Set.of(ACTIVE, BACKFILLING)::contains).count();
+  }
+
+  private static Replica describeReplica(
+      Epoch epoch, int member, @Nullable Answer answer, @Nullable Long clockOffsetMs) {
     String name = epoch.getMember(member).name();
     int lane = epoch.getLane(member);
     if (answer == null) {
-      return new Replica(member, name, lane, "unreachable", null, null, null);
+      return new Replica(member, name, lane, "unreachable", null, null, null, null);
     }
+    GetStatusResponse response = answer.response();
     long height = answer.checkpoint().height();
-    long lagMs = Math.max(0, answer.receivedAtMs() - answer.checkpoint().timestampMs());
-    boolean hasRecovered = answer.response().getActive() && answer.response().getLaneActive();
-    String state = !hasRecovered ? "recovering" : lagMs > MAX_LAG_MS ? "behind" : ACTIVE;
+    long lagMs =
+        Math.max(
+            response.getCommitAgeMs(),
+            clockOffsetMs == null ? 0 : clockOffsetMs - getClockOffsetMs(answer));
+    String state = ACTIVE;
+    if (!response.getActive() || !response.getLaneActive()) {
+      state = "recovering";
+    } else if (height == 0 || lagMs > MAX_LAG_MS) {
+      state = "behind";
+    } else if (response.getMissingBlockCount() > 0) {
+      state = BACKFILLING;
+    }
     return new Replica(
         member,
         name,
@@ -109,50 +153,42 @@ record ClusterStatus(
         state,
         height,
         height == 0 ? null : lagMs,
-        Math.max(0, height - answer.response().getExecutedHeight()));
+        Math.max(0, height - response.getExecutedHeight()),
+        response.getMissingBlockCount());
   }
 
   private static Lane describeLane(
-      Epoch epoch,
-      int lane,
-      Answer reference,
-      Map<Integer, Answer> answers,
-      List<Replica> replicas) {
+      Epoch epoch, int lane, Map<Integer, Answer> answers, List<Replica> replicas) {
     ValidatorSet committee = epoch.getCommittees().get(lane);
-    int activeCount =
-        (int)
-            replicas.stream()
-                .filter(replica -> replica.lane() == lane && replica.state().equals(ACTIVE))
-                .count();
+    Reports<Answer> reports = selectEpoch(Reports.collect(epoch.getValidators(), answers), epoch);
+    Reports<Answer> stallReports =
+        reports.selectAnswers(answer -> answer.response().getStalledLanesList().contains(lane));
+    int activeCount = countActive(replicas.stream().filter(replica -> replica.lane() == lane));
     String state = "ok";
-    if (reference.response().getSuspendedLanesList().contains(lane)) {
+    if (reports
+        .selectAnswers(answer -> answer.response().getSuspendedLanesList().contains(lane))
+        .hasCorrectAnswer()) {
       state = "suspended";
     } else if (activeCount < committee.getQuorum()) {
       state = "no_quorum";
-    } else if (answers.values().stream()
-        .anyMatch(answer -> answer.response().getStalledLanesList().contains(lane))) {
+    } else if (stallReports.hasCorrectAnswer()) {
       state = "stalled";
     }
+    // Only the committee is asked for the leader, since other replicas learn it later.
+    Integer leader =
+        selectEpoch(Reports.collect(committee, answers), epoch)
+            .selectAnswers(answer -> lane < answer.response().getLaneLeadersCount())
+            .listConfirmedValues(answer -> answer.response().getLaneLeaders(lane))
+            .stream()
+            .findFirst()
+            .orElse(null);
     return new Lane(
         lane,
         state,
-        findLeader(committee, lane, answers),
+        leader,
         activeCount,
         committee.getSize(),
-        committee.getQuorum());
-  }
-
-  /** Returns the leader that most of the committee names. Other replicas learn it only later. */
-  private static @Nullable Integer findLeader(
-      ValidatorSet committee, int lane, Map<Integer, Answer> answers) {
-    List<Integer> leaders =
-        committee.getMembers().stream()
-            .map(answers::get)
-            .filter(answer -> answer != null && lane < answer.response().getLaneLeadersCount())
-            .map(answer -> answer.response().getLaneLeaders(lane))
-            .toList();
-    return leaders.stream()
-        .max(Comparator.comparingInt(leader -> Collections.frequency(leaders, leader)))
-        .orElse(null);
+        committee.getQuorum(),
+        stallReports.answers().size());
   }
 }

@@ -27,12 +27,12 @@ final class EpochOptions {
     }
   }
 
-  /** Extends {@code epochs} from several replicas, and returns its latest epoch. */
+  /** Extends {@code epochs} from more than f replicas, and returns its latest epoch. */
   Epoch fetchLatestEpoch(EpochChain epochs) throws IOException {
     bootstrapEpochs(epochs);
     if (!BoundaryFetcher.fetchLatest(epochs)) {
       throw new IOException(
-          "no replica answers: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap");
+          "too few replicas answer to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap");
     }
     return epochs.getLatestEpoch();
   }

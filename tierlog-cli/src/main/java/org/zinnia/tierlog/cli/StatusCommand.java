@@ -7,9 +7,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import picocli.CommandLine.Command;
@@ -40,9 +43,18 @@ final class StatusCommand implements Callable<Integer> {
     ClusterStatus status;
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).createStatusClient();
-      Epoch epoch = clientOptions.epochOptions.fetchLatestEpoch(context.getEpochs());
-      status =
-          ClusterStatus.create(epoch, fetchAnswers(client, epoch.getValidators().getMembers()));
+      EpochChain epochs = context.getEpochs();
+      clientOptions.epochOptions.bootstrapEpochs(epochs);
+      // With too few answers, the status still lists who gave one.
+      BoundaryFetcher.fetchLatest(epochs);
+      Epoch askedEpoch = epochs.getLatestEpoch();
+      Map<Integer, ClusterStatus.Answer> answers =
+          fetchAnswers(client, askedEpoch.getValidators().getMembers());
+      if (answers.values().stream()
+          .anyMatch(answer -> answer.response().getEpoch() > askedEpoch.getNumber())) {
+        BoundaryFetcher.fetchLatest(epochs);
+      }
+      status = ClusterStatus.create(epochs.getLatestEpoch(), answers);
     }
     output.printResult(status, () -> formatStatus(status));
     return status.spareCount() >= 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
@@ -86,18 +98,27 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private String formatStatus(ClusterStatus status) {
-    Table lanes = new Table("lane", "state", "leader", "active", "quorum");
+    Table lanes = new Table("lane", "state", "leader", "active", "quorum", "stall_reports");
     for (ClusterStatus.Lane lane : status.lanes()) {
       lanes.addRow(
           lane.lane(),
           lane.state(),
           lane.leader(),
           lane.activeCount() + "/" + lane.size(),
-          lane.quorum());
+          lane.quorum(),
+          lane.stallReportCount());
     }
     boolean listsActive = listsAll || status.replicas().size() <= MAX_LISTED_REPLICAS;
     Table replicas =
-        new Table("member", "name", "lane", "state", "height", "lag_ms", "execution_lag");
+        new Table(
+            "member",
+            "name",
+            "lane",
+            "state",
+            "height",
+            "lag_ms",
+            "execution_lag",
+            "missing_blocks");
     for (ClusterStatus.Replica replica : status.replicas()) {
       if (listsActive || !replica.state().equals(ClusterStatus.ACTIVE)) {
         replicas.addRow(
@@ -107,15 +128,21 @@ final class StatusCommand implements Callable<Integer> {
             replica.state(),
             replica.height(),
             replica.lagMs(),
-            replica.executionLagBlocks());
+            replica.executionLagBlocks(),
+            replica.missingBlockCount());
       }
     }
     return String.join(
         "\n",
-        "log       epoch %d, height %d, %,d instructions"
-            .formatted(status.epoch(), status.height(), status.logSize()),
-        "tier 2    led by member %d in round %d"
-            .formatted(status.topLayerLeader(), status.topLayerRound()),
+        "log       epoch %d, height %s, %s instructions"
+            .formatted(
+                status.epoch(),
+                formatValue("%d", status.height()),
+                formatValue("%,d", status.logSize())),
+        "tier 2    led by member %s in round %s"
+            .formatted(
+                formatValue("%d", status.topLayerLeader()),
+                formatValue("%d", status.topLayerRound())),
         "replicas  %d of %d active, quorum %d, %s"
             .formatted(
                 status.activeCount(),
@@ -127,5 +154,9 @@ final class StatusCommand implements Callable<Integer> {
         listsActive || status.activeCount() < status.replicas().size()
             ? replicas.formatText()
             : "");
+  }
+
+  private static String formatValue(String format, @Nullable Number value) {
+    return value == null ? "(unconfirmed)" : format.formatted(value);
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
+import org.zinnia.tierlog.client.PreparedSubmission;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.Submission;
@@ -90,6 +91,18 @@ final class SubmitCommand implements Callable<Integer> {
   @Nullable String retryToken;
 
   @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "Repeat the run whose token is in FILE, or else store this run's there before sending.")
+  @Nullable Path tokenFile;
+
+  @Option(
+      names = "--allow-transfers",
+      description = "Accept instruction files that are encoded transfers, which move money.")
+  boolean allowsTransfers;
+
+  @Option(
       names = "--lock-file",
       paramLabel = "FILE",
       description = "Where concurrent runs lock their streams (default: the key file + .lock).")
@@ -116,7 +129,7 @@ final class SubmitCommand implements Callable<Integer> {
     Checks.checkArgument(
         stream == null || retryToken == null,
         "--retry names the stream, so --stream is not allowed");
-    RetryToken firstToken = retryToken == null ? null : RetryToken.parse(retryToken);
+    RetryToken firstToken = readEarlierToken();
     Transfer transfer = files.isEmpty() ? createTransfer() : null;
     List<Bytes> instructions = transfer == null ? readInstructions() : List.of(transfer.toBytes());
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
@@ -133,10 +146,12 @@ final class SubmitCommand implements Callable<Integer> {
         List.of(transfer.payer(), transfer.payee())
             .forEach(context.getEpochs().getLatestEpoch().getConfiguration()::checkAccount);
       }
-      List<Submission> submissions = submitAll(client, instructions, firstToken);
+      List<Submission> submissions =
+          firstToken == null
+              ? submitAll(client, instructions)
+              : retryAll(client, instructions, firstToken);
       String printedToken = submissions.getFirst().retryToken().toString();
-      output.printProgress(
-          "Submitted. If interrupted, repeat the command with --retry " + printedToken);
+      output.printProgress("Submitted.");
 
       long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(clientOptions.timeoutS);
       List<Result> results = new ArrayList<>();
@@ -149,6 +164,15 @@ final class SubmitCommand implements Callable<Integer> {
               results.stream().map(SubmitCommand::formatResult).collect(Collectors.joining("\n")));
       return results.stream().allMatch(this::isSuccess) ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
+  }
+
+  private @Nullable RetryToken readEarlierToken() throws IOException {
+    Checks.checkArgument(
+        retryToken == null || tokenFile == null, "expected only one of --retry and --token-file");
+    if (tokenFile != null) {
+      return TokenFile.readToken(tokenFile);
+    }
+    return retryToken == null ? null : RetryToken.parse(retryToken);
   }
 
   private StreamLock lockStream(@Nullable RetryToken firstToken) throws IOException {
@@ -204,6 +228,11 @@ final class SubmitCommand implements Callable<Integer> {
     long totalBytes = 0;
     for (Path file : files) {
       instructions.add(InstructionFiles.readFile(file));
+      Checks.checkArgument(
+          allowsTransfers || !Transfer.isPaymentBy(clientOptions.member, instructions.getLast()),
+          "%s decodes as a transfer from member %d, and would move money. Pass --allow-transfers if it is one, or else put a zero byte before it",
+          file,
+          clientOptions.member);
       totalBytes += instructions.getLast().getLength();
       Checks.checkRange(
           "total size in bytes of the instruction files", totalBytes, 0, MAX_TOTAL_BYTES);
@@ -211,11 +240,27 @@ final class SubmitCommand implements Callable<Integer> {
     return instructions;
   }
 
-  private static List<Submission> submitAll(
-      TierlogClient client, List<Bytes> instructions, @Nullable RetryToken firstToken) {
-    if (firstToken == null) {
-      return instructions.stream().map(client::submit).toList();
+  /** Nothing is sent before the token that repeats the run is stored and printed. */
+  private List<Submission> submitAll(TierlogClient client, List<Bytes> instructions)
+      throws IOException {
+    List<PreparedSubmission> prepared = instructions.stream().map(client::prepare).toList();
+    RetryToken firstToken = prepared.getFirst().getRetryToken();
+    if (tokenFile != null) {
+      TokenFile.storeToken(tokenFile, firstToken);
     }
+    printToken(firstToken);
+    return prepared.stream()
+        .map(next -> new Submission(next.getRetryToken(), next.send()))
+        .toList();
+  }
+
+  private void printToken(RetryToken firstToken) {
+    output.printProgress("If interrupted, repeat the command with --retry " + firstToken);
+  }
+
+  private List<Submission> retryAll(
+      TierlogClient client, List<Bytes> instructions, RetryToken firstToken) {
+    printToken(firstToken);
     List<Submission> submissions = new ArrayList<>();
     for (Bytes instruction : instructions) {
       RetryToken token = firstToken.advanceSequence(submissions.size());

@@ -26,6 +26,7 @@ import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import tools.jackson.databind.JsonNode;
 
@@ -150,6 +151,26 @@ class ClientCommandsTest {
     assertThat(payloads).hasSize(1);
     Transfer transfer = Transfer.parse(Bytes.wrap(HexFormat.of().parseHex(payloads.getFirst())));
     assertThat(transfer.attachment()).isEqualTo(Bytes.encodeUtf8("a"));
+  }
+
+  @Test
+  void aRecordThatDecodesAsATransferIsSavedOnlyOnRequest() throws IOException {
+    Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(1, 0), 5, Bytes.EMPTY);
+    Files.write(directory.resolve("record"), transfer.toBytes().toArray());
+
+    assertExit(submit("@a @record"), 2, "would move money");
+    assertThat(read("--json").parseJson().get("entries")).isEmpty();
+    assertExit(submit("--allow-transfers @record"), 0, "saved at index 0");
+  }
+
+  @Test
+  void runsWithOneTokenFilePayOnceAndSendNothingBeforeItIsStored() {
+    assertThat(submit(TRANSFER + " --token-file @missing/token").exitCode()).isNotZero();
+    assertThat(read("--json").parseJson().get("entries")).isEmpty();
+
+    assertExit(submit(TRANSFER + " --token-file @token"), 0, "saved at index 0");
+    assertExit(submit(TRANSFER + " --token-file @token"), 0, "saved at index 0");
+    assertThat(read("--json").parseJson().get("entries")).hasSize(1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
@@ -33,12 +34,12 @@ class ClusterStatusTest {
     assertThat(status.spareCount()).isEqualTo(2);
     assertThat(status.lanes())
         .containsExactly(
-            new ClusterStatus.Lane(0, "ok", 3, 4, 4, 3),
-            new ClusterStatus.Lane(1, "ok", 4, 4, 4, 3));
+            new ClusterStatus.Lane(0, "ok", 3, 4, 4, 3, 0),
+            new ClusterStatus.Lane(1, "ok", 4, 4, 4, 3, 0));
     assertThat(status.replicas().getFirst())
         .isEqualTo(
             new ClusterStatus.Replica(
-                0, EPOCH.getMember(0).name(), EPOCH.getLane(0), "active", 50L, 200L, 2L));
+                0, EPOCH.getMember(0).name(), EPOCH.getLane(0), "active", 50L, 200L, 2L, 0L));
   }
 
   @Test
@@ -71,11 +72,75 @@ class ClusterStatusTest {
     for (int member = 0; member < 8; member++) {
       setAnswer(member, 50, NOW_MS, createResponse().addSuspendedLanes(0));
     }
-    setAnswer(5, 50, NOW_MS, createResponse().addSuspendedLanes(0).addStalledLanes(1));
+    for (int member : List.of(2, 5, 7)) {
+      setAnswer(member, 50, NOW_MS, createResponse().addSuspendedLanes(0).addStalledLanes(1));
+    }
 
     assertThat(ClusterStatus.create(EPOCH, answers).lanes())
         .map(ClusterStatus.Lane::state)
         .containsExactly("suspended", "stalled");
+  }
+
+  @Test
+  void noTwoLiarsChangeAClusterWideValueWhateverHeightTheyClaim() {
+    ClusterStatus expected = ClusterStatus.create(EPOCH, answers);
+    for (int firstLiar = 0; firstLiar < 8; firstLiar++) {
+      for (long height : List.of(49L, 50L, 51L)) {
+        addHealthyAnswers();
+        GetStatusResponse response =
+            createResponse()
+                .setTopLayerLeader(7)
+                .setTopLayerRound(666)
+                .addSuspendedLanes(0)
+                .addStalledLanes(1)
+                .build();
+        Checkpoint checkpoint =
+            new Checkpoint(0, height, NOW_MS, 777, Hash.ZERO, 0, Hash.ZERO, null);
+        for (int liar : List.of(firstLiar, (firstLiar + 1) % 8)) {
+          answers.put(liar, new ClusterStatus.Answer(response, checkpoint, NOW_MS));
+        }
+
+        assertThat(ClusterStatus.create(EPOCH, answers))
+            .usingRecursiveComparison()
+            .ignoringFields("replicas", "lanes.stallReportCount")
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void valuesThatOnlyPossibleLiarsSupportAreNull() {
+    answers.keySet().retainAll(List.of(0));
+    for (int liar : List.of(1, 2)) {
+      setAnswer(liar, 1, NOW_MS, createResponse().setTopLayerRound(666));
+    }
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(status.height()).isNull();
+    assertThat(status.topLayerRound()).isNull();
+    assertThat(status.logSize()).as("the log size, on which all three agree").isZero();
+  }
+
+  @Test
+  void aSlowClockOfTheLeaderPutsNobodyBehindButAStalledLogDoes() {
+    IntStream.range(0, 8)
+        .forEach(member -> setAnswer(member, 50, NOW_MS - 30_000, createResponse()));
+    assertThat(ClusterStatus.create(EPOCH, answers).activeCount()).isEqualTo(8);
+
+    IntStream.range(0, 8)
+        .forEach(member -> setAnswer(member, 50, NOW_MS, createResponse().setCommitAgeMs(11_000)));
+    assertThat(ClusterStatus.create(EPOCH, answers).activeCount()).isZero();
+  }
+
+  @Test
+  void backfillingReplicasCountTowardTheQuorumButAreNotSpare() {
+    IntStream.range(0, 3)
+        .forEach(member -> setAnswer(member, 50, NOW_MS, createResponse().setMissingBlockCount(9)));
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(status.replicas().getFirst().state()).isEqualTo("backfilling");
+    assertThat(status.activeCount()).isEqualTo(8);
+    assertThat(status.spareCount()).isZero();
   }
 
   private static GetStatusResponse.Builder createResponse() {
@@ -83,6 +148,7 @@ class ClusterStatusTest {
         .setActive(true)
         .setLaneActive(true)
         .addAllLaneLeaders(List.of(3, 4))
+        .setCommitAgeMs(200)
         .setExecutedHeight(48);
   }
 

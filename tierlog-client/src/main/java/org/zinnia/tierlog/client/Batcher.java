@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.client;
 
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,16 +25,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * Thread-safe: callers append under its lock, while hashing and signing happen on the event loop.
  */
 final class Batcher {
-  /**
-   * A busy member's bundles end here, so that even one linger period spreads over several lanes.
-   */
-  private static final int TARGET_BUNDLE_BYTES = 256 << 10;
-
-  /**
-   * Charged for each instruction besides its bytes: about the size of its future and its
-   * references.
-   */
-  private static final int INSTRUCTION_OVERHEAD_BYTES = 128;
 
   /** Lets a caller's loop over its unanswered submissions fill a bundle. */
   private static final int RETRY_LINGER_MS = 5;
@@ -38,28 +32,31 @@ final class Batcher {
   private static final int OVERDUE_MS_PER_LINGER_MS = 3;
 
   private static final class StreamState {
+    final int number;
+
+    /** In order of sequence. The first one awaits its caller's decision. */
+    final Deque<HeldInstruction> heldInstructions = new ArrayDeque<>();
+
     long nextSequence;
     int unresolvedBundleCount;
+    @Nullable Draft openDraft;
     @Nullable Draft openRetryDraft;
+
+    StreamState(int number) {
+      this.number = number;
+    }
   }
 
-  /** Instructions with consecutive identifiers that are not yet signed. */
-  private static final class Draft {
-    final StreamState stream;
-    final RetryToken firstToken;
-    final List<Bytes> instructions = new ArrayList<>();
-    final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
-    final long openedMs = ClusterAccess.getNowMs();
-    int chargedBytes;
+  /** An instruction that has an identifier, and is not yet in a draft. */
+  private static final class HeldInstruction {
+    final RetryToken token;
+    final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    Bytes instruction;
+    boolean isReleased;
 
-    Draft(StreamState stream, RetryToken firstToken) {
-      this.stream = stream;
-      this.firstToken = firstToken;
-    }
-
-    /** The charge for each instruction also keeps a bundle within the limit on their number. */
-    boolean hasRoom(Bytes instruction) {
-      return chargedBytes + getCharge(instruction) <= TARGET_BUNDLE_BYTES;
+    HeldInstruction(RetryToken token, Bytes instruction) {
+      this.token = token;
+      this.instruction = instruction;
     }
   }
 
@@ -72,7 +69,13 @@ final class Batcher {
   private final int resendTimeoutMs;
   private final long writerId = new SecureRandom().nextLong();
   private final TreeMap<Integer, StreamState> streams = new TreeMap<>();
-  private @Nullable Draft openDraft;
+
+  /**
+   * Takes the new instructions, until its draft is sealed or it has been assigned a full bundle.
+   */
+  private @Nullable StreamState selectedStream;
+
+  private int assignedBytes;
   private long bufferedBytes;
   private long nextSealMs = ClusterAccess.getNowMs();
   private int unresolvedBundleCount;
@@ -100,7 +103,7 @@ final class Batcher {
     this.onConflict = onConflict;
     this.lingerMs = cluster.getConfiguration().parameters().bundleLingerMs();
     this.resendTimeoutMs = cluster.getConfiguration().parameters().resendTimeoutMs();
-    streamNumbers.forEach(number -> streams.put(number, new StreamState()));
+    streamNumbers.forEach(number -> streams.put(number, new StreamState(number)));
   }
 
   /**
@@ -108,7 +111,6 @@ final class Batcher {
    * stream.
    */
   synchronized void raiseNextSequences(List<Long> sequences) {
-    sealOpenDraft();
     Iterator<Long> remaining = sequences.iterator();
     streams
         .values()
@@ -119,18 +121,72 @@ final class Batcher {
     if (!hasRoom(instruction)) {
       return Optional.empty();
     }
-    if (openDraft != null && !openDraft.hasRoom(instruction)) {
-      sealOpenDraft();
+    StreamState stream = selectStream(instruction);
+    HeldInstruction held = assignIdentifier(stream, instruction);
+    releaseInstruction(stream, held, true);
+    return Optional.of(new Submission(held.token, held.receipt));
+  }
+
+  synchronized PreparedSubmission prepare(Bytes instruction) {
+    if (!hasRoom(instruction)) {
+      throw new BufferFullException();
     }
-    Draft draft = openDraft != null ? openDraft : openNextDraft();
-    RetryToken token = draft.firstToken.advanceSequence(draft.instructions.size());
-    draft.stream.nextSequence++;
-    return Optional.of(new Submission(token, appendInstruction(draft, instruction)));
+    StreamState stream = selectStream(instruction);
+    HeldInstruction held = assignIdentifier(stream, instruction);
+    return new PreparedSubmission(
+        held.token, held.receipt, isSent -> releaseInstruction(stream, held, isSent));
   }
 
   /** Repeats a submission. Consecutive submissions of one writer share a bundle. */
   synchronized CompletableFuture<Receipt> retry(RetryToken token, Bytes instruction) {
-    InstructionId id = token.id();
+    StreamState stream = getStream(token.id());
+    Checks.checkArgument(
+        token.id().sequence() <= stream.nextSequence,
+        "identifier %s would leave a gap: the stream's next sequence is %d",
+        token.id(),
+        stream.nextSequence);
+    return hasRoom(instruction)
+        ? appendRetry(stream, token, instruction)
+        : CompletableFuture.failedFuture(new BufferFullException());
+  }
+
+  /**
+   * Repeats all of the submissions or none, and fills the gaps before them with empty instructions.
+   */
+  synchronized Map<RetryToken, CompletableFuture<Receipt>> retryAll(
+      Map<RetryToken, Bytes> instructions) {
+    List<Map.Entry<RetryToken, Bytes>> entries = new ArrayList<>(instructions.entrySet());
+    entries.sort(Comparator.comparingLong(entry -> entry.getKey().id().sequence()));
+    checkRoomForRetries(entries);
+    Map<RetryToken, CompletableFuture<Receipt>> receipts = new LinkedHashMap<>();
+    for (Map.Entry<RetryToken, Bytes> entry : entries) {
+      RetryToken token = entry.getKey();
+      StreamState stream = getStream(token.id());
+      while (stream.nextSequence < token.id().sequence()) {
+        var _ = appendRetry(stream, createNextToken(stream), Bytes.EMPTY);
+      }
+      receipts.put(token, appendRetry(stream, token, entry.getValue()));
+    }
+    return receipts;
+  }
+
+  private void checkRoomForRetries(List<Map.Entry<RetryToken, Bytes>> sortedEntries) {
+    Map<Integer, Long> nextSequences = new HashMap<>();
+    long freeBytes = maxBufferedBytes - bufferedBytes;
+    for (Map.Entry<RetryToken, Bytes> entry : sortedEntries) {
+      checkAcceptable(entry.getValue());
+      InstructionId id = entry.getKey().id();
+      long nextSequence = nextSequences.getOrDefault(id.stream(), getStream(id).nextSequence);
+      nextSequences.put(id.stream(), Math.max(nextSequence, id.sequence() + 1));
+      long gapLength = Math.clamp(id.sequence() - nextSequence, 0, Integer.MAX_VALUE);
+      freeBytes -= gapLength * Draft.getCharge(Bytes.EMPTY) + Draft.getCharge(entry.getValue());
+      if (freeBytes < 0) {
+        throw new BufferFullException();
+      }
+    }
+  }
+
+  private StreamState getStream(InstructionId id) {
     StreamState stream = streams.get(id.stream());
     if (stream == null || id.member() != cluster.getCredentials().member()) {
       throw new IllegalArgumentException(
@@ -141,119 +197,158 @@ final class Batcher {
               + " of member "
               + cluster.getCredentials().member());
     }
-    Checks.checkArgument(
-        id.sequence() <= stream.nextSequence,
-        "identifier %s would leave a gap: the stream's next sequence is %d",
-        id,
-        stream.nextSequence);
-    if (!hasRoom(instruction)) {
-      return CompletableFuture.failedFuture(new BufferFullException());
-    }
-    if (id.sequence() == stream.nextSequence) {
-      sealOpenDraft();
-      stream.nextSequence++;
-    }
+    return stream;
+  }
+
+  private CompletableFuture<Receipt> appendRetry(
+      StreamState stream, RetryToken token, Bytes instruction) {
+    stream.nextSequence = Math.max(stream.nextSequence, token.id().sequence() + 1);
     Draft draft = stream.openRetryDraft;
-    if (draft == null
-        || !draft.firstToken.advanceSequence(draft.instructions.size()).equals(token)
-        || !draft.hasRoom(instruction)) {
+    if (draft == null || !draft.canAppend(token, instruction)) {
       sealRetryDraft(stream);
-      draft = new Draft(stream, token);
+      draft = new Draft(token);
       stream.openRetryDraft = draft;
       cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
     }
-    return appendInstruction(draft, instruction);
+    CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    draft.appendInstruction(instruction, receipt);
+    bufferedBytes += Draft.getCharge(instruction);
+    return receipt;
   }
 
   /**
-   * Accepts nothing more. What it has accepted has reached a sink before any later task of the
-   * loop.
+   * Accepts nothing more. What is held fails, and the rest has reached a sink before any later task
+   * of the loop.
    */
   synchronized void close() {
     isClosed = true;
-    streams.values().forEach(this::sealRetryDraft);
-    sealOpenDraft();
-  }
-
-  private static int getCharge(Bytes instruction) {
-    return instruction.getLength() + INSTRUCTION_OVERHEAD_BYTES;
+    for (StreamState stream : streams.values()) {
+      sealRetryDraft(stream);
+      sealOpenDraft(stream);
+      stream.heldInstructions.forEach(
+          held -> held.receipt.completeExceptionally(TierlogException.createClosed()));
+      stream.heldInstructions.clear();
+    }
   }
 
   private boolean hasRoom(Bytes instruction) {
+    checkAcceptable(instruction);
+    return bufferedBytes + Draft.getCharge(instruction) <= maxBufferedBytes;
+  }
+
+  private void checkAcceptable(Bytes instruction) {
     Checks.checkRange(
         "instruction size in bytes", instruction.getLength(), 0, Limits.MAX_INSTRUCTION_BYTES);
     if (isClosed) {
       throw TierlogException.createClosed();
     }
-    return bufferedBytes + getCharge(instruction) <= maxBufferedBytes;
-  }
-
-  private CompletableFuture<Receipt> appendInstruction(Draft draft, Bytes instruction) {
-    CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-    draft.instructions.add(instruction);
-    draft.receipts.add(receipt);
-    draft.chargedBytes += getCharge(instruction);
-    bufferedBytes += getCharge(instruction);
-    return receipt;
   }
 
   /**
    * Takes the stream with the fewest bundles in flight: a quiet member stays on one stream, a busy
-   * one rotates over all, and a stream on a stalled lane gets less. The draft lingers only while
-   * another bundle is in flight, or was sealed less than one linger period ago.
+   * one rotates over all, and a stream on a stalled lane gets less.
    */
-  private Draft openNextDraft() {
+  private StreamState selectStream(Bytes instruction) {
     Checks.checkState(!streams.isEmpty(), "the client has no streams, so it can only read");
-    Map.Entry<Integer, StreamState> best =
-        Collections.min(
-            streams.entrySet(),
-            Comparator.comparingInt(entry -> entry.getValue().unresolvedBundleCount));
-    InstructionId firstId =
-        new InstructionId(
-            cluster.getCredentials().member(), best.getKey(), best.getValue().nextSequence);
-    RetryToken firstToken = new RetryToken(firstId, writerId);
-    Draft draft = new Draft(best.getValue(), firstToken);
-    openDraft = draft;
-    cluster.scheduleTask(
-        unresolvedBundleCount > 0 ? lingerMs : nextSealMs - draft.openedMs,
-        () -> sealIfDue(firstToken));
-    return draft;
+    if (selectedStream != null
+        && assignedBytes + Draft.getCharge(instruction) > Draft.TARGET_BUNDLE_BYTES) {
+      sealOpenDraft(selectedStream);
+      selectedStream = null;
+    }
+    if (selectedStream == null) {
+      assignedBytes = 0;
+      selectedStream =
+          Collections.min(
+              streams.values(),
+              Comparator.<StreamState>comparingInt(stream -> stream.unresolvedBundleCount)
+                  .thenComparingInt(stream -> stream.heldInstructions.size()));
+    }
+    assignedBytes += Draft.getCharge(instruction);
+    return selectedStream;
+  }
+
+  private RetryToken createNextToken(StreamState stream) {
+    return new RetryToken(
+        new InstructionId(cluster.getCredentials().member(), stream.number, stream.nextSequence),
+        writerId);
+  }
+
+  private HeldInstruction assignIdentifier(StreamState stream, Bytes instruction) {
+    HeldInstruction held = new HeldInstruction(createNextToken(stream), instruction);
+    stream.heldInstructions.add(held);
+    stream.nextSequence++;
+    bufferedBytes += Draft.getCharge(instruction);
+    return held;
+  }
+
+  private synchronized void releaseInstruction(
+      StreamState stream, HeldInstruction held, boolean isSent) {
+    if (!isSent) {
+      bufferedBytes -= held.instruction.getLength();
+      held.instruction = Bytes.EMPTY;
+    }
+    held.isReleased = true;
+    Deque<HeldInstruction> queue = stream.heldInstructions;
+    while (!isClosed && !queue.isEmpty() && queue.getFirst().isReleased) {
+      appendToDraft(stream, queue.removeFirst());
+    }
+  }
+
+  /**
+   * A draft lingers only while another bundle is in flight, or was sealed less than one linger
+   * period ago.
+   */
+  private void appendToDraft(StreamState stream, HeldInstruction held) {
+    RetryToken token = held.token;
+    Draft draft = stream.openDraft;
+    if (draft == null || !draft.canAppend(token, held.instruction)) {
+      sealOpenDraft(stream);
+      draft = new Draft(token);
+      stream.openDraft = draft;
+      cluster.scheduleTask(
+          unresolvedBundleCount > 0 ? lingerMs : nextSealMs - draft.openedMs,
+          () -> sealIfDue(stream, token));
+    }
+    draft.appendInstruction(held.instruction, held.receipt);
   }
 
   /**
    * While no bundle gets a result, the linger grows with that time. An outage thus leaves a few
    * large bundles, and not thousands of small ones that every recovering replica must verify.
    */
-  private synchronized void sealIfDue(RetryToken firstToken) {
+  private synchronized void sealIfDue(StreamState stream, RetryToken firstToken) {
+    Draft openDraft = stream.openDraft;
     if (openDraft == null || !openDraft.firstToken.equals(firstToken)) {
       return;
     }
     long nowMs = ClusterAccess.getNowMs();
     long overdueMs = unresolvedBundleCount == 0 ? 0 : nowMs - lastProgressMs - resendTimeoutMs;
     if (nowMs - openDraft.openedMs >= overdueMs / OVERDUE_MS_PER_LINGER_MS) {
-      sealOpenDraft();
+      sealOpenDraft(stream);
     } else {
-      cluster.scheduleTask(Math.max(1, lingerMs), () -> sealIfDue(firstToken));
+      cluster.scheduleTask(Math.max(1, lingerMs), () -> sealIfDue(stream, firstToken));
     }
   }
 
-  private void sealOpenDraft() {
-    if (openDraft != null) {
-      sealDraft(openDraft, bundleSink);
-      openDraft = null;
+  private void sealOpenDraft(StreamState stream) {
+    if (stream.openDraft != null) {
+      sealDraft(stream, stream.openDraft, bundleSink);
+      stream.openDraft = null;
+      if (stream.equals(selectedStream)) {
+        selectedStream = null;
+      }
       nextSealMs = ClusterAccess.getNowMs() + lingerMs;
     }
   }
 
   private synchronized void sealRetryDraft(StreamState stream) {
     if (stream.openRetryDraft != null) {
-      sealDraft(stream.openRetryDraft, retrySink);
+      sealDraft(stream, stream.openRetryDraft, retrySink);
       stream.openRetryDraft = null;
     }
   }
 
-  private void sealDraft(Draft draft, Consumer<PendingBundle> sink) {
-    StreamState stream = draft.stream;
+  private void sealDraft(StreamState stream, Draft draft, Consumer<PendingBundle> sink) {
     int chargedBytes = draft.chargedBytes;
     stream.unresolvedBundleCount++;
     if (unresolvedBundleCount++ == 0) {

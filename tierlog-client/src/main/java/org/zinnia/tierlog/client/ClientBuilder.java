@@ -63,8 +63,8 @@ public final class ClientBuilder {
   }
 
   /**
-   * Creates the client, and completes once several replicas have shown it the log's size and where
-   * each of its streams continues.
+   * Creates the client, and completes once it has a floor that covers everything saved before this
+   * call, and knows where each of its streams continues. That takes one commit of the log.
    */
   public CompletableFuture<TierlogClient> connect() {
     return createClient(IntStream.range(firstStream, firstStream + streamCount).boxed().toList())

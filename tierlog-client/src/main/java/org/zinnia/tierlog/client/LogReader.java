@@ -4,20 +4,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
  * Repeats each read on one replica after another until an answer verifies, or the read times out.
  */
 final class LogReader {
-  /** How many replicas are asked about what has no proof: that a stream or the log ends here. */
-  private static final int CROSS_CHECK_COUNT = 3;
 
   /**
    * A certified state trails the log by a few blocks, and an idle log commits two for each timeout.
@@ -30,6 +27,7 @@ final class LogReader {
   private final ReplicaQueries queries;
   private final ReplicaRoute route;
   private final long readTimeoutMs;
+  private final long commitWaitMs;
   private final long executionWaitMs;
 
   /** In order of their start, and thus of their deadlines. */
@@ -42,9 +40,8 @@ final class LogReader {
     this.queries = new ReplicaQueries(cluster);
     this.route = new ReplicaRoute(cluster, cluster.getCredentials().member());
     this.readTimeoutMs = readTimeoutMs;
-    this.executionWaitMs =
-        (long) EXECUTION_WAIT_BLOCK_TIMEOUTS
-            * cluster.getConfiguration().parameters().blockTimeoutMs();
+    this.commitWaitMs = cluster.getConfiguration().parameters().blockTimeoutMs();
+    this.executionWaitMs = EXECUTION_WAIT_BLOCK_TIMEOUTS * commitWaitMs;
   }
 
   ReplicaRoute getRoute() {
@@ -52,61 +49,49 @@ final class LogReader {
   }
 
   CompletableFuture<LogPage> readRange(long firstIndex, int maxCount) {
-    return startRead(route, 0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
+    return startRead(0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
   }
 
   CompletableFuture<BlockOutcomes> getBlockOutcomes(long index) {
-    return startRead(route, executionWaitMs, attempt -> queries.getBlockOutcomes(attempt, index));
+    return startRead(executionWaitMs, attempt -> queries.getBlockOutcomes(attempt, index));
   }
 
   CompletableFuture<Balance> getBalance(AccountId account) {
-    return startRead(route, executionWaitMs, attempt -> queries.getBalance(attempt, account));
+    return startRead(executionWaitMs, attempt -> queries.getBalance(attempt, account));
+  }
+
+  CompletableFuture<Checkpoint> proveFreshness() {
+    return startRead(commitWaitMs, queries::proveFreshness);
   }
 
   CompletableFuture<Optional<Receipt>> lookUp(InstructionId id) {
-    Function<Attempt, CompletableFuture<Optional<Receipt>>> query =
-        attempt -> queries.lookUp(attempt, id);
-    return startRead(route, 0, query)
+    // Only a proof of absence waits for execution.
+    return startRead(0, attempt -> queries.lookUp(attempt, id))
         .thenCompose(
             receipt ->
                 receipt.isPresent()
                     ? CompletableFuture.completedFuture(receipt)
-                    : crossCheck(query, (first, second) -> first.or(() -> second)));
+                    : startRead(executionWaitMs, attempt -> queries.proveAbsence(attempt, id)));
   }
 
   CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {
-    return crossCheck(
-        attempt -> queries.getNextSequences(attempt, streams),
-        (first, second) ->
-            IntStream.range(0, streams.size())
-                .mapToObj(i -> Math.max(first.get(i), second.get(i)))
-                .toList());
+    int member = cluster.getCredentials().member();
+    return streams.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : startRead(executionWaitMs, attempt -> queries.getNextSequences(attempt, member, streams));
   }
 
   void close() {
     List.copyOf(reads).forEach(read -> read.fail(TierlogException.createClosed()));
   }
 
-  /** Starts the same read on each of the best replicas, and merges the answers. */
-  private <T> CompletableFuture<T> crossCheck(
-      Function<Attempt, CompletableFuture<T>> query, BiFunction<T, T, T> merge) {
-    return cluster.getRanking().rankReplicas(ClusterAccess.getNowMs()).stream()
-        .limit(CROSS_CHECK_COUNT)
-        .map(replica -> new ReplicaRoute(cluster, replica))
-        .map(
-            ownRoute ->
-                startRead(ownRoute, 0, query).whenComplete((_, _) -> ownRoute.cancelSearch()))
-        .reduce((first, second) -> first.thenCombine(second, merge))
-        .orElseThrow();
-  }
-
   private <T> CompletableFuture<T> startRead(
-      ReplicaRoute readRoute, long waitMs, Function<Attempt, CompletableFuture<T>> query) {
+      long waitMs, Function<Attempt, CompletableFuture<T>> query) {
     if (reads.size() == MAX_READS_IN_PROGRESS) {
       return CompletableFuture.failedFuture(
           new TierlogException(reads.size() + " reads are already in progress"));
     }
-    Read<T> read = new Read<>(readRoute, cluster.getStallTimeoutMs() + waitMs, query);
+    Read<T> read = new Read<>(cluster.getStallTimeoutMs() + waitMs, query);
     reads.add(read);
     setTimer();
     read.startAttempt();
@@ -137,21 +122,16 @@ final class LogReader {
   private final class Read<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final long deadlineMs = ClusterAccess.getNowMs() + readTimeoutMs;
-    private final ReplicaRoute readRoute;
     private final Function<Attempt, CompletableFuture<T>> query;
     private long attemptTimeoutMs;
 
-    Read(
-        ReplicaRoute readRoute,
-        long attemptTimeoutMs,
-        Function<Attempt, CompletableFuture<T>> query) {
-      this.readRoute = readRoute;
+    Read(long attemptTimeoutMs, Function<Attempt, CompletableFuture<T>> query) {
       this.attemptTimeoutMs = attemptTimeoutMs;
       this.query = query;
     }
 
     void startAttempt() {
-      cluster.handleResult(readRoute.selectReplica(), this::askReplica, this::fail);
+      cluster.handleResult(route.selectReplica(), this::askReplica, this::fail);
     }
 
     void fail(Throwable error) {
@@ -175,7 +155,7 @@ final class LogReader {
               // A large answer on a slow link must fit into some attempt.
               attemptTimeoutMs += attemptTimeoutMs / 2;
             }
-            readRoute.reportFailure(replica, failure);
+            route.reportFailure(replica, failure);
             startAttempt();
           });
     }

@@ -2,12 +2,14 @@ package org.zinnia.tierlog.client;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesRequest;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
@@ -15,6 +17,8 @@ import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
@@ -25,11 +29,14 @@ import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.RunProof;
+import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /**
@@ -40,10 +47,55 @@ final class ReplicaQueries {
   /** Which replica to ask, the floor that its answer must reach, and how long it may take. */
   record Attempt(int replica, long minIndex, long timeoutMs) {}
 
+  private static final SecureRandom NONCE_SOURCE = new SecureRandom();
+
   private final ClusterAccess cluster;
 
   ReplicaQueries(ClusterAccess cluster) {
     this.cluster = cluster;
+  }
+
+  /** Returns a checkpoint that covers everything that was saved before this call. */
+  CompletableFuture<Checkpoint> proveFreshness(Attempt attempt) {
+    Nonce nonce = Nonce.draw(NONCE_SOURCE);
+    return callCertified(
+        attempt,
+        LogGrpc.getProveFreshnessMethod(),
+        ProveFreshnessRequest.newBuilder().setNonce(WireBytes.encodeField(nonce)).build(),
+        ProveFreshnessResponse::getOrderCertificate,
+        (response, checkpoint) -> {
+          WireBytes.decodeField(response.getProof(), FreshnessProof::decode)
+              .verify(
+                  nonce,
+                  WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode));
+          return checkpoint;
+        });
+  }
+
+  /**
+   * Returns empty if the identifier is proven not to be below the attempt's floor, or else its
+   * receipt.
+   */
+  CompletableFuture<Optional<Receipt>> proveAbsence(Attempt attempt, InstructionId id) {
+    return getNextSequences(attempt, id.member(), List.of(id.stream()))
+        .thenCompose(
+            sequences -> {
+              if (sequences.getFirst() <= id.sequence()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              // That answer has raised the floor above the instruction.
+              return lookUp(
+                      new Attempt(attempt.replica(), cluster.getFloor(), attempt.timeoutMs()), id)
+                  .thenApply(
+                      receipt -> {
+                        InvalidProofException.checkProof(
+                            receipt.isPresent(),
+                            "the replica denies %s, although the stream continues at sequence %d",
+                            id,
+                            sequences.getFirst());
+                        return receipt;
+                      });
+            });
   }
 
   /** Returns empty if the replica says, without proof, that the identifier is not in its log. */
@@ -103,35 +155,68 @@ final class ReplicaQueries {
     return receipt;
   }
 
-  /** Returns a proven lower bound on the next sequence of each of the member's {@code streams}. */
-  CompletableFuture<List<Long>> getNextSequences(Attempt attempt, List<Integer> streams) {
-    int member = cluster.getCredentials().member();
+  /**
+   * Returns the next sequence of each of {@code streams}. It follows every instruction below the
+   * attempt's floor, and leaves no gap.
+   */
+  CompletableFuture<List<Long>> getNextSequences(
+      Attempt attempt, int member, List<Integer> streams) {
     GetNextSequencesRequest request =
         GetNextSequencesRequest.newBuilder()
             .setMember(member)
             .addAllStreams(streams)
             .setMinIndex(attempt.minIndex())
             .build();
-    return callCertified(
-        attempt,
-        LogGrpc.getGetNextSequencesMethod(),
-        request,
-        GetNextSequencesResponse::getOrderCertificate,
-        (response, checkpoint) -> {
-          InvalidProofException.checkProof(
-              response.getLastRunsCount() == streams.size(),
-              "the answer is about %d streams, expected %d",
-              response.getLastRunsCount(),
-              streams.size());
-          return IntStream.range(0, streams.size())
-              .mapToObj(
-                  i ->
-                      verifyLastRun(
-                          response.getLastRuns(i),
-                          checkpoint,
-                          new StreamId(member, streams.get(i))))
-              .toList();
-        });
+    return callReplica(attempt, LogGrpc.getGetNextSequencesMethod(), request)
+        .thenCompose(
+            response ->
+                cluster
+                    .verifyOrder(
+                        attempt.replica(), response.getOrderCertificate(), attempt.minIndex())
+                    .thenCombine(
+                        verifyCounters(attempt, response.getCounters(), member),
+                        (checkpoint, counters) ->
+                            verifyNextSequences(response, checkpoint, counters, member, streams)));
+  }
+
+  private CompletableFuture<StreamCountersProof> verifyCounters(
+      Attempt attempt, StateResponse response, int member) {
+    if (attempt.minIndex() == 0) {
+      return CompletableFuture.completedFuture(StreamCountersProof.EMPTY_LOG);
+    }
+    return cluster
+        .verifyOrder(attempt.replica(), response.getOrderCertificate(), attempt.minIndex())
+        .thenApply(
+            checkpoint -> {
+              StateSummary summary = verifySummary(response, checkpoint);
+              ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
+              StreamCountersProof counters =
+                  WireBytes.decodeField(response.getProof(), StreamCountersProof::decode);
+              counters.verify(summary, member);
+              return counters;
+            });
+  }
+
+  /** The last runs add what has been ordered since the certified state. */
+  private static List<Long> verifyNextSequences(
+      GetNextSequencesResponse response,
+      Checkpoint checkpoint,
+      StreamCountersProof counters,
+      int member,
+      List<Integer> streams) {
+    InvalidProofException.checkProof(
+        response.getLastRunsCount() == streams.size(),
+        "the answer is about %d streams, expected %d",
+        response.getLastRunsCount(),
+        streams.size());
+    return IntStream.range(0, streams.size())
+        .mapToObj(
+            i ->
+                Math.max(
+                    counters.getNextSequence(streams.get(i)),
+                    verifyLastRun(
+                        response.getLastRuns(i), checkpoint, new StreamId(member, streams.get(i)))))
+        .toList();
   }
 
   private static long verifyLastRun(ByteString field, Checkpoint checkpoint, StreamId stream) {

@@ -3,8 +3,8 @@ package org.zinnia.tierlog.client;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * An instruction that a client has accepted. A caller that records {@code retryToken} can later
- * {@link TierlogClient#retry retry} the instruction without the risk of ordering it twice.
+ * An instruction that a client has accepted. With {@code retryToken}, a caller can {@link
+ * TierlogClient#retry retry} it without the risk of ordering it twice.
  *
  * @param receipt has no timeout. It fails only with a {@link ConflictException}, or when the client
  *     closes.

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.client;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,12 +66,9 @@ public final class TierlogClient implements AutoCloseable {
             this::onConflict);
   }
 
-  /**
-   * A client without streams asks too: the answers' certificates set its first floor, so that one
-   * replica that is cut off or lies cannot serve it an old state.
-   */
   CompletableFuture<TierlogClient> start() {
-    return runOnLoop(() -> reader.getNextSequences(streams))
+    return runOnLoop(
+            () -> reader.proveFreshness().thenCompose(_ -> reader.getNextSequences(streams)))
         .thenApply(
             sequences -> {
               batcher.raiseNextSequences(sequences);
@@ -85,7 +83,9 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
-   * Gives an instruction the next identifier and keeps sending it until it is saved.
+   * Gives an instruction the next identifier and keeps sending it until it is saved. It may be in
+   * the log before this returns, so a caller that repeats its work after a crash uses {@link
+   * #prepare}.
    *
    * @throws BufferFullException if too many instructions have no receipt yet
    */
@@ -96,6 +96,29 @@ public final class TierlogClient implements AutoCloseable {
   /** Like {@link #submit}, but returns empty if the buffer is full. */
   public Optional<Submission> trySubmit(Bytes instruction) {
     return batcher.trySubmit(instruction);
+  }
+
+  /**
+   * Like {@link #submit}, but sends nothing until the caller has recorded the retry token. With
+   * {@link #retryAll} after a restart, the instruction is ordered exactly once wherever a crash
+   * comes.
+   *
+   * @throws BufferFullException if too many instructions have no receipt yet
+   */
+  public PreparedSubmission prepare(Bytes instruction) {
+    return batcher.prepare(instruction);
+  }
+
+  /**
+   * Calls {@link #retry} for every recorded submission that has no receipt, in the right order. An
+   * identifier before them that was prepared but never recorded gets an empty instruction. Call it
+   * before any new submission.
+   *
+   * @throws BufferFullException if they do not all fit; then none is sent
+   * @throws IllegalArgumentException if an identifier is not of this client's streams
+   */
+  public Map<RetryToken, CompletableFuture<Receipt>> retryAll(Map<RetryToken, Bytes> instructions) {
+    return batcher.retryAll(instructions);
   }
 
   /**
@@ -139,8 +162,8 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
-   * Returns where some of the member's streams continue, as the highest of several replicas'
-   * answers. A sequence can be too low, but never too high.
+   * Returns where some of the member's streams continue. Each sequence is proven to leave no gap,
+   * and to follow every instruction below the {@link #getFloor floor}.
    */
   public CompletableFuture<List<Long>> getNextSequences(List<Integer> streamNumbers) {
     streamNumbers.forEach(
@@ -149,8 +172,8 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
-   * Returns the receipt of any member's instruction. Absence has no proof: empty means that several
-   * replicas did not have it, and it may still be ordered later.
+   * Returns the receipt of any member's instruction. Empty is proven too: the instruction is not
+   * below the {@link #getFloor floor} at the time of this call. It may still be ordered later.
    */
   public CompletableFuture<Optional<Receipt>> lookUp(InstructionId id) {
     return runForMember(id.member(), () -> reader.lookUp(id));
@@ -204,6 +227,15 @@ public final class TierlogClient implements AutoCloseable {
    */
   public long getFloor() {
     return cluster.getFloor();
+  }
+
+  /**
+   * Raises the floor to cover everything that any client saved before this call, as {@link
+   * ClientBuilder#connect} does, and returns the checkpoint that proves it. It waits for one
+   * commit.
+   */
+  public CompletableFuture<Checkpoint> refreshFloor() {
+    return runOnLoop(reader::proveFreshness);
   }
 
   /**
@@ -291,7 +323,7 @@ public final class TierlogClient implements AutoCloseable {
             member < cluster.getConfiguration().memberships().size()
                 ? operation.get()
                 : reader
-                    .getNextSequences(List.of())
+                    .proveFreshness()
                     .thenCompose(
                         _ -> {
                           checkMember("member", member);

@@ -2,12 +2,15 @@ package org.zinnia.tierlog.client;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -23,6 +26,7 @@ import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
@@ -39,6 +43,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleTree;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
+import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 
 /**
  * The agreed log of a cluster whose every key the test holds. It commits each bundle at once, with
@@ -97,21 +102,27 @@ public final class FakeLog {
     if (!runs.isEmpty()) {
       blocks.add(runs);
     }
-    commitCheckpoint(null);
+    commitCheckpoint(null, List.of());
+  }
+
+  synchronized Snapshot commitNonce(Nonce nonce) {
+    commitCheckpoint(null, List.of(nonce));
+    return getLatest();
   }
 
   synchronized void endEpoch() {
-    commitCheckpoint(FakeCluster.createHash("seed " + epoch.getNumber()));
-    commitCheckpoint(null);
+    commitCheckpoint(FakeCluster.createHash("seed " + epoch.getNumber()), List.of());
+    commitCheckpoint(null, List.of());
   }
 
   synchronized long getLogSize() {
     return blocks.isEmpty() ? 0 : blocks.getLast().getLast().run().getEndIndex();
   }
 
-  private void commitCheckpoint(Hash nextEpochSeed) {
+  private void commitCheckpoint(Hash nextEpochSeed, List<Nonce> nonces) {
     Snapshot snapshot =
-        new Snapshot(epoch, List.copyOf(blocks), snapshots.size() + 1, getLogSize(), nextEpochSeed);
+        new Snapshot(
+            epoch, List.copyOf(blocks), snapshots.size() + 1, getLogSize(), nextEpochSeed, nonces);
     snapshots.add(snapshot);
     if (nextEpochSeed != null) {
       boundaries.add(snapshot.order);
@@ -121,8 +132,12 @@ public final class FakeLog {
   }
 
   static OrderCertificate signOrder(Epoch epoch, Checkpoint checkpoint, int signerCount) {
+    return signOrder(epoch, checkpoint, FakeCluster.createHash("header"), signerCount);
+  }
+
+  private static OrderCertificate signOrder(
+      Epoch epoch, Checkpoint checkpoint, Hash headerDigest, int signerCount) {
     ValidatorSet validators = epoch.getValidators();
-    Hash headerDigest = FakeCluster.createHash("header");
     ProposalRef block =
         new ProposalRef(
             checkpoint.height(), Proposal.computeHash(headerDigest, checkpoint.computeDigest()));
@@ -146,11 +161,17 @@ public final class FakeLog {
     final Epoch epoch;
     final OrderCertificate order;
     final StateSummary summary;
+    final Proposal proposal;
     private final List<List<OrderedRun>> blocks;
     private final MerkleTree logTree;
 
     private Snapshot(
-        Epoch epoch, List<List<OrderedRun>> blocks, long height, long logSize, Hash nextEpochSeed) {
+        Epoch epoch,
+        List<List<OrderedRun>> blocks,
+        long height,
+        long logSize,
+        Hash nextEpochSeed,
+        List<Nonce> nonces) {
       this.epoch = epoch;
       this.blocks = blocks;
       this.logTree =
@@ -161,7 +182,7 @@ public final class FakeLog {
               logSize,
               1,
               proveOutcomes(logSize, Outcome.SETTLED).computeOutcomeRoot(),
-              Hash.ZERO,
+              StreamCountersProof.computeStreamsDigest(proveCounters(0).memberHashes()),
               proveBalance(logSize).computeApplicationDigest());
       Checkpoint checkpoint =
           new Checkpoint(
@@ -173,7 +194,33 @@ public final class FakeLog {
               height,
               summary.computeDigest(),
               nextEpochSeed == null ? null : new NextEpoch(nextEpochSeed));
-      this.order = signOrder(epoch, checkpoint, epoch.getValidators().getQuorum());
+      this.proposal =
+          new Proposal(
+              View.FIRST,
+              new ProposalRef(height - 1, Hash.ZERO),
+              epoch.getValidators().getGenesisCertificate(),
+              nonces,
+              new Block(List.of(), checkpoint, null, null));
+      this.order =
+          signOrder(
+              epoch, checkpoint, proposal.getHeaderDigest(), epoch.getValidators().getQuorum());
+    }
+
+    StreamCountersProof proveCounters(int member) {
+      List<List<Long>> counters =
+          Stream.<List<Long>>generate(ArrayList::new).limit(FakeCluster.MEMBER_COUNT).toList();
+      for (List<OrderedRun> block : blocks) {
+        for (OrderedRun ordered : block) {
+          StreamId stream = ordered.run().bundle().stream();
+          List<Long> sequences = counters.get(stream.member());
+          sequences.addAll(
+              Collections.nCopies(Math.max(0, stream.stream() + 1 - sequences.size()), 0L));
+          sequences.set(stream.stream(), ordered.run().bundle().getEndSequence());
+        }
+      }
+      return new StreamCountersProof(
+          counters.stream().map(StreamCountersProof::encodeSequences).map(Hash::compute).toList(),
+          counters.get(member));
     }
 
     static BlockOutcomesProof proveOutcomes(long logSize, Outcome outcome) {

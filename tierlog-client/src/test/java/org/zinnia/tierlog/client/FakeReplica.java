@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.FakeLog.Snapshot;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -24,6 +25,8 @@ import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
@@ -34,6 +37,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -41,7 +45,9 @@ import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -70,6 +76,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     FALSE_SUPERSEDED,
     /** Answers from the first checkpoint, whatever the floor is. */
     STALE,
+    /** Shows the latest checkpoint, but denies every instruction in look-ups and last runs. */
+    DENYING,
+    /** Like {@link #DENYING}, and shows the counters of a member without instructions. */
+    FALSE_COUNTERS,
     /** Leaves out the first slice of a range. */
     OMITTED_ENTRIES,
     ALTERED_STATE
@@ -158,6 +168,27 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   }
 
   @Override
+  public void proveFreshness(
+      ProveFreshnessRequest request, StreamObserver<ProveFreshnessResponse> responses) {
+    Hash root =
+        FreshnessProof.computeLeafHash(WireBytes.decodeField(request.getNonce(), Nonce::decode));
+    answerRead(
+        responses,
+        known -> {
+          Snapshot snapshot =
+              behavior == Behavior.STALE
+                  ? known
+                  : log.commitNonce(FreshnessProof.deriveBlockNonce(root));
+          FreshnessProof proof =
+              new FreshnessProof(new MerkleProof(0, 1, List.of()), List.of(snapshot.proposal));
+          return ProveFreshnessResponse.newBuilder()
+              .setOrderCertificate(WireBytes.encodeField(snapshot.order))
+              .setProof(WireBytes.encodeField(proof))
+              .build();
+        });
+  }
+
+  @Override
   public void lookUp(LookUpRequest request, StreamObserver<LookUpResponse> responses) {
     answerRead(
         responses,
@@ -165,6 +196,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
           long sequence = request.getSequence() + (behavior == Behavior.WRONG_SUBJECT ? 1 : 0);
           return snapshot
               .proveInstruction(new StreamId(request.getMember(), request.getStream()), sequence)
+              .filter(_ -> !isDenying())
               .map(
                   proof ->
                       behavior == Behavior.WRONG_SUBJECT
@@ -202,9 +234,15 @@ final class FakeReplica extends LogGrpc.LogImplBase {
                         run ->
                             behavior == Behavior.WRONG_SUBJECT
                                 || run.bundle().stream().equals(stream))
+                    .filter(_ -> !isDenying())
                     .map(WireBytes::encodeField)
                     .orElse(ByteString.EMPTY));
           }
+          int member =
+              behavior == Behavior.FALSE_COUNTERS
+                  ? FakeCluster.MEMBER_COUNT - 1
+                  : request.getMember();
+          response.setCounters(createState(snapshot, snapshot.proveCounters(member)));
           return response.setOrderCertificate(WireBytes.encodeField(snapshot.order)).build();
         });
   }
@@ -303,6 +341,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
       responses.onNext(createAnswer.apply(getSnapshot()));
       responses.onCompleted();
     }
+  }
+
+  private boolean isDenying() {
+    return behavior == Behavior.DENYING || behavior == Behavior.FALSE_COUNTERS;
   }
 
   private Snapshot getSnapshot() {

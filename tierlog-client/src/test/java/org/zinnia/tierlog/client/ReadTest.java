@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -100,17 +99,31 @@ class ReadTest extends ClientTestBase {
         .isEqualTo(new LogEntry(2, id, Bytes.encodeUtf8("c")));
   }
 
-  @Test
-  void absenceIsConfirmedBySeveralReplicas() throws Exception {
-    TierlogClient client = connectReader();
-    IntStream.range(0, FakeCluster.MEMBER_COUNT)
-        .forEach(id -> cluster.getReplica(id).readCount.set(0));
+  @ParameterizedTest
+  @EnumSource(names = {"STALE", "DENYING", "FALSE_COUNTERS"})
+  void newClientSeesAllThatWasSavedWhileOnlyOneReplicaIsCorrect(Behavior lie) throws Exception {
+    cluster.commitBundle("0:0:0", "a", "b");
+    cluster.setBehaviorOfAll(lie);
+    int lastChoice = new ReplicaRanking(0, context.getEpochs()).rankReplicas(0).getLast();
+    cluster.getReplica(lastChoice).behavior = Behavior.CORRECT;
 
-    assertThat(client.lookUp(new InstructionId(1, 0, 4)).get()).isEmpty();
-    assertThat(
-            IntStream.range(0, FakeCluster.MEMBER_COUNT)
-                .filter(id -> cluster.getReplica(id).readCount.get() > 0))
-        .hasSize(3);
+    TierlogClient client = connectFifoClient();
+
+    assertThat(client.getFloor()).isEqualTo(2);
+    assertThat(client.getNextSequences(List.of(0)).get()).containsExactly(2L);
+    assertThat(client.lookUp(new InstructionId(0, 0, 1)).get()).isPresent();
+    assertThat(client.lookUp(new InstructionId(0, 0, 2)).get()).isEmpty();
+    assertThat(client.getBalance(new AccountId(0, 0)).get().logSize()).isEqualTo(2);
+  }
+
+  @Test
+  void refreshedFloorCoversWhatOtherClientsHaveSaved() throws Exception {
+    TierlogClient client = newClient().connect().get();
+    cluster.commitBundle("1:0:0", "a");
+    getOwnReplica().behavior = Behavior.STALE;
+
+    assertThat(client.refreshFloor().get().logSize()).isEqualTo(1);
+    assertThat(getTexts(client.readRange(0, 1).get().entries())).containsExactly("a");
   }
 
   @ParameterizedTest

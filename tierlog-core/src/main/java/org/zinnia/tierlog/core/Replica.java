@@ -41,6 +41,7 @@ import org.zinnia.tierlog.core.sync.HistoryServer;
 import org.zinnia.tierlog.core.sync.SnapshotFetcher;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
@@ -73,6 +74,7 @@ public final class Replica {
   private final Backfill backfill;
   private final ReplySigner replySigner;
   private final ReplyCollector replyCollector;
+  private final NonceRequester nonceRequester;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final Deadline nextEpochProbe;
@@ -116,6 +118,7 @@ public final class Replica {
     this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
     this.inboundFilter = new InboundFilter(keys.member());
+    this.nonceRequester = new NonceRequester(context);
     this.nextEpochProbe = context.createDeadline();
 
     resumeFromStore();
@@ -213,6 +216,11 @@ public final class Replica {
     replyCollector.extendInterest();
   }
 
+  /** Has a block of tier 2 carry {@code nonce}. It replaces the nonce of any earlier call. */
+  public void requestNonceCommit(Nonce nonce) {
+    nonceRequester.requestCommit(nonce);
+  }
+
   /** Delivers the result of {@link ReplicaStore#sync}. */
   public void onSynced(long position) {
     context.syncQueue().onSynced(position);
@@ -251,6 +259,7 @@ public final class Replica {
         replyCollector.extendInterest();
       }
       replyCollector.poll();
+      nonceRequester.poll(runtime.getEpoch(), runtime.getTopLayer());
       pollSync();
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
     context.syncQueue().flush();
@@ -372,6 +381,7 @@ public final class Replica {
       entry.onCommitted(block, isCurrent);
       replyCollector.onCommitted(runtime.getEpoch(), block);
       replySigner.onCommitted(block, isCurrent);
+      nonceRequester.onCommitted(block);
       if (block.getCheckpoint().isBoundary()) {
         startNextEpoch(Objects.requireNonNull(block.getOrderCertificate()));
       }

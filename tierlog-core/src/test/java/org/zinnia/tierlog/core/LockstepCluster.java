@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.sync.SyncOptions;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -24,6 +26,7 @@ final class LockstepCluster {
   private final List<RecordingShell> shells = new ArrayList<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final long[] nextSequences;
+  private Predicate<RecordingShell.Packet> isDropped = _ -> false;
   private long nowMs;
 
   LockstepCluster(SigningCluster keys) {
@@ -61,6 +64,18 @@ final class LockstepCluster {
         .toList();
   }
 
+  List<Nonce> listCommittedNonces(int member) {
+    MemoryStore store = shells.get(member).store;
+    return LongStream.rangeClosed(1, store.getCommittedHeight())
+        .boxed()
+        .flatMap(height -> store.readBlock(height).proposal().getNonces().stream())
+        .toList();
+  }
+
+  void dropPackets(Predicate<RecordingShell.Packet> condition) {
+    isDropped = condition;
+  }
+
   /** Runs the cluster, and shows {@code observer} each packet just before it is delivered. */
   void runFor(long durationMs, Consumer<RecordingShell.Packet> observer) {
     for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += TICK_MS) {
@@ -82,7 +97,10 @@ final class LockstepCluster {
   /** Empties the network. */
   List<RecordingShell.Packet> takePackets() {
     List<RecordingShell.Packet> packets =
-        shells.stream().flatMap(shell -> shell.outgoing.stream()).toList();
+        shells.stream()
+            .flatMap(shell -> shell.outgoing.stream())
+            .filter(isDropped.negate())
+            .toList();
     shells.forEach(shell -> shell.outgoing.clear());
     return packets;
   }

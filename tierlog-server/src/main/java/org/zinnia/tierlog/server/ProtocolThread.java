@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -136,6 +137,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   @Override
   public void requestReplies() {
     replyRequestTask.requestRun();
+  }
+
+  @Override
+  public void requestNonceCommit(Nonce nonce) {
+    queueEvent(target -> target.requestNonceCommit(nonce));
   }
 
   @Override

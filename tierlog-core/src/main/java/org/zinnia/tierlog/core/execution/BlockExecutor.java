@@ -153,7 +153,11 @@ public final class BlockExecutor {
     if (certificate != null) {
       certifiedState =
           new CertifiedState(
-              certificate, snapshot.summary(), snapshot.application(), snapshot::toChunks);
+              certificate,
+              snapshot.summary(),
+              snapshot.application(),
+              snapshot.streams()::proveCounters,
+              snapshot::toChunks);
     }
     long blocksSinceStored = snapshot.getHeight() - storedHeight;
     if (blocksSinceStored >= SNAPSHOT_INTERVAL_BLOCKS

@@ -11,10 +11,10 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 
 /**
  * Every stream's next sequence, as of the executed height. They are part of the certified state, so
@@ -27,11 +27,8 @@ final class ExecutedCounters {
   /** One member's counters. Immutable. */
   record MemberCounters(Bytes encoding, Hash hash) {
     private static MemberCounters create(long[] nextSequences) {
-      Encoder encoder = new Encoder(Integer.BYTES + Long.BYTES * nextSequences.length);
       Bytes encoding =
-          encoder
-              .writeList(Arrays.stream(nextSequences).boxed().toList(), Encoder::writeLong)
-              .toBytes();
+          StreamCountersProof.encodeSequences(Arrays.stream(nextSequences).boxed().toList());
       return new MemberCounters(encoding, Hash.compute(encoding));
     }
   }
@@ -39,8 +36,20 @@ final class ExecutedCounters {
   /** All counters at one height. Immutable. */
   record Snapshot(List<MemberCounters> members) implements Encodable {
     Hash computeDigest() {
-      return Domain.STREAM_COUNTERS.computeHash(
-          encoder -> encoder.writeList(members, (out, member) -> out.write(member.hash())));
+      return StreamCountersProof.computeStreamsDigest(listHashes());
+    }
+
+    StreamCountersProof proveCounters(int member) {
+      return new StreamCountersProof(
+          listHashes(),
+          member < members.size()
+              ? Decoder.decodeAll(
+                  members.get(member).encoding(), StreamCountersProof::decodeSequences)
+              : List.of());
+    }
+
+    private List<Hash> listHashes() {
+      return members.stream().map(MemberCounters::hash).toList();
     }
 
     @Override
@@ -72,7 +81,7 @@ final class ExecutedCounters {
   }
 
   private static long[] decodeMember(Decoder decoder) {
-    return decoder.readList(Limits.MAX_STREAMS_PER_MEMBER, Decoder::readLong).stream()
+    return StreamCountersProof.decodeSequences(decoder).stream()
         .mapToLong(Long::longValue)
         .toArray();
   }

@@ -6,10 +6,12 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
- * A random 128-bit value that a restarted replica draws. A proposal that carries it is newer than
- * the restart.
+ * An unpredictable 128-bit value, of a restarted replica or of a client. A proposal that carries it
+ * is newer than it.
  */
 public record Nonce(long high, long low) implements Encodable {
+  public static final int BYTES = 2 * Long.BYTES;
+
   public static Nonce draw(RandomGenerator random) {
     return new Nonce(random.nextLong(), random.nextLong());
   }

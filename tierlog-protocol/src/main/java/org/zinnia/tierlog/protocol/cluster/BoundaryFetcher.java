@@ -6,12 +6,17 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntPredicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -28,7 +33,7 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 public final class BoundaryFetcher {
   private static final System.Logger LOGGER = System.getLogger(BoundaryFetcher.class.getName());
 
-  /** How many members one call asks at most. */
+  /** How many members one call asks in turn, or at once, at most. */
   private static final int MAX_SOURCES = 16;
 
   private BoundaryFetcher() {}
@@ -39,41 +44,73 @@ public final class BoundaryFetcher {
    */
   public static boolean fetchUntil(EpochChain epochs, Predicate<Configuration> condition) {
     askMembers(
-        epochs, MAX_SOURCES, _ -> condition.test(epochs.getLatestEpoch().getConfiguration()));
+        epochs, MAX_SOURCES, () -> condition.test(epochs.getLatestEpoch().getConfiguration()));
     return condition.test(epochs.getLatestEpoch().getConfiguration());
   }
 
-  /** Asks random members until three have answered, since one may lag. Returns whether any has. */
+  /**
+   * Asks random members until more than f have answered, so that one of them neither lags nor lies.
+   * Returns false if fewer do.
+   */
   public static boolean fetchLatest(EpochChain epochs) {
-    return askMembers(epochs, MAX_SOURCES, answerCount -> answerCount == 3) > 0;
+    Set<Address> asked = new HashSet<>();
+    Set<Address> answered = ConcurrentHashMap.newKeySet();
+    while (true) {
+      // Each group of answers may change the membership, and only its current members count.
+      List<Address> addresses = shuffleAddresses(epochs);
+      long missingCount =
+          Quorums.getFaultTolerance(addresses.size())
+              + 1
+              - addresses.stream().filter(answered::contains).count();
+      addresses.removeAll(asked);
+      if (missingCount <= 0 || addresses.isEmpty()) {
+        return missingCount <= 0;
+      }
+      // The first member supplies most boundaries alone. Later groups grow with the failures, so
+      // that
+      // silent members cost few timeouts in all.
+      long groupSize = asked.isEmpty() ? 1 : missingCount + asked.size() - answered.size();
+      try (ExecutorService threads = Executors.newFixedThreadPool(MAX_SOURCES)) {
+        for (Address address : addresses.stream().limit(groupSize).toList()) {
+          asked.add(address);
+          threads.execute(
+              () -> {
+                if (fetchBoundaries(epochs, address)) {
+                  answered.add(address);
+                }
+              });
+        }
+      }
+    }
   }
 
   /** Asks one random member. */
   public static void fetchOnce(EpochChain epochs) {
-    askMembers(epochs, 1, _ -> false);
+    askMembers(epochs, 1, () -> false);
   }
 
-  /**
-   * Returns how many members have answered. {@code isDone} is given that number before each call.
-   */
-  private static int askMembers(EpochChain epochs, int maxSourceCount, IntPredicate isDone) {
+  private static void askMembers(EpochChain epochs, int maxSourceCount, BooleanSupplier isDone) {
     Set<Address> asked = new HashSet<>();
-    int answerCount = 0;
-    while (asked.size() < maxSourceCount && !isDone.test(answerCount)) {
-      Configuration configuration = epochs.getLatestEpoch().getConfiguration();
-      List<Address> unasked =
-          configuration.listActiveMembers().stream()
-              .map(id -> configuration.getMember(id).clientAddress())
-              .filter(address -> !asked.contains(address))
-              .toList();
+    while (asked.size() < maxSourceCount && !isDone.getAsBoolean()) {
+      List<Address> unasked = shuffleAddresses(epochs);
+      unasked.removeAll(asked);
       if (unasked.isEmpty()) {
-        break;
+        return;
       }
-      Address address = unasked.get(ThreadLocalRandom.current().nextInt(unasked.size()));
-      asked.add(address);
-      answerCount += fetchBoundaries(epochs, address) ? 1 : 0;
+      asked.add(unasked.getFirst());
+      fetchBoundaries(epochs, unasked.getFirst());
     }
-    return answerCount;
+  }
+
+  /** Returns the client addresses of the latest configuration, as a mutable list. */
+  private static List<Address> shuffleAddresses(EpochChain epochs) {
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    List<Address> addresses =
+        configuration.listActiveMembers().stream()
+            .map(id -> configuration.getMember(id).clientAddress())
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(addresses);
+    return addresses;
   }
 
   /**

@@ -53,6 +53,19 @@ public record Transfer(AccountId payer, AccountId payee, long amount, Bytes atta
         });
   }
 
+  /**
+   * Returns whether {@code instruction} could move money if {@code member} signed it. The ledger
+   * reads every instruction, so a caller checks this before it submits bytes that are not meant as
+   * a payment.
+   */
+  public static boolean isPaymentBy(int member, Bytes instruction) {
+    try {
+      return parse(instruction).payer().member() == member;
+    } catch (DecodeException _) {
+      return false;
+    }
+  }
+
   @Override
   public void encode(Encoder encoder) {
     encoder

@@ -8,7 +8,8 @@ public enum LeafKind {
   INSTRUCTION(0),
   RUN(2),
   OUTCOMES(3),
-  STATE_PAGE(4);
+  STATE_PAGE(4),
+  CLIENT_NONCE(5);
 
   private final byte prefix;
 

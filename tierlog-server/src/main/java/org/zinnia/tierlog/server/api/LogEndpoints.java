@@ -22,6 +22,8 @@ import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
@@ -72,6 +74,12 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   public StreamObserver<SubmitRequest> submit(StreamObserver<SubmitResponse> responses) {
     return submitHandler.openCall(
         AccessInterceptor.getCaller(), (ServerCallStreamObserver<SubmitResponse>) responses);
+  }
+
+  @Override
+  public void proveFreshness(
+      ProveFreshnessRequest request, StreamObserver<ProveFreshnessResponse> response) {
+    startUnaryRead(handlers::proveFreshness, request, response);
   }
 
   @Override
@@ -178,6 +186,8 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .setLogOverloaded(status.logCondition() == LogCondition.OVERLOADED)
             .setCheckpoint(WireBytes.encodeField(status.checkpoint()))
             .setExecutedHeight(status.executedHeight())
+            .setMissingBlockCount(status.missingBlockCount())
+            .setCommitAgeMs(reads.getCommitAgeMs())
             .build());
     response.onCompleted();
   }

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.query.BlockCache;
 import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -60,6 +61,7 @@ public final class LogService implements BindableService, AutoCloseable {
   private final BlockCache blocks;
   private final ReceiptTracker tracker;
   private final ReadScheduler reads;
+  private final FreshnessProver freshness;
   private final ServerServiceDefinition definition;
 
   private final AtomicBoolean isProgressQueued = new AtomicBoolean();
@@ -101,7 +103,9 @@ public final class LogService implements BindableService, AutoCloseable {
     SubmitHandler submitHandler =
         new SubmitHandler(
             epochs, replica, this::runOnSubmitThread, this::getMemberQueue, tracker, reads, proofs);
-    ReadHandlers handlers = new ReadHandlers(epochs, proofs, new BlockPages(log));
+
+    freshness = new FreshnessProver(epochs, replica);
+    ReadHandlers handlers = new ReadHandlers(epochs, proofs, new BlockPages(log), freshness);
     definition =
         ServerInterceptors.intercept(
             LogGrpc.bindService(
@@ -127,6 +131,10 @@ public final class LogService implements BindableService, AutoCloseable {
     OrderCertificate certificate = block.getOrderCertificate();
     if (certificate != null) {
       newCertificate.set(certificate);
+    }
+    if (freshness.isAwaitingBlocks()) {
+      Proposal proposal = block.proposal();
+      runOnSubmitThread(() -> freshness.onCommitted(proposal, certificate));
     }
     queueProgress();
   }

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.query.LocatedRun;
 import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -27,6 +28,8 @@ import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
 import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
@@ -44,6 +47,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
 
 /**
@@ -53,11 +57,28 @@ final class ReadHandlers {
   private final EpochChain epochs;
   private final ProofBuilder proofs;
   private final BlockPages pages;
+  private final FreshnessProver freshness;
 
-  ReadHandlers(EpochChain epochs, ProofBuilder proofs, BlockPages pages) {
+  ReadHandlers(
+      EpochChain epochs, ProofBuilder proofs, BlockPages pages, FreshnessProver freshness) {
     this.epochs = epochs;
     this.proofs = proofs;
     this.pages = pages;
+    this.freshness = freshness;
+  }
+
+  ProveFreshnessResponse proveFreshness(ProveFreshnessRequest request, Scope scope)
+      throws InterruptedException, StatusException {
+    checkField("nonce size in bytes", request.getNonce().size(), Nonce.BYTES, Nonce.BYTES);
+    Nonce nonce = WireBytes.decodeField(request.getNonce(), Nonce::decode);
+    ProveFreshnessResponse response =
+        freshness.proveFreshness(scope.getMember(), nonce, scope.getDeadlineNs());
+    if (response == null) {
+      throw Status.UNAVAILABLE
+          .withDescription("the replica has not committed a block that carries the nonce")
+          .asException();
+    }
+    return response;
   }
 
   LookUpResponse lookUpInstruction(LookUpRequest request, Scope scope)
@@ -95,7 +116,13 @@ final class ReadHandlers {
       streams.add(parseStream(request.getMember(), stream));
     }
     long minIndex = checkCounter("min_index", request.getMinIndex());
-    scope.awaitCertificate(0, minIndex);
+    findMember(request.getMember());
+    GetNextSequencesResponse.Builder response = GetNextSequencesResponse.newBuilder();
+    if (minIndex > 0) {
+      CertifiedState state = scope.awaitState(minIndex, minIndex);
+      response.setCounters(
+          encodeState(state, state.counterProver().apply(request.getMember()).toBytes()));
+    }
     List<Optional<LocatedRun>> lastRuns =
         scope.readStore(() -> streams.stream().map(proofs::locateLastRun).toList());
     // The store may be a few blocks ahead of the certificate that was the latest a moment ago.
@@ -104,7 +131,7 @@ final class ReadHandlers {
     OrderCertificate order = scope.awaitCertificate(height, minIndex);
     Function<LocatedRun, ByteString> prover =
         run -> encodeField(proofs.proveRun(run, order.checkpoint()));
-    return GetNextSequencesResponse.newBuilder()
+    return response
         .setOrderCertificate(encodeField(order))
         .addAllLastRuns(
             scope.readStore(

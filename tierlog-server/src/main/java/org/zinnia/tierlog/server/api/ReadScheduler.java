@@ -38,6 +38,7 @@ final class ReadScheduler implements AutoCloseable {
   private final ReplicaHandle replica;
   private final Executor readExecutor;
   private final long maxWaitMs;
+  private volatile long lastCertificateNs = System.nanoTime();
 
   ReadScheduler(ReplicaHandle replica, Executor readExecutor, long maxWaitMs) {
     this.replica = replica;
@@ -46,7 +47,13 @@ final class ReadScheduler implements AutoCloseable {
   }
 
   void publishCertificate(OrderCertificate certificate) {
+    lastCertificateNs = System.nanoTime();
     certificates.publishValue(certificate);
+  }
+
+  /** Returns the time since the latest order certificate was published, or since the start. */
+  long getCommitAgeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastCertificateNs);
   }
 
   void publishSaved(SavedCheckpoint saved) {
@@ -99,6 +106,14 @@ final class ReadScheduler implements AutoCloseable {
     private Scope(MemberQuota caller) {
       this.caller = caller;
       restartDeadline();
+    }
+
+    int getMember() {
+      return caller.member();
+    }
+
+    long getDeadlineNs() {
+      return deadlineNs;
     }
 
     void restartDeadline() {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.api;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -19,6 +20,9 @@ public interface ReplicaHandle {
 
   /** Queues a call of the replica's {@code requestReplies}. */
   void requestReplies();
+
+  /** Queues a call of the replica's {@code requestNonceCommit}. The caller has one outstanding. */
+  void requestNonceCommit(Nonce nonce);
 
   /** Returns the status that the protocol thread published last. */
   ReplicaStatus getStatus();

@@ -36,6 +36,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.ledger.LedgerCluster;
 import org.zinnia.tierlog.ledger.ScriptedLog;
 import org.zinnia.tierlog.ledger.SettlementLedger;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -75,6 +76,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   final BlockingQueue<VerifiedBundle> admittedBundles = new LinkedBlockingQueue<>();
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   final Semaphore replyRequests = new Semaphore(0);
+  final BlockingQueue<Nonce> requestedNonces = new LinkedBlockingQueue<>();
   final AtomicInteger readCount = new AtomicInteger();
   final ManagedChannel channel;
 
@@ -207,6 +209,11 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   @Override
   public void requestReplies() {
     replyRequests.release();
+  }
+
+  @Override
+  public void requestNonceCommit(Nonce nonce) {
+    requestedNonces.add(nonce);
   }
 
   @Override

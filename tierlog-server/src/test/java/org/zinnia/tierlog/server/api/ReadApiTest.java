@@ -47,6 +47,7 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
+import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 
 @Timeout(60)
 class ReadApiTest {
@@ -200,6 +201,21 @@ class ReadApiTest {
     proof.verify(
         decodeField(response.getOrderCertificate(), OrderCertificate::decode).checkpoint());
     assertThat(proof.run().bundle().getEndSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void streamCountersAreProvenByACertifiedStateAtTheFloor() {
+    commitSampleLog();
+    IntStream.range(0, 3).forEach(_ -> api.commitBlock());
+
+    StateResponse response =
+        stub.getNextSequences(
+                GetNextSequencesRequest.newBuilder().setMember(1).setMinIndex(7).build())
+            .getCounters();
+
+    StreamCountersProof proof = decodeField(response.getProof(), StreamCountersProof::decode);
+    proof.verify(verifySummary(response), 1);
+    assertThat(proof.nextSequences()).containsExactly(3L);
   }
 
   @Test

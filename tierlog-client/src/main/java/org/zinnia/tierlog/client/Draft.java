@@ -1,0 +1,46 @@
+package org.zinnia.tierlog.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** Instructions with consecutive identifiers that are not yet signed. */
+final class Draft {
+  /**
+   * A busy member's bundles end here, so that even one linger period spreads over several lanes.
+   */
+  static final int TARGET_BUNDLE_BYTES = 256 << 10;
+
+  /**
+   * Charged for each instruction besides its bytes: about the size of its future and its
+   * references.
+   */
+  private static final int INSTRUCTION_OVERHEAD_BYTES = 128;
+
+  final RetryToken firstToken;
+  final List<Bytes> instructions = new ArrayList<>();
+  final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+  final long openedMs = ClusterAccess.getNowMs();
+  int chargedBytes;
+
+  Draft(RetryToken firstToken) {
+    this.firstToken = firstToken;
+  }
+
+  static int getCharge(Bytes instruction) {
+    return instruction.getLength() + INSTRUCTION_OVERHEAD_BYTES;
+  }
+
+  void appendInstruction(Bytes instruction, CompletableFuture<Receipt> receipt) {
+    instructions.add(instruction);
+    receipts.add(receipt);
+    chargedBytes += getCharge(instruction);
+  }
+
+  /** The charge for each instruction also keeps a bundle within the limit on their number. */
+  boolean canAppend(RetryToken token, Bytes instruction) {
+    return firstToken.advanceSequence(instructions.size()).equals(token)
+        && chargedBytes + getCharge(instruction) <= TARGET_BUNDLE_BYTES;
+  }
+}

@@ -1,0 +1,147 @@
+package org.zinnia.tierlog.server.api;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
+import org.zinnia.tierlog.protocol.merkle.MerkleTree;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
+
+/**
+ * Answers clients' nonces with {@link FreshnessProof}s. Thread-safe.
+ *
+ * <p>All waiting nonces form one <em>round</em>, a Merkle tree for which tier 2 commits 16 bytes.
+ * One round is in flight at a time, however many clients ask. A member may start rounds only at an
+ * interval that grows with the membership, so one that asks every replica still causes at most
+ * {@link #MAX_ROUNDS_PER_S} in the whole cluster.
+ */
+final class FreshnessProver {
+  private static final int MAX_ROUNDS_PER_S = 200;
+
+  private static final class Round {
+    /** By the identity of each call's leaf, so that a cancelled call removes only its own. */
+    final IdentityHashMap<Hash, Integer> indexesByLeaf = new IdentityHashMap<>();
+
+    /** From the block that carries the round's nonce. */
+    final List<Proposal> blocks = new ArrayList<>();
+
+    MerkleTree tree = new MerkleTree(List.of());
+    @Nullable OrderCertificate order;
+
+    void buildTree() {
+      List<Hash> leaves = List.copyOf(indexesByLeaf.keySet());
+      IntStream.range(0, leaves.size())
+          .forEach(index -> indexesByLeaf.put(leaves.get(index), index));
+      tree = new MerkleTree(leaves);
+    }
+
+    Nonce deriveBlockNonce() {
+      return FreshnessProof.deriveBlockNonce(tree.computeRoot());
+    }
+  }
+
+  private final EpochChain epochs;
+  private final ReplicaHandle replica;
+  private final Map<Integer, Long> nextStartNsByMember = new HashMap<>();
+  private Round openRound = new Round();
+  private volatile @Nullable Round roundInFlight;
+
+  FreshnessProver(EpochChain epochs, ReplicaHandle replica) {
+    this.epochs = epochs;
+    this.replica = replica;
+  }
+
+  /** Blocks for the answer, or returns null once {@link System#nanoTime} passes the deadline. */
+  @Nullable ProveFreshnessResponse proveFreshness(int member, Nonce clientNonce, long deadlineNs)
+      throws InterruptedException {
+    Hash leaf = FreshnessProof.computeLeafHash(clientNonce);
+    Round round = awaitCommittedRound(member, leaf, deadlineNs);
+    if (round == null) {
+      return null;
+    }
+    MerkleProof path = round.tree.proveLeaf(Objects.requireNonNull(round.indexesByLeaf.get(leaf)));
+    return ProveFreshnessResponse.newBuilder()
+        .setOrderCertificate(WireBytes.encodeField(Objects.requireNonNull(round.order)))
+        .setProof(WireBytes.encodeField(new FreshnessProof(path, round.blocks)))
+        .build();
+  }
+
+  /** Returns whether {@link #onCommitted} needs the next block. It takes no lock. */
+  boolean isAwaitingBlocks() {
+    return roundInFlight != null;
+  }
+
+  /** Takes the next committed block, with its own order certificate if it has one. */
+  synchronized void onCommitted(Proposal block, @Nullable OrderCertificate order) {
+    Round round = roundInFlight;
+    if (round == null
+        || (round.blocks.isEmpty() && !block.getNonces().contains(round.deriveBlockNonce()))) {
+      return;
+    }
+    boolean followsGap =
+        !round.blocks.isEmpty() && !block.getParent().equals(round.blocks.getLast().getRef());
+    if (followsGap
+        || round.blocks.size() == FreshnessProof.MAX_BLOCKS
+        || block.getBlock().checkpoint().isBoundary()) {
+      round.blocks.clear();
+      replica.requestNonceCommit(round.deriveBlockNonce());
+      return;
+    }
+    round.blocks.add(block);
+    if (order != null) {
+      round.order = order;
+      roundInFlight = null;
+      notifyAll();
+    }
+  }
+
+  /** The round that it returns no longer changes. */
+  private synchronized @Nullable Round awaitCommittedRound(int member, Hash leaf, long deadlineNs)
+      throws InterruptedException {
+    Round round = openRound;
+    round.indexesByLeaf.put(leaf, 0);
+    try {
+      while (round.order == null) {
+        long nowNs = System.nanoTime();
+        long waitNs = deadlineNs - nowNs;
+        if (waitNs <= 0) {
+          return null;
+        }
+        if (roundInFlight == null) {
+          waitNs = Math.min(waitNs, nextStartNsByMember.getOrDefault(member, nowNs) - nowNs);
+          if (waitNs <= 0) {
+            startRound(member, nowNs);
+          }
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, waitNs);
+      }
+      return round;
+    } finally {
+      openRound.indexesByLeaf.remove(leaf);
+    }
+  }
+
+  private void startRound(int member, long nowNs) {
+    int replicaCount = epochs.getLatestEpoch().getValidators().getSize();
+    nextStartNsByMember.put(
+        member, nowNs + TimeUnit.SECONDS.toNanos(replicaCount) / MAX_ROUNDS_PER_S);
+    Round round = openRound;
+    openRound = new Round();
+    round.buildTree();
+    roundInFlight = round;
+    replica.requestNonceCommit(round.deriveBlockNonce());
+  }
+}
