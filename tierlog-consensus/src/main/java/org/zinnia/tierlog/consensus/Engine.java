@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
+import org.zinnia.tierlog.consensus.message.EngineMessage.Endorsement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NonceRequest;
@@ -90,7 +91,8 @@ public final class Engine {
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
     this.highest = state.lock();
-    this.voter = new Voter(chain, host, peers, safety, validators.getLeader(state.view()));
+    this.voter =
+        new Voter(chain, host, peers, safety, recovery, validators.getLeader(state.view()));
     this.handover = new Handover(config, peers, clock, state.view());
     // The lock may be the only copy of a commit certificate after a restart of all validators.
     peers.send(
@@ -108,7 +110,7 @@ public final class Engine {
 
   /** Returns whether this validator has recovered, and so votes and may lead. */
   public boolean isActive() {
-    return recovery.maySign();
+    return recovery.isRecovered();
   }
 
   /** Returns whether {@code member} is a validator that has not proved to be faulty. */
@@ -165,11 +167,11 @@ public final class Engine {
       case Resignation resignation ->
           handover.onResignation(sender, resignation, pacemaker.getRound());
       case NonceRequest request -> nonces.onRequest(sender, request);
-      case RecoveryQuery query ->
-          peers.send(sender, new RecoveryAnswer(query.nonce(), getProgress()));
+      case RecoveryQuery query -> recovery.onQuery(sender, query, getProgress());
+      case Endorsement endorsement -> recovery.onEndorsement(sender, endorsement);
       case RecoveryAnswer answer -> {
         onProgress(sender, answer.progress());
-        recovery.onAnswer(sender, answer.nonce());
+        recovery.onAnswer(sender, answer);
       }
     }
   }
@@ -284,7 +286,7 @@ public final class Engine {
     }
     if (isNewCommit(certificate)) {
       highestCommit = certificate;
-      pacemaker.onCommit(certificate.getView(), recovery.maySign());
+      pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
       delayWatch.onCommit(getCommittedHeight());
       recovery.onNewCommit();
       host.onCommit(certificate);
@@ -314,9 +316,11 @@ public final class Engine {
       }
     }
     recovery.poll(
-        getLeader(), highestCommit == null || chain.hasReached(highestCommit.getCommitted()));
-    if (recovery.maySign()) {
-      voter.poll(this::getProgress, highest);
+        getLeader(),
+        highest,
+        highestCommit == null || chain.hasReached(highestCommit.getCommitted()));
+    voter.poll(this::getProgress, highest);
+    if (recovery.mayLead()) {
       pollLeadership();
     } else if (isFirstViewUnused()) {
       handover.pollRecoveringLeader();
@@ -325,9 +329,9 @@ public final class Engine {
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
     pacemaker.poll(
         handover.hasLeaderResigned(pacemaker.getRound()),
-        // The first leader may start later, so it has the time of this validator's recovery.
+        // The first leader may start later, so it has two timeouts.
         handover.isLeaderSilent(pacemaker.getRound())
-            && (!isFirstViewUnused() || recovery.getResumedMs() > 0),
+            && (!isFirstViewUnused() || !recovery.isStarting()),
         isNonceOverdue || host.isLeaderCensoring() || delayWatch.isLeaderSlow(),
         this::getProgress);
   }
@@ -421,7 +425,7 @@ public final class Engine {
     onProgress(sender, complaint.progress());
     ComplaintCertificate certificate = pacemaker.onComplaint(sender, complaint);
     if (certificate != null) {
-      assembledRound = recovery.maySign() ? certificate.getNextRound() : assembledRound;
+      assembledRound = recovery.isRecovered() ? certificate.getNextRound() : assembledRound;
       enterRound(certificate);
     }
     peers.send(sender, new Report(getProgress()));
@@ -497,7 +501,7 @@ public final class Engine {
     if (view.isAbove(getView()) && isUsable(view)) {
       safety.enterView(view);
       pacemaker.enterRound(view.round());
-      voter = new Voter(chain, host, peers, safety, validators.getLeader(view));
+      voter = new Voter(chain, host, peers, safety, recovery, validators.getLeader(view));
       handover = new Handover(config, peers, clock, view);
       claim = null;
       proposer = null;

@@ -63,6 +63,9 @@ public interface EngineHost {
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 
+  /** Returns {@link #isDiskTrusted} of tier 2. */
+  boolean isTopLayerDiskTrusted();
+
   /** Durably marks the disk as old: this replica signed something that the disk does not show. */
   void onDiskRollback();
 

@@ -1,26 +1,21 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Statement;
 
 /**
- * Decides when a restarted validator may sign again. An old disk looks healthy, so every start
- * draws a nonce and then signs nothing binding until one of two things has happened:
+ * Decides when a restarted validator may sign again; docs/recovery.md has the argument.
  *
- * <ul>
- *   <li>The nonce has committed. That commit is newer than anything that an earlier incarnation
- *       signed, and the safety state is raised to it, whatever the disk held.
- *   <li>The engine is stalled without this validator, enough witnesses have said how far they are,
- *       and nothing shows that the disk is old. The validator then trusts its disk.
- * </ul>
+ * <p>With a trusted disk it resumes once it has caught up with its witnesses. With any other, it
+ * waits for the commit of a fresh nonce, which is newer than anything that an earlier incarnation
+ * signed. If the engine cannot commit without it, it signs what is {@linkplain Endorsements
+ * endorsed}, or {@linkplain #assumeCertificate assumes} that a certificate is the highest.
  */
 final class Recovery {
   private final EngineConfig config;
@@ -29,16 +24,18 @@ final class Recovery {
   private final SafetyRules safety;
   private final StepClock clock;
   private final Nonce nonce;
-  private final Set<Integer> answeredWitnesses = new HashSet<>();
+  private final Witnesses witnesses;
+  private final Endorsements endorsements;
   private final Deadline stallDeadline;
-  private final Deadline nextQuery;
   private final Deadline nextRequest;
   private final Deadline nextEscalation;
-  private int witnessReach;
   private RecoveryStage stage;
+  private final Deadline startPeriod;
   private long resumedMs;
-  private long lastCommitMs;
-  private long stallTimeoutMs;
+  private boolean needsEndorsements;
+
+  /** The first round in which an assumed certificate lets this validator sign. */
+  private long firstAssumedRound = Long.MAX_VALUE;
 
   /** Starts a recovery at the {@code stage} that this incarnation reached in the previous epoch. */
   Recovery(
@@ -57,14 +54,13 @@ final class Recovery {
     this.clock = clock;
     this.stage = stage;
     this.stallDeadline = new Deadline(clock);
-    this.nextQuery = new Deadline(clock);
     this.nextRequest = new Deadline(clock);
     this.nextEscalation = new Deadline(clock);
-    this.witnessReach = config.witnessQuorum() * 3 / 2;
-    this.lastCommitMs = clock.getNowMs();
-    this.stallTimeoutMs = getTimeoutMs(config);
-    answeredWitnesses.add(config.self());
-    stallDeadline.restart(stallTimeoutMs);
+    this.witnesses = new Witnesses(config, host, clock);
+    this.endorsements = new Endorsements(config, peers, clock);
+    this.startPeriod = new Deadline(clock);
+    startPeriod.restart(getTimeoutMs(config));
+    stallDeadline.restart(getTimeoutMs(config));
     nextEscalation.restart(2 * getTimeoutMs(config));
   }
 
@@ -73,8 +69,31 @@ final class Recovery {
     return 2L * config.baseTimeoutMs();
   }
 
-  boolean maySign() {
+  /** Returns whether the safety state covers everything that this validator has signed. */
+  boolean isRecovered() {
     return isNonceCommitted() || (stage == RecoveryStage.RESUMED_FROM_DISK && host.isDiskTrusted());
+  }
+
+  boolean mayLead() {
+    return isRecovered() || getRound() >= firstAssumedRound;
+  }
+
+  /**
+   * Returns whether the safety rules may be asked to sign {@code statement}, of the current view.
+   */
+  boolean maySign(Statement statement) {
+    return isRecovered()
+        || safety.getState().view().round() >= firstAssumedRound
+        || endorsements.isEndorsed(statement);
+  }
+
+  /** Returns whether validators that were started together with this one may still be starting. */
+  boolean isStarting() {
+    return !startPeriod.hasExpired();
+  }
+
+  Nonce getNonce() {
+    return nonce;
   }
 
   RecoveryStage getStage() {
@@ -93,9 +112,47 @@ final class Recovery {
     return stage == RecoveryStage.NONCE_COMMITTED;
   }
 
-  void onAnswer(int sender, Nonce answeredNonce) {
-    if (answeredNonce.equals(nonce)) {
-      answeredWitnesses.add(sender);
+  void onQuery(int sender, EngineMessage.RecoveryQuery query, Progress progress) {
+    peers.send(
+        sender, new EngineMessage.RecoveryAnswer(query.nonce(), progress, host.isDiskTrusted()));
+    if (query.needsEndorsements()) {
+      endorsements.onRequest(sender, query.nonce());
+    }
+    // The sender has started later than this validator, and may have missed its query.
+    if (!isRecovered() && !witnesses.hasAnswered(sender)) {
+      peers.send(sender, createQuery());
+    }
+  }
+
+  void onAnswer(int sender, EngineMessage.RecoveryAnswer answer) {
+    if (answer.nonce().equals(nonce)) {
+      witnesses.onAnswer(sender, answer.isDiskTrusted());
+    }
+  }
+
+  void onEndorsement(int sender, EngineMessage.Endorsement endorsement) {
+    if (endorsement.nonce().equals(nonce)) {
+      endorsements.addEndorsement(sender, endorsement.statementDigest());
+    }
+  }
+
+  /**
+   * Returns what to run when the signature of {@code statement} that is being made is released. A
+   * signature that was itself endorsed or assumed endorses nothing.
+   */
+  Runnable prepareEndorsement(Statement statement) {
+    return isRecovered() ? () -> endorsements.endorseStatement(statement) : () -> {};
+  }
+
+  /**
+   * Locks on {@code certificate} in place of the lost safety state, and signs from the next round
+   * on. That is safe only if no certificate ranks higher. The disk stays untrusted until the nonce
+   * commits.
+   */
+  void assumeCertificate(QuorumCertificate certificate) {
+    if (!host.isDiskTrusted() && firstAssumedRound == Long.MAX_VALUE) {
+      safety.raiseTo(certificate);
+      firstAssumedRound = getRound() + 1;
     }
   }
 
@@ -104,19 +161,8 @@ final class Recovery {
     nextEscalation.restart(2 * getTimeoutMs(config));
   }
 
-  /**
-   * Postpones the stall by at least one timeout from now. Only commits that follow each other
-   * within a timeout restore the second one: a stalled engine can still commit its pipeline once,
-   * with the votes of validators that have failed since.
-   */
   void onNewCommit() {
-    long intervalMs = clock.getNowMs() - lastCommitMs;
-    lastCommitMs = clock.getNowMs();
-    stallTimeoutMs =
-        intervalMs > config.baseTimeoutMs()
-            ? config.baseTimeoutMs()
-            : Math.min(stallTimeoutMs + intervalMs, getTimeoutMs(config));
-    stallDeadline.restart(stallTimeoutMs);
+    stallDeadline.restart(getTimeoutMs(config));
   }
 
   /**
@@ -147,47 +193,70 @@ final class Recovery {
   }
 
   /** Advances the recovery. {@code isCaughtUp} is whether the highest known commit is held. */
-  void poll(int leader, boolean isCaughtUp) {
+  void poll(int leader, QuorumCertificate highest, boolean isCaughtUp) {
     if (isNonceCommitted()) {
+      // The other tier can find the disk old after this one has recovered, and marks both.
+      if (!host.isDiskTrusted()) {
+        host.onNonceCommitted();
+      }
       return;
     }
-    EngineId engine = config.validators().getEngine();
-    EngineMessage request = new EngineMessage.NonceRequest(engine, nonce, false);
+    boolean isStalled = stallDeadline.hasExpired();
+    requestNonce(leader, !isStalled && isCaughtUp);
+    if (host.isDiskTrusted()) {
+      pollTrustedDisk(isStalled, isCaughtUp);
+    } else {
+      pollUntrustedDisk(highest, isStalled, isCaughtUp);
+    }
+  }
+
+  /** Asks the leader, and all others too if the engine keeps committing without the nonce. */
+  private void requestNonce(int leader, boolean isFollowingCommits) {
+    EngineMessage request =
+        new EngineMessage.NonceRequest(config.validators().getEngine(), nonce, false);
     if (nextRequest.restartIfExpired(config.baseTimeoutMs())) {
       peers.send(leader, request);
     }
-    boolean isStalled = stallDeadline.hasExpired();
-    if (isStalled || !isCaughtUp) {
+    if (!isFollowingCommits) {
       nextEscalation.restart(2 * getTimeoutMs(config));
     } else if (nextEscalation.restartIfExpired(2 * getTimeoutMs(config))) {
       peers.multicast(member -> member != leader, request);
     }
+  }
+
+  private void pollTrustedDisk(boolean isStalled, boolean isCaughtUp) {
     if (stage != RecoveryStage.WAITING) {
       return;
     }
-    if (answeredWitnesses.size() < config.witnessQuorum()) {
-      queryWitnesses(engine, isStalled);
-    } else if (isStalled && isCaughtUp) {
+    if (!witnesses.hasQuorum()) {
+      witnesses.pollQuery(createQuery(), isStalled, member -> !witnesses.hasAnswered(member));
+    } else if (isCaughtUp) {
       stage = RecoveryStage.RESUMED_FROM_DISK;
       resumedMs = clock.getNowMs();
     }
   }
 
-  /**
-   * Asks the first witnesses, and more of them for as long as the engine is stalled and too few
-   * answer.
-   */
-  private void queryWitnesses(EngineId engine, boolean isStalled) {
-    if (!nextQuery.restartIfExpired(config.baseTimeoutMs() / 2)) {
-      return;
+  private void pollUntrustedDisk(QuorumCertificate highest, boolean isStalled, boolean isCaughtUp) {
+    needsEndorsements |= isStalled && endorsements.canCompleteQuorum();
+    witnesses.pollQuery(
+        createQuery(),
+        isStalled,
+        member -> isStalled || needsEndorsements || !witnesses.hasAnswered(member));
+    // Only a lane gets here with tier 2's disk trusted. A wrong assumption cannot fork the log
+    // there.
+    if (isStalled && isCaughtUp && host.isTopLayerDiskTrusted() && witnesses.isQuorumLost()) {
+      assumeCertificate(highest);
     }
-    List<Integer> witnesses = config.witnesses();
-    witnessReach =
-        Math.min(witnesses.size(), witnessReach + (isStalled ? config.witnessQuorum() / 2 : 0));
-    host.multicast(
-        witnesses.subList(0, witnessReach).stream()
-            .filter(member -> !answeredWitnesses.contains(member))
-            .toList(),
-        new EngineMessage.RecoveryQuery(engine, nonce));
+  }
+
+  private EngineMessage.RecoveryQuery createQuery() {
+    return new EngineMessage.RecoveryQuery(
+        config.validators().getEngine(), nonce, needsEndorsements);
+  }
+
+  private long getRound() {
+    EngineState state = safety.getState();
+    return Math.max(
+        state.view().round(), state.complaints() == null ? 0 : state.complaints().getNextRound());
   }
 }

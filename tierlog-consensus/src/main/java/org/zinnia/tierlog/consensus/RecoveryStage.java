@@ -9,7 +9,7 @@ public enum RecoveryStage {
   WAITING,
 
   /**
-   * It trusts its disk, because the engine was stalled without it. A trusted disk that lacks an
+   * Its disk is trusted, and it has caught up with its witnesses. A trusted disk that lacks an
    * epoch's boundary also shows that nothing was signed in the next epoch.
    */
   RESUMED_FROM_DISK,

@@ -2,14 +2,17 @@ package org.zinnia.tierlog.consensus;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 
 /** One view's requests from its leader, each kept until the validator can answer it. */
 final class Voter {
@@ -17,6 +20,7 @@ final class Voter {
   private final EngineHost host;
   private final Peers peers;
   private final SafetyRules safety;
+  private final Recovery recovery;
   private final int leader;
 
   /** Proposals that await data or recovery, in ascending order. The pipeline depth bounds them. */
@@ -28,11 +32,18 @@ final class Voter {
   private @Nullable QuorumCertificate requestedBase;
   private EngineMessage.@Nullable Vote lastVote;
 
-  Voter(Chain chain, EngineHost host, Peers peers, SafetyRules safety, int leader) {
+  Voter(
+      Chain chain,
+      EngineHost host,
+      Peers peers,
+      SafetyRules safety,
+      Recovery recovery,
+      int leader) {
     this.chain = chain;
     this.host = host;
     this.peers = peers;
     this.safety = safety;
+    this.recovery = recovery;
     this.leader = leader;
   }
 
@@ -91,25 +102,46 @@ final class Voter {
         other -> other.proposal().getHeight() <= acceptedHeight - EngineConfig.PIPELINE_DEPTH);
   }
 
-  /** Answers what it can. Called only while the validator may sign. */
+  /** Answers what it can. */
   void poll(Supplier<Progress> progress, QuorumCertificate highest) {
     if (requestedBase != null) {
-      if (!safety.tryAnswerView(requestedBase, answer -> peers.send(leader, answer))) {
-        peers.send(leader, new EngineMessage.Report(progress.get()));
-      }
-      requestedBase = null;
+      answerView(requestedBase, progress);
     }
     while (!pending.isEmpty()) {
       Proposal proposal = pending.getFirst().proposal();
       boolean isNeeded =
           new Rank(proposal.getView(), proposal.getHeight()).isAbove(highest.getRank());
-      if (isNeeded && !chain.hasReached(proposal.getRef())) {
+      VoteStatement statement = proposal.createVoteStatement();
+      if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign(statement))) {
         return;
       }
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded && host.isTimely(proposal)) {
-        safety.tryVote(message, this::sendVote);
+        Runnable endorsement = recovery.prepareEndorsement(statement);
+        safety.tryVote(
+            message,
+            vote -> {
+              sendVote(vote);
+              endorsement.run();
+            });
       }
+    }
+  }
+
+  private void answerView(QuorumCertificate base, Supplier<Progress> progress) {
+    ViewStatement statement = new ViewStatement(safety.getState().view(), base.statement());
+    if (!recovery.maySign(statement)) {
+      return;
+    }
+    requestedBase = null;
+    Runnable endorsement = recovery.prepareEndorsement(statement);
+    Consumer<EngineMessage.ViewAnswer> release =
+        answer -> {
+          peers.send(leader, answer);
+          endorsement.run();
+        };
+    if (!safety.tryAnswerView(base, release)) {
+      peers.send(leader, new EngineMessage.Report(progress.get()));
     }
   }
 

@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 @ParameterizedClass
 @EnumSource(Tier.class)
@@ -53,8 +54,9 @@ class EncodingTest {
             new ViewConflict(vote.getEngine(), view),
             new Resignation(vote.getEngine(), view),
             new NonceRequest(vote.getEngine(), ValidatorFixture.NONCE, true),
-            new RecoveryQuery(vote.getEngine(), ValidatorFixture.NONCE),
-            new RecoveryAnswer(ValidatorFixture.NONCE, progress));
+            new EngineMessage.Endorsement(vote.getEngine(), ValidatorFixture.NONCE, Hash.ZERO),
+            new RecoveryQuery(vote.getEngine(), ValidatorFixture.NONCE, true),
+            new RecoveryAnswer(ValidatorFixture.NONCE, progress, true));
     state = new EngineState(view, vote.statement(), commit, progress.complaints());
   }
 

@@ -102,12 +102,14 @@ class FollowerTest {
 
     fixture.deliver(faultyMember, proposal);
     fixture.deliver(outsider, proposal);
-    fixture.deliver(outsider, new RecoveryQuery(genesis.statement().engine(), new Nonce(3, 4)));
+    fixture.deliver(
+        outsider, new RecoveryQuery(genesis.statement().engine(), new Nonce(3, 4), false));
     fixture.deliver(faultyMember, fixture.createVote(faultyMember, proposal));
     fixture.deliver(
         faultyMember, new ViewAnswer(answer, fixture.cluster.sign(faultyMember, answer)));
     fixture.deliver(
-        faultyMember, new RecoveryAnswer(new Nonce(3, 4), new Progress(genesis, genesis, null)));
+        faultyMember,
+        new RecoveryAnswer(new Nonce(3, 4), new Progress(genesis, genesis, null), true));
     fixture.deliver(faultyMember, new Heartbeat(genesis));
 
     assertThat(host.sent).isEmpty();

@@ -61,37 +61,42 @@ class RecoveryTest {
   }
 
   @Test
-  void resumesFromItsDiskOnlyAfterAStall() {
-    answerQuery(ValidatorFixture.NONCE);
-    fixture.runFor(STALL_MS - 1);
+  void resumesFromATrustedDiskAsSoonAsItsWitnessesAnswer() {
     assertThat(fixture.engine.isActive()).isFalse();
-
-    fixture.runFor(1);
+    answerQuery(ValidatorFixture.NONCE);
     assertThat(fixture.engine.isActive()).isTrue();
   }
 
   @Test
-  void aTimelyCommitPostponesResumingByTwoTimeouts() {
+  void neverResumesFromAnUntrustedDisk() {
+    fixture.host.isDiskTrusted = false;
     answerQuery(ValidatorFixture.NONCE);
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS);
-    commitNonce(fixture.genesis, new Nonce(8, 9));
-
-    fixture.runFor(STALL_MS - 1);
+    fixture.runFor(10 * STALL_MS);
     assertThat(fixture.engine.isActive()).isFalse();
-    fixture.runFor(1);
+  }
+
+  @Test
+  void resumesOnlyOnceItHoldsTheCommitThatAWitnessReports() {
+    Propose first = fixture.createProposal(View.FIRST, fixture.genesis);
+    QuorumCertificate commit =
+        fixture.certify(fixture.createProposal(View.FIRST, fixture.certify(first)));
+    fixture.deliver(
+        leader,
+        new RecoveryAnswer(ValidatorFixture.NONCE, new Progress(commit, commit, null), true));
+    answerQuery(ValidatorFixture.NONCE);
+    assertThat(fixture.engine.isActive()).isFalse();
+
+    fixture.host.hold(first.proposal());
+    fixture.pollUntilIdle();
     assertThat(fixture.engine.isActive()).isTrue();
   }
 
   @Test
-  void aBurstOfCommitsWithinAStallPostponesResumingByOneTimeout() {
-    answerQuery(ValidatorFixture.NONCE);
-    fixture.runFor(STALL_MS - 1);
-    commitNonce(commitNonce(fixture.genesis, new Nonce(8, 9)), new Nonce(10, 11));
-
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
-    assertThat(fixture.engine.isActive()).isFalse();
-    fixture.runFor(1);
-    assertThat(fixture.engine.isActive()).isTrue();
+  void clearsAMarkerThatTheOtherTierSetsAfterItsNonceHasCommitted() {
+    commitNonce(fixture.genesis, ValidatorFixture.NONCE);
+    fixture.host.onDiskRollback();
+    fixture.pollUntilIdle();
+    assertThat(fixture.host.isDiskTrusted).isTrue();
   }
 
   @Test
@@ -107,7 +112,7 @@ class RecoveryTest {
   }
 
   @Test
-  void complainsAboutASilentFirstLeaderAsSoonAsItResumes() {
+  void complainsAboutASilentFirstLeaderAfterTwoTimeouts() {
     answerQuery(ValidatorFixture.NONCE);
 
     fixture.runFor(STALL_MS - 1);
@@ -166,7 +171,8 @@ class RecoveryTest {
   }
 
   private void answerQuery(Nonce nonce) {
-    RecoveryAnswer answer = new RecoveryAnswer(nonce, new Progress(fixture.genesis, null, null));
+    RecoveryAnswer answer =
+        new RecoveryAnswer(nonce, new Progress(fixture.genesis, null, null), true);
     fixture.others.subList(0, 2).forEach(member -> fixture.deliver(member, answer));
   }
 }

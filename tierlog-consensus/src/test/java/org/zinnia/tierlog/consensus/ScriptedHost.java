@@ -25,6 +25,7 @@ final class ScriptedHost implements EngineHost, Chain {
   final List<Integer> accusedMembers = new ArrayList<>();
   EngineState durableState;
   boolean isDiskTrusted = true;
+  boolean isTopLayerDiskTrusted;
   boolean isLeaderCensoring;
 
   private final ProposalRef root;
@@ -120,6 +121,11 @@ final class ScriptedHost implements EngineHost, Chain {
   @Override
   public boolean isDiskTrusted() {
     return isDiskTrusted;
+  }
+
+  @Override
+  public boolean isTopLayerDiskTrusted() {
+    return isTopLayerDiskTrusted;
   }
 
   @Override

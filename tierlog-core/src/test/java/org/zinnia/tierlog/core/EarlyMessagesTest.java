@@ -65,7 +65,7 @@ class EarlyMessagesTest {
   private static Envelope createEnvelope(int sender, int index) {
     return new Envelope(
         sender,
-        new Agreement(new RecoveryQuery(new EngineId(1, 0), new Nonce(index, 0))),
+        new Agreement(new RecoveryQuery(new EngineId(1, 0), new Nonce(index, 0), false)),
         List.of());
   }
 }

@@ -22,10 +22,12 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
@@ -89,7 +91,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         fetchIdentity(config, epochs, keyring);
       }
       TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
-      SegmentStore store = addResource(openStore(disk, firstEpoch, config.member()));
+      SegmentStore store = openStore(disk, config, firstEpoch.getClusterId());
       epochs.addVerifiedBoundaries(store.getBoundaries());
       TlsIdentity identity = fetchIdentity(config, epochs, keyring);
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
@@ -253,9 +255,13 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     return keyring.loadCredentials(epochs.getLatestEpoch().getConfiguration()).tls();
   }
 
-  private static SegmentStore openStore(Disk disk, Epoch epoch, int member) {
+  private SegmentStore openStore(Disk disk, ReplicaConfig config, Hash clusterId)
+      throws IOException {
     SegmentStore store =
-        SegmentStore.open(disk, epoch.getClusterId(), member, StoreOptions.DEFAULT);
+        addResource(SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT));
+    MarkFile mark = addResource(new MarkFile(config, clusterId));
+    LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());
+    store.attachMark(mark);
     store.getRepairReport().ifPresent(report -> LOGGER.log(Level.WARNING, report));
     return store;
   }

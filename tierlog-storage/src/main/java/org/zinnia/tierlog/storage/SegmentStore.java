@@ -64,6 +64,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   private final SegmentWriter writer;
   private final Checkpointer checkpointer;
+  private @Nullable HighWaterMark mark;
 
   private SegmentStore(
       FailStopDisk disk, Disk.Lock directoryLock, SegmentHeader owner, StoreOptions options) {
@@ -153,6 +154,21 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     }
     Checks.checkArgument(scan.getPosition() > 0, "%s holds no log", disk);
     return new CommittedLog(reporter, scan.getState().getIndex(), null, 1);
+  }
+
+  /**
+   * Sets the recovery marker unless the store matches the mark in {@code storage}, which then
+   * follows each sync. A replica calls it once, before it uses the store.
+   */
+  public void attachMark(MarkStorage storage) {
+    mark = new HighWaterMark(storage, disk, state.getSafetyState().version());
+    Optional<String> mismatch = mark.getMismatch();
+    if (mismatch.isPresent() && !recoveredState.marker().equals(RecoveryMarker.BOTH)) {
+      findings.add(mismatch.get() + "; the replica catches up from its peers before it votes");
+      appendRecoveryMarker(RecoveryMarker.BOTH);
+      recoveredState = state.readRecoveredState(log);
+    }
+    sync();
   }
 
   /** Syncs the log, and returns a pass over everything that has been written. */
@@ -257,6 +273,9 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         }
       }
       long syncedPosition = writer.sync();
+      if (mark != null) {
+        mark.onSynced(writer.getWrittenVersion(), state.getSafetyState().marker());
+      }
       state.getIndex().writeBuffers(options.indexBufferBytes());
       checkpointer.runNextStep();
       return syncedPosition;

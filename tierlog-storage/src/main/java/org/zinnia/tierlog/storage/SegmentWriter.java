@@ -70,6 +70,11 @@ final class SegmentWriter implements AutoCloseable {
     return appendedPosition;
   }
 
+  /** Returns the version of the last safety state that has been written. */
+  long getWrittenVersion() {
+    return writtenVersion;
+  }
+
   boolean isQueueFull() {
     return queuedBytes.get() > options.maxQueuedBytes();
   }

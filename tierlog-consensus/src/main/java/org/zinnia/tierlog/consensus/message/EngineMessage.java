@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** A message of the agreement protocol. No certificate or signature in it has been verified. */
 public sealed interface EngineMessage extends Encodable {
@@ -138,8 +139,21 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
-  /** From a restarted validator to its witnesses. */
-  record RecoveryQuery(EngineId engine, Nonce nonce) implements EngineMessage {
+  /**
+   * From a restarted validator to its witnesses.
+   *
+   * @param needsEndorsements whether to send it an {@link Endorsement} of each later signature
+   */
+  record RecoveryQuery(EngineId engine, Nonce nonce, boolean needsEndorsements)
+      implements EngineMessage {
+    @Override
+    public EngineId getEngine() {
+      return engine;
+    }
+  }
+
+  /** Tells the validator that drew {@code nonce} what the sender has signed with a trusted disk. */
+  record Endorsement(EngineId engine, Nonce nonce, Hash statementDigest) implements EngineMessage {
     @Override
     public EngineId getEngine() {
       return engine;
@@ -147,7 +161,8 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /** Answers a {@link RecoveryQuery}. The nonce shows that the answer is newer than the restart. */
-  record RecoveryAnswer(Nonce nonce, Progress progress) implements EngineMessage {
+  record RecoveryAnswer(Nonce nonce, Progress progress, boolean isDiskTrusted)
+      implements EngineMessage {
     @Override
     public EngineId getEngine() {
       return progress.getEngine();

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.consensus.message;
 
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
+import org.zinnia.tierlog.consensus.message.EngineMessage.Endorsement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NonceRequest;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** Encodes a message as a type byte and then its fields in declaration order. */
 final class EngineMessageCodec {
@@ -39,6 +41,7 @@ final class EngineMessageCodec {
   private static final int RECOVERY_ANSWER = 11;
   private static final int VIEW_CONFLICT = 12;
   private static final int RESIGNATION = 13;
+  private static final int ENDORSEMENT = 20;
 
   private EngineMessageCodec() {}
 
@@ -66,8 +69,18 @@ final class EngineMessageCodec {
               .write(m.engine())
               .write(m.nonce())
               .writeBoolean(m.forwarded());
-      case RecoveryQuery m -> out.writeByte(RECOVERY_QUERY).write(m.engine()).write(m.nonce());
-      case RecoveryAnswer m -> out.writeByte(RECOVERY_ANSWER).write(m.nonce()).write(m.progress());
+      case RecoveryQuery m ->
+          out.writeByte(RECOVERY_QUERY)
+              .write(m.engine())
+              .write(m.nonce())
+              .writeBoolean(m.needsEndorsements());
+      case RecoveryAnswer m ->
+          out.writeByte(RECOVERY_ANSWER)
+              .write(m.nonce())
+              .write(m.progress())
+              .writeBoolean(m.isDiskTrusted());
+      case Endorsement m ->
+          out.writeByte(ENDORSEMENT).write(m.engine()).write(m.nonce()).write(m.statementDigest());
     }
   }
 
@@ -87,8 +100,11 @@ final class EngineMessageCodec {
       case RESIGNATION -> new Resignation(EngineId.decode(in), View.decode(in));
       case NONCE_REQUEST ->
           new NonceRequest(EngineId.decode(in), Nonce.decode(in), in.readBoolean());
-      case RECOVERY_QUERY -> new RecoveryQuery(EngineId.decode(in), Nonce.decode(in));
-      case RECOVERY_ANSWER -> new RecoveryAnswer(Nonce.decode(in), Progress.decode(in));
+      case RECOVERY_QUERY ->
+          new RecoveryQuery(EngineId.decode(in), Nonce.decode(in), in.readBoolean());
+      case RECOVERY_ANSWER ->
+          new RecoveryAnswer(Nonce.decode(in), Progress.decode(in), in.readBoolean());
+      case ENDORSEMENT -> new Endorsement(EngineId.decode(in), Nonce.decode(in), Hash.decode(in));
       default -> throw new DecodeException("unknown agreement message type " + type);
     };
   }

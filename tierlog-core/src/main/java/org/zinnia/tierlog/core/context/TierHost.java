@@ -29,7 +29,7 @@ public abstract class TierHost implements EngineHost {
         start.engineStates().stream().filter(state -> state.getEngine().equals(engine)).findAny();
     if (start.recoveryStage() == RecoveryStage.NONCE_COMMITTED) {
       context.diskTrust().setTrusted(engine, true);
-    } else if (stored.isEmpty() && !context.diskTrust().isTrusted(getTopLayerId())) {
+    } else if (stored.isEmpty() && !isTopLayerDiskTrusted()) {
       // A nonce that an earlier epoch's lane committed says nothing about votes in this epoch.
       context.diskTrust().setTrusted(engine, false);
     }
@@ -57,6 +57,11 @@ public abstract class TierHost implements EngineHost {
   @Override
   public final boolean isDiskTrusted() {
     return context.diskTrust().isTrusted(engine);
+  }
+
+  @Override
+  public final boolean isTopLayerDiskTrusted() {
+    return context.diskTrust().isTrusted(getTopLayerId());
   }
 
   /** Both tiers share the disk, so both lose their trust in it. */

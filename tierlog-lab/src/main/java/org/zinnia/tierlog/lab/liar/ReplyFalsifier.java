@@ -78,7 +78,9 @@ final class ReplyFalsifier extends Behavior {
             ? null
             : new PeerMessage.Agreement(
                 new EngineMessage.RecoveryAnswer(
-                    answer.nonce(), new Progress(validators.getGenesisCertificate(), null, null)));
+                    answer.nonce(),
+                    new Progress(validators.getGenesisCertificate(), null, null),
+                    true));
       }
       default -> null;
     };

@@ -169,6 +169,19 @@ public final class Cluster {
         });
   }
 
+  /**
+   * Returns whether so many of a lane's disks have been lost that its members may resume unproved.
+   */
+  public boolean mayAssumeCertificate(EngineId engine) {
+    ValidatorSet validators = getValidators(engine);
+    return !engine.isTopLayer()
+        && validators.getMembers().stream()
+                .map(machines::get)
+                .filter(machine -> machine.isHonest() && !machine.hasLostDisk())
+                .count()
+            < validators.getQuorum();
+  }
+
   void onCommitted(CommittedBlock block) {
     Checkpoint checkpoint = block.getCheckpoint();
     committedHeight = Math.max(committedHeight, checkpoint.height());

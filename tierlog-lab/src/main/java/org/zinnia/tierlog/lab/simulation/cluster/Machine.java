@@ -8,7 +8,9 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.storage.MarkStorage;
 import org.zinnia.tierlog.storage.MemoryDisk;
+import org.zinnia.tierlog.storage.MemoryMarkStorage;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
@@ -27,8 +29,11 @@ public final class Machine {
   private final Observer observer;
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk backup;
+  private final MemoryMarkStorage mark = new MemoryMarkStorage();
+  private MarkStorage.@Nullable Mark backupMark;
   private @Nullable ReplicaProcess process;
   private @Nullable Processor processor;
+  private boolean hasLostDisk;
   private long clockSkewMs;
   private int stopCount;
   private int pauseCount;
@@ -51,6 +56,11 @@ public final class Machine {
 
   public boolean isHonest() {
     return spec.isHonest();
+  }
+
+  /** Returns whether its disk has been replaced at any time. */
+  public boolean hasLostDisk() {
+    return hasLostDisk;
   }
 
   /** Returns the status of the running replica, or null. */
@@ -80,6 +90,7 @@ public final class Machine {
               cluster.getEpoch(0).getClusterId(),
               getMember(),
               cluster.getSpec().storeOptions());
+      store.attachMark(mark);
       observer.onStarted(this, store);
       process = new ReplicaProcess(cluster, this, store);
       process.startThreads();
@@ -148,7 +159,7 @@ public final class Machine {
   }
 
   public void wipeDisk() {
-    replaceDisk(new MemoryDisk(), false);
+    replaceDisk(new MemoryDisk(), DiskLoss.EMPTIED);
   }
 
   /** Ends the process, and lets {@code damage} change its disk. */
@@ -159,14 +170,22 @@ public final class Machine {
   }
 
   public void backUpDisk() {
+    backupMark = mark.readMark();
     backup = disk.copy();
   }
 
+  /** Restores the data directory from the last backup, or as it was formatted. */
+  public void restoreDataDirectory() {
+    replaceDisk(backup.copy(), DiskLoss.RESTORED);
+  }
+
   /**
-   * Restores the last backup, or the freshly formatted disk. Nothing on it shows that it is old.
+   * Like {@link #restoreDataDirectory}, with the mark of that time. Nothing shows that they are
+   * old.
    */
   public void rollBackDisk() {
-    replaceDisk(backup.copy(), true);
+    replaceDisk(backup.copy(), DiskLoss.ROLLED_BACK);
+    mark.restoreMark(backupMark);
   }
 
   public void setClockSkewMs(long skewMs) {
@@ -237,9 +256,10 @@ public final class Machine {
     }
   }
 
-  private void replaceDisk(MemoryDisk replacement, boolean isRollback) {
+  private void replaceDisk(MemoryDisk replacement, DiskLoss loss) {
     killProcess();
     disk = replacement;
-    observer.onDiskLost(this, isRollback);
+    hasLostDisk = true;
+    observer.onDiskLost(this, loss);
   }
 }

@@ -16,11 +16,8 @@ public interface Observer {
   /** A process has opened its store, and has not yet sent anything. */
   default void onStarted(Machine machine, ReplicaStore store) {}
 
-  /**
-   * A stopped machine's disk has been replaced by an old copy if {@code isRollback}, or else
-   * emptied.
-   */
-  default void onDiskLost(Machine machine, boolean isRollback) {}
+  /** A stopped machine's disk has been replaced. */
+  default void onDiskLost(Machine machine, DiskLoss loss) {}
 
   /** Stored bytes of a stopped machine have been changed. */
   default void onDiskDamaged(Machine machine) {}

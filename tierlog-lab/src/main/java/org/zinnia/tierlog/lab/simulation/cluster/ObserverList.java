@@ -27,8 +27,8 @@ final class ObserverList implements Observer {
   }
 
   @Override
-  public void onDiskLost(Machine machine, boolean isRollback) {
-    observers.forEach(observer -> observer.onDiskLost(machine, isRollback));
+  public void onDiskLost(Machine machine, DiskLoss loss) {
+    observers.forEach(observer -> observer.onDiskLost(machine, loss));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
+import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -64,12 +65,14 @@ public final class NoConflictingVotes implements Invariant {
   }
 
   @Override
-  public void onDiskLost(Machine machine, boolean isRollback) {
+  public void onDiskLost(Machine machine, DiskLoss loss) {
     highestViews.remove(machine);
     rolledBackEngines.put(
         machine,
         new HashSet<>(
-            isRollback ? highestVotedViews.getOrDefault(machine, Map.of()).keySet() : Set.of()));
+            loss == DiskLoss.ROLLED_BACK
+                ? highestVotedViews.getOrDefault(machine, Map.of()).keySet()
+                : Set.of()));
   }
 
   /**

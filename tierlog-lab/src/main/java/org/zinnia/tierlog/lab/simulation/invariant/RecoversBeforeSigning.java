@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,69 +12,73 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /**
  * After a start, a replica signs in an engine only once it holds a proposal with its nonce, there
- * or in tier 2 of an earlier epoch. If its disk was not wiped, it may instead have waited for the
- * two base timeouts that show a stall.
+ * or in tier 2 of an earlier epoch. Unless its data directory was emptied or restored since the
+ * last such proposal, the answers of its witnesses are enough. Otherwise it may sign only what
+ * enough others have, or in an engine that has lost its quorum of disks.
  */
 public final class RecoversBeforeSigning implements Invariant {
   private final Cluster cluster;
-  private final Set<Machine> wipedMachines = new HashSet<>();
   private final Map<Machine, Incarnation> incarnations = new HashMap<>();
 
-  /**
-   * One process.
-   *
-   * @param trustsDiskAtMs the earliest time at which it may resume from its disk
-   * @param recoveredEngines those in which it holds a proposal with one of its {@code nonces}
-   */
-  private record Incarnation(
-      long trustsDiskAtMs, Set<Nonce> nonces, Set<EngineId> recoveredEngines) {}
+  /** For a machine that has lost its data, the engines in which it has held its nonce since. */
+  private final Map<Machine, Set<EngineId>> enginesSinceLoss = new HashMap<>();
+
+  private final Map<Nonce, Set<Machine>> witnessesByNonce = new HashMap<>();
+  private final Map<Statement, BitSet> signersByStatement = new HashMap<>();
+
+  /** One process, with the engines in which it is known to have recovered. */
+  private record Incarnation(Map<Nonce, EngineId> nonces, Set<EngineId> recoveredEngines) {}
 
   public RecoversBeforeSigning(Cluster cluster) {
     this.cluster = cluster;
   }
 
   @Override
-  public void onDiskLost(Machine machine, boolean isRollback) {
-    if (isRollback) {
-      wipedMachines.remove(machine);
+  public void onDiskLost(Machine machine, DiskLoss loss) {
+    if (loss == DiskLoss.ROLLED_BACK) {
+      enginesSinceLoss.remove(machine);
     } else {
-      wipedMachines.add(machine);
+      enginesSinceLoss.put(machine, new HashSet<>());
     }
   }
 
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
-    long stallMs = 2L * cluster.getSpec().parameters().blockTimeoutMs();
-    long trustsDiskAtMs =
-        wipedMachines.remove(machine)
-            ? Long.MAX_VALUE
-            : cluster.getScheduler().getNowMs() + stallMs;
-    incarnations.put(machine, new Incarnation(trustsDiskAtMs, new HashSet<>(), new HashSet<>()));
+    incarnations.put(machine, new Incarnation(new HashMap<>(), new HashSet<>()));
   }
 
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-    if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery query)) {
-      getIncarnation(machine).nonces().add(query.nonce());
-    } else if (message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
-        && !request.forwarded()) {
-      getIncarnation(machine).nonces().add(request.nonce());
+    switch (message) {
+      case PeerMessage.Agreement(EngineMessage.RecoveryQuery query) ->
+          getIncarnation(machine).nonces().put(query.nonce(), query.engine());
+      case PeerMessage.Agreement(EngineMessage.NonceRequest request) when !request.forwarded() ->
+          getIncarnation(machine).nonces().put(request.nonce(), request.engine());
+      case PeerMessage.Agreement(EngineMessage.RecoveryAnswer answer) ->
+          witnessesByNonce.computeIfAbsent(answer.nonce(), _ -> new HashSet<>()).add(machine);
+      default -> {}
     }
   }
 
   @Override
   public void onProposalAppended(Machine machine, Proposal proposal) {
     Incarnation incarnation = getIncarnation(machine);
-    if (proposal.getNonces().stream().anyMatch(incarnation.nonces()::contains)) {
+    if (proposal.getNonces().stream().anyMatch(incarnation.nonces()::containsKey)) {
       incarnation.recoveredEngines().add(proposal.getEngine());
+      if (enginesSinceLoss.containsKey(machine)) {
+        enginesSinceLoss.get(machine).add(proposal.getEngine());
+      }
     }
   }
 
@@ -84,17 +89,52 @@ public final class RecoversBeforeSigning implements Invariant {
 
   @Override
   public void onSignatureSent(Machine machine, Statement statement) {
-    Incarnation incarnation = getIncarnation(machine);
-    EngineId engine = statement.engine();
-    if (cluster.getScheduler().getNowMs() < incarnation.trustsDiskAtMs()
-        && !incarnation.recoveredEngines().contains(engine)
-        && incarnation.recoveredEngines().stream()
-            .noneMatch(other -> other.isTopLayer() && other.epoch() < engine.epoch())) {
+    BitSet signers = signersByStatement.computeIfAbsent(statement, _ -> new BitSet());
+    if (!hasRecovered(machine, statement.engine())
+        && !isEndorsed(statement.engine(), signers)
+        && !cluster.mayAssumeCertificate(statement.engine())) {
       throw createViolation("%s signs %s before it has recovered", machine, statement);
     }
+    signers.set(machine.getMember());
+  }
+
+  private boolean hasRecovered(Machine machine, EngineId engine) {
+    Incarnation incarnation = getIncarnation(machine);
+    if (covers(incarnation.recoveredEngines(), engine)) {
+      return true;
+    }
+    Set<EngineId> sinceLoss = enginesSinceLoss.get(machine);
+    return (sinceLoss == null || covers(sinceLoss, engine))
+        && incarnation.nonces().entrySet().stream()
+            .anyMatch(
+                entry ->
+                    covers(Set.of(entry.getValue()), engine)
+                        && hasWitnessQuorum(machine, entry.getKey(), entry.getValue()));
+  }
+
+  private static boolean covers(Set<EngineId> engines, EngineId engine) {
+    return engines.contains(engine)
+        || engines.stream().anyMatch(other -> other.isTopLayer() && other.epoch() < engine.epoch());
+  }
+
+  private boolean hasWitnessQuorum(Machine machine, Nonce nonce, EngineId engine) {
+    Epoch epoch = cluster.getEpoch(engine.epoch());
+    return 1 + witnessesByNonce.getOrDefault(nonce, Set.of()).size() + countLiars()
+        >= epoch.getCommittees().get(epoch.getLane(machine.getMember())).getQuorum();
+  }
+
+  /** The 1 is the leader, whose signature is not seen before its certificate. */
+  private boolean isEndorsed(EngineId engine, BitSet signers) {
+    return 1 + signers.cardinality() + countLiars()
+        >= Quorums.getEndorsementThreshold(cluster.getValidators(engine).getSize());
   }
 
   private Incarnation getIncarnation(Machine machine) {
     return Objects.requireNonNull(incarnations.get(machine), "the machine has not started");
+  }
+
+  /** What liars send is not observed. */
+  private long countLiars() {
+    return cluster.getMachines().stream().filter(machine -> !machine.isHonest()).count();
   }
 }

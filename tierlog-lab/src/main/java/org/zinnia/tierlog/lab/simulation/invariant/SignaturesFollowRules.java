@@ -10,6 +10,7 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -78,7 +79,7 @@ public final class SignaturesFollowRules implements Invariant {
   }
 
   @Override
-  public void onDiskLost(Machine machine, boolean isRollback) {
+  public void onDiskLost(Machine machine, DiskLoss loss) {
     promises.remove(machine);
   }
 

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -81,9 +82,9 @@ public final class SyncedBeforeSent implements Invariant {
   }
 
   @Override
-  public void onDiskLost(Machine machine, boolean isRollback) {
+  public void onDiskLost(Machine machine, DiskLoss loss) {
     disks.remove(machine);
-    if (!isRollback) {
+    if (loss == DiskLoss.EMPTIED) {
       damagedMachines.remove(machine);
     }
   }

@@ -1,0 +1,31 @@
+package org.zinnia.tierlog.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Where a replica keeps its {@link HighWaterMark}, apart from its data. */
+public interface MarkStorage {
+  /**
+   * What the storage holds.
+   *
+   * @param id also stored in the data directory that the mark belongs to
+   * @param safetyVersion the version of that directory's last synced safety state
+   */
+  record Mark(long id, long safetyVersion) {
+    /** Stands for a mark that is damaged, or is a copy. No data directory matches it. */
+    public static final Mark INVALID = new Mark(0, Long.MAX_VALUE);
+  }
+
+  /** Returns null if there is no mark. */
+  @Nullable Mark readMark();
+
+  /** Returns whether {@link #writeMark} overwrites the mark that {@link #readMark} returned. */
+  boolean isOverwritable();
+
+  /** Replaces the mark. The change survives the process at once, and a power cut after a sync. */
+  void writeMark(Mark mark);
+
+  void sync();
+
+  /** Returns an id that no earlier mark of this replica has had. */
+  long drawId();
+}
