@@ -36,6 +36,18 @@ replies, 4,000 payments/s over HTTP. The gateway was killed, killed and wiped, k
 cleanly. After 28,339 repeated requests each of the 360,000 keys was in the log once, at its reported index. Starts
 took 8 to 16 s, and 21 s for a last rebuild from nothing (one run, on a busy machine).
 
+## One key through two gateways
+
+Instances first had separate streams and separate keys, so a load balancer that retried on another instance paid twice.
+
+| Option | Decision |
+|---|---|
+| Hash each key to a shared stream, and let the log decide between racing bundles | Unsafe: sequencing trims a losing bundle and orders its suffix. Atomic bundles would change the consensus rules, and a batch would become up to 256 small bundles |
+| Reserve each key in the log before paying | Two commits for each payment, and each gateway must follow the whole log |
+| A shared database | One more system that a bank must keep consistent, and restore correctly |
+| Standbys that answer 503 | Safe, but every wrongly routed request fails |
+| One writer; standbys forward to it | Taken. The existing fence is already correct between two writers, so the election only affects availability and can use timeouts |
+
 ## The key table
 
 A day at 30,000/s is 2.6 billion keys, so the table is on disk. RocksDB's own TTL uses the host's clock, so expiry drops

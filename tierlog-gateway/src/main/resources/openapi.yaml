@@ -122,7 +122,7 @@ paths:
     get:
       operationId: getBalance
       summary: Get any account's certified balance
-      description: It reflects every payment that this gateway has reported saved.
+      description: It reflects every payment saved before the request, through any gateway.
       parameters:
         - name: account
           in: path
@@ -195,7 +195,7 @@ paths:
       summary: Check readiness
       responses:
         "200":
-          description: The gateway accepts payments. While it starts or stops, it answers 503.
+          description: The gateway can save payments. Otherwise it answers 503, with the cause.
           content:
             application/json:
               schema:
@@ -204,6 +204,15 @@ paths:
                 properties:
                   member: { type: integer }
         default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the metrics, also while the gateway is not ready
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain: {}
   /openapi.yaml:
     get:
       operationId: getDescription
@@ -258,8 +267,8 @@ components:
   schemas:
     IdempotencyKey:
       type: string
-      description: Not `.` or `..`. Every member can read it in the log.
-      pattern: "^[A-Za-z0-9_.:=+@~-]{1,128}$"
+      description: Printable ASCII without outer spaces, and not `.` or `..`. Every member can read it in the log.
+      pattern: '^[ !#-\[\]-~]{1,128}$'
       example: invoice-1042
     Account:
       type: string

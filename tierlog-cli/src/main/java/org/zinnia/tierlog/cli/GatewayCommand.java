@@ -11,9 +11,9 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
-import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.runtime.Logging;
 import picocli.CommandLine.ArgGroup;
@@ -72,6 +72,13 @@ final class GatewayCommand implements Callable<Integer> {
   Address grpcAddress = new Address("127.0.0.1", 7481);
 
   @Option(
+      names = "--peer",
+      paramLabel = "HOST:PORT",
+      description =
+          "Where the member's other gateways reach this one (default: a free port on the host of --grpc).")
+  @Nullable Address peerAddress;
+
+  @Option(
       names = "--retention-h",
       paramLabel = "H",
       description = "How long keys are remembered at least (default: ${DEFAULT-VALUE}).")
@@ -81,8 +88,7 @@ final class GatewayCommand implements Callable<Integer> {
       names = "--instance",
       paramLabel = "N",
       description =
-          "0 to 31. A member's instances run side by side, each with its own idempotency keys"
-              + " (default: ${DEFAULT-VALUE}).")
+          "Names this gateway in the logs of the member's gateways (default: ${DEFAULT-VALUE}).")
   int instance;
 
   @Option(
@@ -99,7 +105,12 @@ final class GatewayCommand implements Callable<Integer> {
     GatewaySettings settings = createSettings();
     Logging.startServerLog(logFormat, client.member);
     try (ClientContext context = client.createContext();
-        Gateway gateway = new Gateway(settings, context, client.newClient(context))) {
+        Gateway gateway =
+            new Gateway(
+                settings,
+                context,
+                client.newClient(context),
+                KeyFile.read(client.resolveKeyFile(), KeyFile.Kind.CLIENT))) {
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
@@ -118,12 +129,16 @@ final class GatewayCommand implements Callable<Integer> {
   private GatewaySettings createSettings() {
     Checks.checkRange("--retention-h", retentionHours, 1, MAX_RETENTION_HOURS);
     return new GatewaySettings(
-        StreamSet.forInstance(client.member, instance),
+        client.member,
+        instance,
         dataDirectory,
         Duration.ofHours(retentionHours),
         Duration.ofSeconds(client.timeoutS),
         resolveAddress(httpAddress),
         resolveAddress(grpcAddress),
+        peerAddress == null
+            ? new InetSocketAddress(grpcAddress.host(), 0)
+            : resolveAddress(peerAddress),
         tls == null
             ? null
             : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority));

@@ -1,15 +1,9 @@
 package org.zinnia.tierlog.gateway;
 
 import java.io.IOException;
-import java.lang.System.Logger;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
@@ -17,16 +11,16 @@ import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.grpc.GrpcListener;
 import org.zinnia.tierlog.gateway.http.HttpListener;
-import org.zinnia.tierlog.gateway.payment.PaymentWriter;
+import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.RocksKeyTable;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.gateway.writer.LogProbe;
+import org.zinnia.tierlog.gateway.writer.MemberIdentity;
+import org.zinnia.tierlog.gateway.writer.WriterElection;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 
-/** A running gateway: its key table, its client, its writer thread and its two listeners. */
+/** A running gateway: its key table, its client, its role and its listeners. */
 public final class Gateway implements AutoCloseable {
-  private static final Logger LOGGER = System.getLogger(Gateway.class.getName());
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
-
   /** Covers a certified timestamp that is ahead of time, and requests that overtake each other. */
   private static final Duration RETENTION_MARGIN = Duration.ofMinutes(5);
 
@@ -40,24 +34,25 @@ public final class Gateway implements AutoCloseable {
   private final CompletableFuture<Void> termination;
 
   /**
-   * Starts a gateway, and blocks until it has recovered its keys. The listeners refuse requests
-   * meanwhile. The data directory and the ports are taken before the streams, so that starting a
-   * gateway twice by mistake leaves the first one running.
+   * Starts a gateway, and blocks until it is the writer or has reached it. The listeners refuse
+   * requests meanwhile.
+   *
+   * @param clientSecret of the key with which {@code clientBuilder} signs
    */
-  public Gateway(GatewaySettings settings, ClientContext context, ClientBuilder clientBuilder)
+  public Gateway(
+      GatewaySettings settings,
+      ClientContext context,
+      ClientBuilder clientBuilder,
+      Bytes clientSecret)
       throws IOException {
     try {
       RocksKeyTable table =
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
               context.getGenesis().computeClusterId(),
-              settings.streams().member(),
+              settings.member(),
               settings.retention());
       closeSteps.push(table::close);
-      ScheduledExecutorService writerThread =
-          Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().name("gateway-writer").factory());
-      closeSteps.push(writerThread::close);
       HttpListener http = new HttpListener(settings.httpAddress(), settings.tls(), admission);
       closeSteps.push(http::close);
       httpPort = http.getPort();
@@ -67,25 +62,37 @@ public final class Gateway implements AutoCloseable {
       TierlogClient client = clientBuilder.setStreams(0, 0).connect().join();
       closeSteps.push(client::close);
 
-      PaymentWriter writer =
-          PaymentWriter.start(
-              new SdkLogAccess(client),
-              settings.streams(),
-              table,
-              settings.retention().plus(RETENTION_MARGIN),
-              writerThread);
-      termination = writer.getTermination();
-      closeSteps.push(() -> stopWriter(writer, writerThread));
-      Parameters parameters = context.getEpochs().getLatestEpoch().getConfiguration().parameters();
-      Duration linger = Duration.ofMillis(Math.max(1, parameters.bundleLingerMs()));
-      schedulePeriodically(writer, writerThread, linger, writer::sendPayments);
-      schedulePeriodically(writer, writerThread, MAINTENANCE_INTERVAL, writer::runMaintenance);
+      SdkLogAccess log = new SdkLogAccess(client);
+      // Recovery skips expired keys by the certified time.
+      log.refreshFloor().join();
+      MemberIdentity identity =
+          new MemberIdentity(
+              context.getEpochs(),
+              settings.member(),
+              new NativeEd25519Scheme().createSigner(clientSecret));
+      LogProbe probe = new LogProbe(log::refreshFloor, identity::isRevoked);
+      closeSteps.push(probe::close);
+      KeyIndex keys =
+          new KeyIndex(log, settings.member(), table, settings.retention().plus(RETENTION_MARGIN));
+      WriterElection election =
+          new WriterElection(
+              log, probe, identity, keys, settings.peerAddress(), settings.instance());
+      closeSteps.push(
+          () -> {
+            election.resignWriter();
+            probe.close();
+            log.close();
+            election.close();
+          });
+      termination = election.getTermination();
+      CompletableFuture.anyOf(election.getTerm(), termination).join();
       admission.open(
           new GatewayService(
-              settings.streams().member(),
+              identity,
               client,
-              writer,
-              writerThread,
+              election,
+              probe,
+              admission.getMetrics(),
               settings.requestTimeout()));
     } catch (IOException | RuntimeException e) {
       close();
@@ -112,32 +119,6 @@ public final class Gateway implements AutoCloseable {
     admission.close();
     while (!closeSteps.isEmpty()) {
       closeSteps.pop().run();
-    }
-  }
-
-  private static void schedulePeriodically(
-      PaymentWriter writer, ScheduledExecutorService writerThread, Duration period, Runnable task) {
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            writer.fail(e);
-          }
-        };
-    var _ =
-        writerThread.scheduleWithFixedDelay(
-            guardedTask, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  private static void stopWriter(PaymentWriter writer, ScheduledExecutorService writerThread) {
-    writerThread.execute(writer::releaseStreams);
-    try {
-      writer.getTermination().get(RELEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException | InterruptedException e) {
-      LOGGER.log(Logger.Level.WARNING, "stopping without releasing the streams");
-      writerThread.execute(
-          () -> writer.fail(new IllegalStateException("the gateway has stopped", e)));
     }
   }
 }

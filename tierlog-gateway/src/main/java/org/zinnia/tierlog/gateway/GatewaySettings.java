@@ -6,28 +6,33 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
-import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
  * What a gateway is started with.
  *
+ * @param instance the gateway's name in the logs of the member's gateways
  * @param retention how long a key is remembered at least, from its acceptance
  * @param requestTimeout how long a request waits for the log
+ * @param peerAddress where the member's other gateways reach this one
  * @param tls null for plain text, which only loopback addresses allow
  */
 public record GatewaySettings(
-    StreamSet streams,
+    int member,
+    int instance,
     Path dataDirectory,
     Duration retention,
     Duration requestTimeout,
     InetSocketAddress httpAddress,
     InetSocketAddress grpcAddress,
+    InetSocketAddress peerAddress,
     @Nullable TlsFiles tls) {
   public GatewaySettings {
-    for (InetSocketAddress address : List.of(httpAddress, grpcAddress)) {
+    for (InetSocketAddress address : List.of(httpAddress, grpcAddress, peerAddress)) {
       Checks.checkArgument(
           !address.isUnresolved(), "host %s has no address", address.getHostString());
+    }
+    for (InetSocketAddress address : List.of(httpAddress, grpcAddress)) {
       Checks.checkArgument(
           tls != null || address.getAddress().isLoopbackAddress(),
           "%s is not a loopback address, so it needs --tls-cert, --tls-key and --tls-client-ca",

@@ -18,7 +18,7 @@ import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
-final class SdkLogAccess implements LogAccess {
+final class SdkLogAccess implements LogAccess, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(SdkLogAccess.class.getName());
   private static final Executor AFTER_RETRY_DELAY =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
@@ -30,6 +30,7 @@ final class SdkLogAccess implements LogAccess {
   private static final long WRITER_ID = 0;
 
   private final TierlogClient client;
+  private volatile boolean isClosed;
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
@@ -50,6 +51,11 @@ final class SdkLogAccess implements LogAccess {
               observeTime(receipts.getLast().join().getCheckpoint().timestampMs());
               return receipts.stream().map(receipt -> receipt.join().getEntry()).toList();
             });
+  }
+
+  @Override
+  public CompletableFuture<Void> refreshFloor() {
+    return client.refreshFloor().thenAccept(checkpoint -> observeTime(checkpoint.timestampMs()));
   }
 
   @Override
@@ -88,6 +94,13 @@ final class SdkLogAccess implements LogAccess {
     return Math.max(System.currentTimeMillis(), certifiedTimeMs + elapsedMs);
   }
 
+  /** Closes the client, which fails every incomplete future. */
+  @Override
+  public void close() {
+    isClosed = true;
+    client.close();
+  }
+
   private synchronized void observeTime(long timestampMs) {
     if (timestampMs > certifiedTimeMs) {
       certifiedTimeMs = timestampMs;
@@ -102,7 +115,7 @@ final class SdkLogAccess implements LogAccess {
     throw new CompletionException(failure);
   }
 
-  private static <T> CompletableFuture<T> readUntilPresent(
+  private <T> CompletableFuture<T> readUntilPresent(
       String subject, Supplier<CompletableFuture<Optional<T>>> read, int attempt) {
     CompletableFuture<T> result =
         read.get()
@@ -110,7 +123,7 @@ final class SdkLogAccess implements LogAccess {
                 answer ->
                     answer.orElseThrow(
                         () -> new IllegalStateException("no replica has returned " + subject)));
-    return attempt == MAX_READ_ATTEMPTS
+    return attempt == MAX_READ_ATTEMPTS || isClosed
         ? result
         : result.exceptionallyComposeAsync(
             failure -> {

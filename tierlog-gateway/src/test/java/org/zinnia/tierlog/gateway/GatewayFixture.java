@@ -9,7 +9,7 @@ import java.time.Duration;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
-import org.zinnia.tierlog.gateway.payment.StreamSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 
 /** Member 0's gateway on free loopback ports, in front of a cluster whose transfers all settle. */
@@ -22,19 +22,32 @@ final class GatewayFixture implements AutoCloseable {
 
   GatewayFixture(Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException, GeneralSecurityException {
+    gateway = startGateway(0, directory, requestTimeout, tls);
+  }
+
+  /** Starts a further gateway, which the caller closes. */
+  Gateway startGateway(int member, Path directory) throws IOException {
+    return startGateway(member, directory, Duration.ofMinutes(1), null);
+  }
+
+  private Gateway startGateway(int member, Path directory, Duration requestTimeout, TlsFiles tls)
+      throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    gateway =
-        new Gateway(
-            new GatewaySettings(
-                StreamSet.forInstance(0, 0),
-                directory,
-                Duration.ofHours(1),
-                requestTimeout,
-                address,
-                address,
-                tls),
-            context,
-            context.newClient(0, CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(0))));
+    Bytes secret = FakeCluster.getClientSecret(member);
+    return new Gateway(
+        new GatewaySettings(
+            member,
+            0,
+            directory,
+            Duration.ofHours(1),
+            requestTimeout,
+            address,
+            address,
+            address,
+            tls),
+        context,
+        context.newClient(member, CRYPTO.ed25519().createSigner(secret)),
+        secret);
   }
 
   @Override

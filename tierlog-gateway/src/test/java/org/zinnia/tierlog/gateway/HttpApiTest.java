@@ -3,8 +3,10 @@ package org.zinnia.tierlog.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.gateway.HttpCaller.parseJson;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -15,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,7 +109,7 @@ class HttpApiTest {
           k   | {'from':'0:0','to':'1:0','amount':1} {}                 | not one JSON object
           k   | null                                                    | expected a JSON object
           k   | {                                                       | invalid JSON
-          a/b | {'from':'0:0','to':'1:0','amount':1}                    | idempotency key is
+          a"b | {'from':'0:0','to':'1:0','amount':1}                    | idempotency key is
           ..  | {'from':'0:0','to':'1:0','amount':1}                    | idempotency key is
           """)
   void namesTheCauseOfAnInvalidPayment(String key, String body, String detail) throws Exception {
@@ -128,7 +131,9 @@ class HttpApiTest {
   void answersEveryOtherMistakeWithAProblem() throws Exception {
     assertProblem(sendGet("/v2"), 404, "no such path");
     assertProblem(sendGet("/v1/payments"), 405, "needs POST");
-    assertProblem(sendGet("/v1/payments/a%2Fb"), 400, "");
+    assertProblem(sendGet("/v1/payments/a%22b"), 400, "idempotency key is");
+    assertProblem(sendGet("/v1/accounts/0:0/balance?at=3"), 400, "parameter at is unknown");
+    assertProblem(sendGet("/v1/members/8/incoming-payments"), 400, "member is 8, expected 0 to 7");
     assertProblem(sendGet("/v1/log?from=3"), 400, "parameter from is unknown");
     assertProblem(sendGet("/v1/log?first_index=-1"), 400, "first_index is");
     assertProblem(sendGet("/v1/log?first_index=%ff"), 400, "");
@@ -145,6 +150,44 @@ class HttpApiTest {
                 .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(oversized)))),
         413,
         "exceeds");
+  }
+
+  @Test
+  void acceptsKeysWithSlashesAndPunctuation() throws Exception {
+    for (String key : List.of("INV/2027/1", "a/receipt", "a//../b; (c)? #1 100%")) {
+      String location = postPayment(key, TRANSFER).headers().firstValue("Location").orElseThrow();
+      assertThat(parseJson(sendGet(location)).get("idempotency_key").stringValue()).isEqualTo(key);
+      assertThat(sendGet(location + "/receipt").statusCode()).isEqualTo(200);
+    }
+    assertThat(sendGet("/v1/payments/INV/2027/1").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void admitsAHundredChunkedRequestsAtOnce() throws Exception {
+    String body = TRANSFER.replace('\'', '"');
+    List<Socket> sockets = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      sockets.add(
+          startRawPost(
+              "Idempotency-Key: chunked-%d\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n"
+                  .formatted(i, body.length(), body)));
+    }
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write("0\r\n\r\n".getBytes(US_ASCII));
+    }
+    for (Socket socket : sockets) {
+      assertThat(readStatusAndClose(socket)).isEqualTo("HTTP/1.1 201");
+    }
+  }
+
+  @Test
+  void answersAClientThatReadsOnlyAfterSendingAnOversizedBody() throws Exception {
+    byte[] body = new byte[8 * Admission.MAX_REQUEST_BYTES];
+    Socket socket =
+        startRawPost("Idempotency-Key: k\r\nContent-Length: " + body.length + "\r\n\r\n");
+    socket.getOutputStream().write(body);
+
+    assertThat(readStatusAndClose(socket)).isEqualTo("HTTP/1.1 413");
   }
 
   @Test
@@ -207,15 +250,25 @@ class HttpApiTest {
     }
   }
 
+  private static Socket startRawPost(String remainder) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), fixture.gateway.getHttpPort());
+    String head =
+        "POST /v1/payments HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n";
+    socket.getOutputStream().write((head + remainder).getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static String readStatusAndClose(Socket socket) throws IOException {
+    try (socket) {
+      return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
+    }
+  }
+
   private static void assertProblem(HttpResponse<String> response, int status, String detail) {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
     assertThat(response.headers().firstValue("Content-Type")).hasValue("application/problem+json");
     assertThat(parseJson(response).get("status").intValue()).isEqualTo(status);
     assertThat(parseJson(response).get("detail").stringValue()).contains(detail);
-  }
-
-  private static JsonNode parseJson(HttpResponse<String> response) {
-    return JsonMapper.shared().readTree(response.body());
   }
 
   private static HttpResponse<String> postPayment(String key, String body) throws Exception {

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
-import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 
@@ -72,12 +71,14 @@ class TlsTest {
       assertThatThrownBy(
               () ->
                   new GatewaySettings(
-                      StreamSet.forInstance(0, 0),
+                      0,
+                      0,
                       directory,
                       Duration.ofHours(1),
                       Duration.ofHours(1),
                       addresses.getFirst(),
                       addresses.getLast(),
+                      loopback,
                       null))
           .hasMessageContaining("is not a loopback address");
     }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.gateway.api;
 
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the requests of both listeners, once the gateway is ready and within one memory bound. */
@@ -15,7 +16,19 @@ public final class Admission {
   private final Quota requestBytes =
       new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress");
   private volatile @Nullable GatewayService service;
-  private volatile String closedReason = "the gateway is recovering its idempotency keys";
+  private volatile String closedReason =
+      "the gateway is connecting to the log and recovering its idempotency keys";
+  private final GatewayMetrics metrics = new GatewayMetrics(() -> Optional.ofNullable(service));
+
+  /** An admitted request. */
+  public interface Request {
+    /** The request calls {@code chargeBytes} for each part of its body that it buffers. */
+    void run(GatewayService service, IntConsumer chargeBytes);
+  }
+
+  public GatewayMetrics getMetrics() {
+    return metrics;
+  }
 
   public void open(GatewayService readyService) {
     service = readyService;
@@ -27,12 +40,17 @@ public final class Admission {
     service = null;
   }
 
-  /** Runs a request whose body has up to {@code bodyBytes}, or throws {@link ApiException}. */
-  public void runRequest(int bodyBytes, Consumer<GatewayService> request) {
+  /** Runs {@code request}, or throws {@link ApiException}. */
+  public void runRequest(Request request) {
     GatewayService current = service;
     if (current == null) {
       throw new ApiException(ApiException.Kind.UNAVAILABLE, closedReason);
     }
-    requestBytes.runWithin(bodyBytes + REQUEST_OVERHEAD_BYTES, () -> request.accept(current));
+    try (Quota.Lease lease = requestBytes.acquireLease(REQUEST_OVERHEAD_BYTES)) {
+      request.run(current, lease::acquireMore);
+    } catch (ApiException e) {
+      metrics.recordFailure(e);
+      throw e;
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
 
 /** A request has failed. The message is for the caller. */
 public final class ApiException extends RuntimeException {
@@ -52,6 +53,9 @@ public final class ApiException extends RuntimeException {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       if (cause instanceof IllegalArgumentException invalid) {
         throw fromFailure(invalid);
+      }
+      if (cause instanceof WriterOverloadedException) {
+        throw new ApiException(Kind.OVERLOADED, String.valueOf(cause.getMessage()));
       }
       throw new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");
     } catch (InterruptedException _) {

@@ -4,44 +4,61 @@ import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.Optional;
 import org.zinnia.tierlog.client.Balance;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
 import org.zinnia.tierlog.gateway.payment.Payment;
-import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.writer.LogProbe;
+import org.zinnia.tierlog.gateway.writer.MemberIdentity;
+import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 
 /** The operations of a gateway that has recovered its keys. Thread-safe. */
 public final class GatewayService {
-  public static final int MAX_PAYMENTS_PER_REQUEST = 1000;
+  public static final int MAX_PAYMENTS_PER_REQUEST = PaymentStore.MAX_PAYMENTS_PER_CALL;
 
   private final int member;
   private final TierlogClient client;
-  private final PaymentWriter writer;
-  private final Executor writerThread;
+  private final WriterElection election;
+  private final WriterRouter router;
+  private final LogProbe probe;
+  private final GatewayMetrics metrics;
   private final Duration timeout;
   private final LogFeeds feeds;
 
   /** {@code timeout} limits each request, and the wait for each page of a feed. */
   public GatewayService(
-      int member,
+      MemberIdentity identity,
       TierlogClient client,
-      PaymentWriter writer,
-      Executor writerThread,
+      WriterElection election,
+      LogProbe probe,
+      GatewayMetrics metrics,
       Duration timeout) {
-    this.member = member;
+    this.member = identity.member();
     this.client = client;
-    this.writer = writer;
-    this.writerThread = writerThread;
+    this.election = election;
+    this.router = new WriterRouter(election);
+    this.probe = probe;
+    this.metrics = metrics;
     this.timeout = timeout;
-    this.feeds = new LogFeeds(client, timeout);
+    this.feeds = new LogFeeds(identity, client, timeout);
+  }
+
+  /** Returns why a payment could not be saved now, or empty if it could. */
+  public Optional<String> findUnreadyReason() {
+    return election.getTerm().isDone()
+        ? probe.getFailure()
+        : probe.getFailure().or(() -> Optional.of("the member's writer is being replaced"));
+  }
+
+  boolean isWriter() {
+    return election.isWriter();
   }
 
   public int getMember() {
@@ -63,16 +80,9 @@ public final class GatewayService {
           payment.idempotencyKey(),
           member);
     }
-    long deadlineNs = createDeadlineNs();
-    PaymentWriter.PreparedPayments prepared = writer.preparePayments(payments);
-    List<CompletableFuture<SubmitResult>> results =
-        askWriter(() -> writer.trySubmit(prepared), deadlineNs)
-            .orElseThrow(() -> new ApiException(Kind.OVERLOADED, "too many payments are pending"));
-    // The last payment usually completes last, so waiting backwards wakes this thread only once.
-    return results.reversed().stream()
-        .map(result -> awaitResult(result, deadlineNs))
-        .toList()
-        .reversed();
+    List<SubmitResult> results = router.submitPayments(payments, createDeadlineNs());
+    metrics.recordResults(results);
+    return results;
   }
 
   public PaymentState getPayment(String key) {
@@ -85,26 +95,28 @@ public final class GatewayService {
   public ReceiptFile getReceipt(String key) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
+    if (saved.index() >= client.getFloor()) {
+      awaitResult(client.refreshFloor(), deadlineNs);
+    }
     return awaitResult(client.lookUp(saved.id()), deadlineNs)
         .orElseThrow(
             () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()))
         .toFile();
   }
 
+  /** Refreshes the floor first, because another gateway may have saved a payment. */
   public Balance getBalance(AccountId account) {
-    return awaitResult(client.getBalance(account), createDeadlineNs());
+    return awaitResult(
+        client.refreshFloor().thenCompose(_ -> client.getBalance(account)), createDeadlineNs());
   }
 
   private SavedPayment findPayment(String key, long deadlineNs) {
     Payment.checkKey(key);
-    return awaitResult(
-        askWriter(() -> writer.findPayment(key), deadlineNs)
-            .orElseThrow(() -> new ApiException(Kind.NOT_FOUND, "no payment has the key " + key)),
-        deadlineNs);
-  }
-
-  private <T> T askWriter(Supplier<T> operation, long deadlineNs) {
-    return awaitResult(CompletableFuture.supplyAsync(operation, writerThread), deadlineNs);
+    SavedPayment saved = router.findPayments(List.of(key), deadlineNs).get(key);
+    if (saved == null) {
+      throw new ApiException(Kind.NOT_FOUND, "no payment has the key " + key);
+    }
+    return saved;
   }
 
   private long createDeadlineNs() {

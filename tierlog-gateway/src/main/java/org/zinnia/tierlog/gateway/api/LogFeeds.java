@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -32,11 +33,13 @@ public final class LogFeeds {
   /** The incoming payments among some consecutive entries. A feed resumes at {@code nextIndex}. */
   public record PaymentPage(List<IncomingPayment> payments, long nextIndex) {}
 
+  private final MemberIdentity identity;
   private final TierlogClient client;
   private final Duration timeout;
   private final Quota feeds = new Quota(MAX_FEEDS, "followers");
 
-  LogFeeds(TierlogClient client, Duration timeout) {
+  LogFeeds(MemberIdentity identity, TierlogClient client, Duration timeout) {
+    this.identity = identity;
     this.client = client;
     this.timeout = timeout;
   }
@@ -45,18 +48,28 @@ public final class LogFeeds {
   public void followLog(long firstIndex, long endIndex, Consumer<EntryPage> sink) {
     Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
     Checks.checkRange("end_index", endIndex, firstIndex, NO_END_INDEX);
-    feeds.runWithin(1, () -> readPages(firstIndex, endIndex, sink));
+    try (Quota.Lease _ = feeds.acquireLease(1)) {
+      readPages(firstIndex, endIndex, sink);
+    }
   }
 
   /** Like {@link #followLog}, for the transfers that have moved money to {@code member}. */
   public void followIncomingPayments(
       int member, long firstIndex, long endIndex, Consumer<PaymentPage> sink) {
-    Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
+    checkMember(member);
     followLog(
         firstIndex,
         endIndex,
         page ->
             sink.accept(new PaymentPage(selectSettled(member, page.entries()), page.nextIndex())));
+  }
+
+  /** An unknown member may have joined since the last read. */
+  private void checkMember(int member) {
+    if (member >= identity.getConfiguration().memberships().size()) {
+      awaitRead(client.refreshFloor());
+    }
+    Checks.checkRange("member", member, 0, identity.getConfiguration().memberships().size() - 1);
   }
 
   private void readPages(long firstIndex, long endIndex, Consumer<EntryPage> sink) {

@@ -12,14 +12,26 @@ final class Quota {
     this.refusal = "the gateway is at its limit of " + capacity + " " + unit;
   }
 
-  void runWithin(int amount, Runnable action) {
-    if (!available.tryAcquire(amount)) {
-      throw new ApiException(ApiException.Kind.OVERLOADED, refusal);
+  /** One request's share, which can grow. Not thread-safe. */
+  final class Lease implements AutoCloseable {
+    private int heldAmount;
+
+    void acquireMore(int amount) {
+      if (!available.tryAcquire(amount)) {
+        throw new ApiException(ApiException.Kind.OVERLOADED, refusal);
+      }
+      heldAmount += amount;
     }
-    try {
-      action.run();
-    } finally {
-      available.release(amount);
+
+    @Override
+    public void close() {
+      available.release(heldAmount);
     }
+  }
+
+  Lease acquireLease(int amount) {
+    Lease lease = new Lease();
+    lease.acquireMore(amount);
+    return lease;
   }
 }

@@ -128,12 +128,22 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
 
   private void runCall(
       Message request, StreamObserver<?> responses, Consumer<GatewayService> operation) {
+    long startNs = System.nanoTime();
+    Status.Code code = Status.Code.OK;
     try {
-      admission.runRequest(request.getSerializedSize(), operation);
+      admission.runRequest(
+          (service, chargeBytes) -> {
+            chargeBytes.accept(request.getSerializedSize());
+            operation.accept(service);
+          });
       responses.onCompleted();
     } catch (RuntimeException e) {
-      responses.onError(encodeFailure(ApiException.fromFailure(e)));
+      StatusRuntimeException failure = encodeFailure(ApiException.fromFailure(e));
+      code = failure.getStatus().getCode();
+      responses.onError(failure);
     }
+    String method = request.getDescriptorForType().getName().replace("Request", "");
+    admission.getMetrics().recordRequest(method, code.name(), startNs);
   }
 
   private static StatusRuntimeException encodeFailure(ApiException failure) {

@@ -1,10 +1,13 @@
 package org.zinnia.tierlog.gateway.http;
 
+import com.google.common.io.ByteStreams;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntConsumer;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -16,33 +19,57 @@ import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** One request and its response, with blocking I/O that throws {@link UncheckedIOException}. */
-record Exchange(Request request, Response response) {
+record Exchange(Request request, Response response, InputStream requestBody) {
   static final String JSON_TYPE = "application/json";
 
-  /** Returns the most bytes that {@link #readJson} may buffer. */
-  int getMaxBodyBytes() {
-    long length = request.getLength();
-    if (length > Admission.MAX_REQUEST_BYTES) {
-      throw createTooLarge();
+  private static final int READ_STEP_BYTES = 4 << 10;
+  private static final long MAX_DISCARDED_BYTES = 1 << 30;
+
+  Exchange(Request request, Response response) {
+    this(request, response, Content.Source.asInputStream(request));
+  }
+
+  /** Buffers the body, and charges for it as it arrives: a chunked body declares no length. */
+  <T> T readJson(Class<T> type, IntConsumer chargeBytes) {
+    InputStream input = openBody(List.of(JSON_TYPE), Admission.MAX_REQUEST_BYTES);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    byte[] buffer = new byte[READ_STEP_BYTES];
+    try {
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        chargeBytes.accept(count);
+        body.write(buffer, 0, count);
+        checkBodySize(body.size(), Admission.MAX_REQUEST_BYTES);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    boolean isChunked = request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
-    return isChunked ? Admission.MAX_REQUEST_BYTES : (int) Math.max(0, length);
+    return ApiJson.decodeBody(body.toByteArray(), type);
   }
 
   /** Requiring the media type also keeps a web page's form from posting to a loopback gateway. */
-  <T> T readJson(Class<T> type) {
+  InputStream openBody(List<String> mediaTypes, long maxDeclaredBytes) {
     String contentType = request.getHeaders().get(HttpHeader.CONTENT_TYPE);
-    if (!JSON_TYPE.equalsIgnoreCase(HttpField.stripParameters(contentType))) {
+    if (mediaTypes.stream()
+        .noneMatch(type -> type.equalsIgnoreCase(HttpField.stripParameters(contentType)))) {
       throw new Problem(
           HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
-          "Content-Type is " + contentType + ", expected " + JSON_TYPE);
+          "Content-Type is " + contentType + ", expected " + mediaTypes.getFirst());
+    }
+    checkBodySize(request.getLength(), maxDeclaredBytes);
+    return requestBody;
+  }
+
+  /**
+   * Reads the rest of a refused request. Many clients read the response only when they have sent
+   * the whole body, and would see a reset connection instead.
+   */
+  void discardBody() {
+    if (request.getHeaders().contains(HttpHeader.EXPECT)
+        && Request.getContentBytesRead(request) == 0) {
+      return;
     }
     try {
-      byte[] body = Content.Source.asInputStream(request).readNBytes(getMaxBodyBytes() + 1);
-      if (body.length > Admission.MAX_REQUEST_BYTES) {
-        throw createTooLarge();
-      }
-      return ApiJson.decodeBody(body, type);
+      ByteStreams.exhaust(ByteStreams.limit(requestBody, MAX_DISCARDED_BYTES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -58,10 +85,13 @@ record Exchange(Request request, Response response) {
     return values.getFirst().replaceFirst("^\"(.*)\"$", "$1");
   }
 
-  void checkQueryNames(Set<String> expected) {
+  void checkQueryNames(List<String> expected) {
     for (String name : Request.extractQueryParameters(request).getNames()) {
       Checks.checkArgument(
-          expected.contains(name), "parameter %s is unknown, expected one of %s", name, expected);
+          expected.contains(name),
+          "parameter %s is unknown, expected %s",
+          name,
+          expected.isEmpty() ? "none" : "one of " + expected);
     }
   }
 
@@ -97,9 +127,10 @@ record Exchange(Request request, Response response) {
     }
   }
 
-  private static Problem createTooLarge() {
-    return new Problem(
-        HttpStatus.PAYLOAD_TOO_LARGE_413,
-        "the body exceeds " + Admission.MAX_REQUEST_BYTES + " bytes");
+  private static void checkBodySize(long byteCount, long maxBytes) {
+    if (byteCount > maxBytes) {
+      throw new Problem(
+          HttpStatus.PAYLOAD_TOO_LARGE_413, "the body exceeds " + maxBytes + " bytes");
+    }
   }
 }

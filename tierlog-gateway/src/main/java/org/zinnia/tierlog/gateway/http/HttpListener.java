@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -41,6 +42,8 @@ public final class HttpListener implements AutoCloseable {
     server = new Server(threads);
     HttpConfiguration configuration = new HttpConfiguration();
     configuration.setSendServerVersion(false);
+    // Keys may hold any printable character. No path names a file, and each is decoded only once.
+    configuration.setUriCompliance(UriCompliance.UNSAFE);
     // The cache takes 100 KiB for each connection, and an overloaded caller opens thousands.
     configuration.setHeaderCacheSize(0);
     connector =
@@ -54,7 +57,7 @@ public final class HttpListener implements AutoCloseable {
     connector.setIdleTimeout(IDLE_TIMEOUT_MS);
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
-    server.setHandler(new GracefulHandler(new HttpApi(admission, tls == null)));
+    server.setHandler(new GracefulHandler(new HttpRouter(admission, tls == null)));
     server.setErrorHandler(Problem::handleServerError);
     server.setStopTimeout(STOP_TIMEOUT_MS);
     connector.open();

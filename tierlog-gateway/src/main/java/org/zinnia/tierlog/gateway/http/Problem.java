@@ -13,6 +13,8 @@ import org.zinnia.tierlog.gateway.api.ApiException;
 
 /** An error response, sent as the problem details of RFC 9457. */
 final class Problem extends RuntimeException {
+  static final String CONTENT_TYPE = "application/problem+json";
+
   private static final long serialVersionUID = 1;
   private static final int RETRY_AFTER_S = 1;
 
@@ -49,19 +51,21 @@ final class Problem extends RuntimeException {
   /** Answers a request that Jetty itself has rejected, such as one with a malformed header. */
   static boolean handleServerError(Request request, Response response, Callback callback) {
     String detail = Objects.toString(request.getAttribute(ErrorHandler.ERROR_MESSAGE), "");
-    new Problem(response.getStatus(), detail).writeResponse(response, callback);
+    byte[] body = new Problem(response.getStatus(), detail).prepareResponse(response);
+    response.write(true, ByteBuffer.wrap(body), callback);
     return true;
   }
 
-  void writeResponse(Response response, Callback callback) {
+  /** Sets the status and the headers, and returns the body. */
+  byte[] prepareResponse(Response response) {
     response.setStatus(status);
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/problem+json");
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE);
     if (status == HttpStatus.TOO_MANY_REQUESTS_429
         || status == HttpStatus.SERVICE_UNAVAILABLE_503) {
       response.getHeaders().put(HttpHeader.RETRY_AFTER, RETRY_AFTER_S);
     }
     Details details =
         new Details(HttpStatus.getMessage(status), status, String.valueOf(getMessage()));
-    response.write(true, ByteBuffer.wrap(ApiJson.encodeLine(details)), callback);
+    return ApiJson.encodeLine(details);
   }
 }

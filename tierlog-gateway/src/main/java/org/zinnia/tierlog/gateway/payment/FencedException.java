@@ -5,9 +5,6 @@ public final class FencedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   FencedException(int stream) {
-    super(
-        "another process writes stream "
-            + stream
-            + "; run one gateway for each member and --instance");
+    super("another gateway has taken over stream " + stream);
   }
 }

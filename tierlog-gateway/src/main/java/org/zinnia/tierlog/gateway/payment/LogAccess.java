@@ -17,6 +17,9 @@ public interface LogAccess {
    */
   CompletableFuture<List<LogEntry>> submitBundle(InstructionId firstId, List<Bytes> instructions);
 
+  /** Makes later reads reflect everything that was saved before this call. */
+  CompletableFuture<Void> refreshFloor();
+
   /** Returns, for each stream, a sequence that may be below the next one but is never above it. */
   CompletableFuture<List<Long>> getNextSequences(List<Integer> streams);
 

@@ -7,14 +7,12 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** A caller's transfer, and the key under which it is saved at most once. */
 public record Payment(String idempotencyKey, Transfer transfer) {
-  static final int MAX_KEY_LENGTH = 128;
+  public static final int MAX_KEY_LENGTH = 128;
 
   /** Leaves room in an instruction for the transfer's header and the gateway's envelope. */
   static final int MAX_ATTACHMENT_BYTES = 1_000_000;
 
   private static final int DIGEST_BYTES = 16;
-
-  private static final String KEY_PUNCTUATION = "_.:=+@~-";
 
   public Payment {
     checkKey(idempotencyKey);
@@ -25,17 +23,16 @@ public record Payment(String idempotencyKey, Transfer transfer) {
   /** Throws {@link IllegalArgumentException} unless {@code key} is a valid idempotency key. */
   public static void checkKey(String key) {
     Checks.checkRange("idempotency key length", key.length(), 1, MAX_KEY_LENGTH);
-    // A key is one URL path segment without escapes.
-    boolean isValid = !key.equals(".") && !key.equals("..");
+    // HTTP removes the spaces around a header's value, and the path segments . and ..
+    boolean isValid = !key.equals(".") && !key.equals("..") && key.equals(key.strip());
     for (int i = 0; i < key.length(); i++) {
       char c = key.charAt(i);
-      isValid &= (c < 128 && Character.isLetterOrDigit(c)) || KEY_PUNCTUATION.indexOf(c) >= 0;
+      isValid &= c >= ' ' && c <= '~' && c != '"' && c != '\\';
     }
     Checks.checkArgument(
         isValid,
-        "idempotency key is \"%s\", expected letters, digits and %s but not . or .. alone",
-        key,
-        KEY_PUNCTUATION);
+        "idempotency key is \"%s\", expected printable ASCII without \", \\ or outer spaces, and not . or .. alone",
+        key);
   }
 
   /** Returns the digest that distinguishes a retry from another payment under the same key. */

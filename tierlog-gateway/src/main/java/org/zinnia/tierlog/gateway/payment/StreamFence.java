@@ -53,10 +53,20 @@ final class StreamFence {
   static Map<Integer, Long> acquireStreams(LogAccess log, StreamSet streams) {
     List<StreamFence> fences =
         streams.getStreams().stream().map(stream -> new StreamFence(log, streams, stream)).toList();
-    Map<Integer, Long> filledEnds =
-        runOnAll(fences, fence -> fence.claimStream(0, 1).thenCompose(fence::fillUnlessReleased));
+    Map<Integer, Long> filledEnds = runOnAll(fences, StreamFence::fencePredecessors);
     return runOnAll(
         fences, fence -> fence.confirmClaim(Objects.requireNonNull(filledEnds.get(fence.stream))));
+  }
+
+  /** Makes the predecessors' part of each of {@code retiredStreams} final. It blocks. */
+  static void retireStreams(LogAccess log, StreamSet streams, List<Integer> retiredStreams) {
+    runOnAll(
+        retiredStreams.stream().map(stream -> new StreamFence(log, streams, stream)).toList(),
+        StreamFence::fencePredecessors);
+  }
+
+  private CompletableFuture<Long> fencePredecessors() {
+    return claimStream(0, 1).thenCompose(this::fillUnlessReleased);
   }
 
   private static Map<Integer, Long> runOnAll(

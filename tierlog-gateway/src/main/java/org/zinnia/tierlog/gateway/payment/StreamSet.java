@@ -3,39 +3,37 @@ package org.zinnia.tierlog.gateway.payment;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
-import org.zinnia.tierlog.protocol.Checks;
 
 /**
- * The streams that one gateway instance writes. Idempotency keys are unique within them.
+ * Consecutive streams of a member's gateways.
  *
  * @param window a process signs sequence {@code s} of a stream only when it has verified all
  *     sequences up to {@code s - window}. {@link StreamFence} relies on every predecessor having
  *     used the same value, so it is part of the record format.
  */
 public record StreamSet(int member, int firstStream, int streamCount, int window) {
-  public static final int INSTANCE_COUNT = 32;
+  /** The last stream that is reserved for gateways. Its last record names the writer. */
+  public static final int ELECTION_STREAM = 511;
 
-  /** The streams from here to 511 are reserved for gateways. */
   private static final int FIRST_GATEWAY_STREAM = 256;
-
-  private static final int STREAMS_PER_INSTANCE = 8;
+  private static final int WRITABLE_STREAM_COUNT = 8;
 
   /** All streams together then hold 2.2 s of traffic at 30,000 payments/s. */
   private static final int WINDOW = 8192;
 
-  public static StreamSet forInstance(int member, int instance) {
-    Checks.checkRange("instance", instance, 0, INSTANCE_COUNT - 1);
-    return new StreamSet(
-        member,
-        FIRST_GATEWAY_STREAM + instance * STREAMS_PER_INSTANCE,
-        STREAMS_PER_INSTANCE,
-        WINDOW);
+  public static boolean isGatewayStream(int stream) {
+    return stream >= FIRST_GATEWAY_STREAM && stream <= ELECTION_STREAM;
   }
 
-  /** Returns whether {@code stream} belongs to some instance. */
-  public static boolean isGatewayStream(int stream) {
-    return stream >= FIRST_GATEWAY_STREAM
-        && stream < FIRST_GATEWAY_STREAM + INSTANCE_COUNT * STREAMS_PER_INSTANCE;
+  /** Returns the streams to which the member's writer submits payments. */
+  static StreamSet createWritable(int member) {
+    return new StreamSet(member, FIRST_GATEWAY_STREAM, WRITABLE_STREAM_COUNT, WINDOW);
+  }
+
+  /** Returns all streams that can hold the member's idempotency keys. */
+  static StreamSet createReserved(int member) {
+    return new StreamSet(
+        member, FIRST_GATEWAY_STREAM, ELECTION_STREAM + 1 - FIRST_GATEWAY_STREAM, WINDOW);
   }
 
   List<Integer> getStreams() {

@@ -19,7 +19,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * RETAINED_KEY_COUNT}
  */
 public final class KeyTableBenchmark {
-  private static final StreamSet STREAMS = StreamSet.forInstance(0, 0);
+  private static final StreamSet STREAMS = StreamSet.createWritable(0);
   private static final int BATCH_SIZE = 100;
   private static final int REPORT_COUNT = 6;
 

@@ -26,6 +26,7 @@ final class ModelProcess implements LogAccess {
   final MemoryKeyTable table;
   PaymentWriter writer;
   boolean isKilled;
+  boolean hasExactSequences;
   int readEntryCount;
 
   /** Runs during the start, between signing a bundle and ordering it. */
@@ -88,10 +89,15 @@ final class ModelProcess implements LogAccess {
     return CompletableFuture.completedFuture(log.getWinners(bundle));
   }
 
+  @Override
+  public CompletableFuture<Void> refreshFloor() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Half of the answers are too low, as if every replica that was asked lagged or lied. */
   @Override
   public CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {
-    int lag = random.nextBoolean() ? 0 : random.nextInt(8);
+    int lag = hasExactSequences || random.nextBoolean() ? 0 : random.nextInt(8);
     return CompletableFuture.completedFuture(
         streams.stream().map(stream -> Math.max(0L, log.getStream(stream).size() - lag)).toList());
   }

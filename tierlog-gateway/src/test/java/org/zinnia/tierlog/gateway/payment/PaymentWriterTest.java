@@ -152,6 +152,23 @@ class PaymentWriterTest {
         .hasMessageContaining("the key table is of another log");
   }
 
+  @Test
+  void adoptsTheKeysOfAnInstanceThatHadItsOwnStreamsAndFencesItsUnorderedPayments() {
+    ModelProcess instance = new ModelProcess(log, new MemoryKeyTable(), random);
+    instance.start(new StreamSet(ModelLog.MEMBER, 264, 8, WINDOW), RETENTION);
+    savePayments(instance, List.of(createPayment("saved", 1)));
+    assertThat(instance.trySubmit(List.of(createPayment("a", 1), createPayment("b", 1))))
+        .isPresent();
+    ModelProcess successor = new ModelProcess(log, new MemoryKeyTable(), random);
+    successor.hasExactSequences = true;
+    KeyIndex keys = new KeyIndex(successor, ModelLog.MEMBER, successor.table, RETENTION);
+
+    keys.retireStreams();
+
+    assertThat(log.findOrderableBundles()).isEmpty();
+    assertThat(keys.startWriter(Runnable::run).findPayment("saved")).isPresent();
+  }
+
   private ModelProcess startProcess(MemoryKeyTable table) {
     ModelProcess process = new ModelProcess(log, table, random);
     process.start(STREAMS, RETENTION);

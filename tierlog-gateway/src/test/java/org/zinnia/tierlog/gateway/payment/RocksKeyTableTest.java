@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 class RocksKeyTableTest {
-  private static final StreamSet STREAMS = StreamSet.forInstance(3, 0);
+  private static final StreamSet STREAMS = StreamSet.createWritable(3);
   private static final int STREAM = STREAMS.firstStream();
 
   /** A generation then spans 1,000 ms. */
@@ -52,7 +52,7 @@ class RocksKeyTableTest {
     try (RocksKeyTable _ = openTable(STREAMS)) {
       assertThatThrownBy(() -> openTable(STREAMS)).hasMessageContaining("LOCK");
     }
-    assertThatThrownBy(() -> openTable(StreamSet.forInstance(4, 0)))
+    assertThatThrownBy(() -> openTable(StreamSet.createWritable(4)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("member 3, expected");
   }

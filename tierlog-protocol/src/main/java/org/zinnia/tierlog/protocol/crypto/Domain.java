@@ -30,6 +30,7 @@ public enum Domain {
   STREAM_COUNTERS,
   GOVERNANCE,
   CLIENT_TOKEN,
+  GATEWAY_TOKEN,
   GROUP_BROADCAST;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);

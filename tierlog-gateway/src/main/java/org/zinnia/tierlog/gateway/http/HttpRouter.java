@@ -1,0 +1,123 @@
+package org.zinnia.tierlog.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.NetUtil;
+import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.util.regex.Matcher;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.zinnia.tierlog.gateway.api.Admission;
+import org.zinnia.tierlog.gateway.api.GatewayMetrics;
+import org.zinnia.tierlog.gateway.http.HttpApi.Route;
+
+/** Admits each request to its route of {@link HttpApi}, and turns failures into responses. */
+final class HttpRouter extends Handler.Abstract {
+  private static final String METRICS_PATH = "/metrics";
+
+  private final Admission admission;
+  private final boolean isLoopbackOnly;
+
+  HttpRouter(Admission admission, boolean isLoopbackOnly) {
+    this.admission = admission;
+    this.isLoopbackOnly = isLoopbackOnly;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    try {
+      answerRequest(new Exchange(request, response));
+      callback.succeeded();
+    } catch (UncheckedIOException | Problem e) {
+      // The response ends without its last chunk, which tells the caller that it is incomplete.
+      callback.failed(new Request.Handler.AbortException(e));
+    }
+    return true;
+  }
+
+  private void answerRequest(Exchange exchange) {
+    long startNs = System.nanoTime();
+    String operation = "unknown";
+    try {
+      checkHost(Request.getServerName(exchange.request()));
+      String encodedPath = exchange.request().getHttpURI().getPath();
+      if (encodedPath.equals(METRICS_PATH)) {
+        // A gateway that starts, stops or is overloaded still reports its metrics.
+        operation = METRICS_PATH;
+        checkMethod(exchange, "GET");
+        exchange.writeContent(
+            GatewayMetrics.CONTENT_TYPE, admission.getMetrics().formatText(), true);
+      } else {
+        Route route = findRoute(encodedPath);
+        operation = route.template();
+        runRoute(route, exchange, encodedPath);
+      }
+    } catch (UncheckedIOException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      sendProblem(exchange, Problem.fromFailure(e));
+    } finally {
+      int status = exchange.response().getStatus();
+      admission
+          .getMetrics()
+          .recordRequest(
+              operation,
+              exchange.response().isCommitted() ? Integer.toString(status) : "aborted",
+              startNs);
+    }
+  }
+
+  private void runRoute(Route route, Exchange exchange, String encodedPath) {
+    checkMethod(exchange, route.method());
+    exchange.checkQueryNames(route.queryNames());
+    Matcher match = route.pattern().matcher(encodedPath);
+    String pathValue =
+        match.matches() && match.groupCount() == 1
+            ? URLDecoder.decode(match.group(1).replace("+", "%2B"), UTF_8)
+            : "";
+    admission.runRequest(
+        (service, chargeBytes) ->
+            route.operation().accept(new HttpApi(service, exchange, chargeBytes, pathValue)));
+  }
+
+  private static Route findRoute(String encodedPath) {
+    return HttpApi.ROUTES.stream()
+        .filter(route -> route.pattern().matcher(encodedPath).matches())
+        .findFirst()
+        .orElseThrow(() -> new Problem(HttpStatus.NOT_FOUND_404, "no such path: " + encodedPath));
+  }
+
+  private static void checkMethod(Exchange exchange, String method) {
+    if (!method.equals(exchange.request().getMethod())) {
+      exchange.response().getHeaders().put(HttpHeader.ALLOW, method);
+      throw new Problem(
+          HttpStatus.METHOD_NOT_ALLOWED_405,
+          exchange.request().getHttpURI().getPath() + " needs " + method);
+    }
+  }
+
+  /** A web page could otherwise reach the gateway under its own name, by DNS rebinding. */
+  private void checkHost(String host) {
+    if (isLoopbackOnly
+        && !host.equalsIgnoreCase("localhost")
+        && !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host)) {
+      throw new Problem(
+          HttpStatus.MISDIRECTED_REQUEST_421,
+          "Host is " + host + ", expected localhost or an IP address on a gateway without TLS");
+    }
+  }
+
+  private static void sendProblem(Exchange exchange, Problem problem) {
+    if (exchange.response().isCommitted()) {
+      throw problem;
+    }
+    exchange.writeContent(Problem.CONTENT_TYPE, problem.prepareResponse(exchange.response()), true);
+    exchange.discardBody();
+  }
+}

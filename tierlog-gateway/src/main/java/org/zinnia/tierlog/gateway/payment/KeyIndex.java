@@ -1,0 +1,63 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** Keeps a member's key table in step with the log. Its methods block. Not thread-safe. */
+public final class KeyIndex {
+  private final LogAccess log;
+  private final int member;
+  private final KeyTable table;
+  private final Duration retention;
+  private boolean hasReadRetiredStreams;
+
+  public KeyIndex(LogAccess log, int member, KeyTable table, Duration retention) {
+    this.log = log;
+    this.member = member;
+    this.table = table;
+    this.retention = retention;
+  }
+
+  /** Reads the keys that other processes have saved. No writer may be using the table. */
+  public void updateTable() {
+    StreamSet streams = StreamSet.createReserved(member);
+    Map<Integer, Long> endSequences = fetchNextSequences(streams);
+    endSequences.entrySet().removeIf(end -> end.getValue() <= table.getNextSequence(end.getKey()));
+    long cutoffMs = log.getCertifiedTimeMs() - retention.toMillis();
+    new KeyRecovery(log, streams, table, endSequences).recoverKeys(cutoffMs);
+    table.removeExpiredRows(cutoffMs);
+    hasReadRetiredStreams = true;
+  }
+
+  /**
+   * Fences the streams that the instances of earlier versions wrote, each with its own keys, so
+   * that none of their payments can be ordered after the table has read them.
+   */
+  public void retireStreams() {
+    StreamSet streams = StreamSet.createReserved(member);
+    Map<Integer, Long> nextSequences = fetchNextSequences(streams);
+    StreamSet.createWritable(member).getStreams().forEach(nextSequences::remove);
+    nextSequences.values().removeIf(sequence -> sequence == 0);
+    StreamFence.retireStreams(log, streams, List.copyOf(nextSequences.keySet()));
+  }
+
+  /** Like {@link PaymentWriter#start}. The writer owns the table until its executor has ended. */
+  public PaymentWriter startWriter(Executor executor) {
+    if (!hasReadRetiredStreams) {
+      updateTable();
+    }
+    return PaymentWriter.start(log, StreamSet.createWritable(member), table, retention, executor);
+  }
+
+  private Map<Integer, Long> fetchNextSequences(StreamSet streams) {
+    List<Long> sequences = log.getNextSequences(streams.getStreams()).join();
+    Map<Integer, Long> nextSequences = new TreeMap<>();
+    for (int i = 0; i < sequences.size(); i++) {
+      nextSequences.put(streams.firstStream() + i, sequences.get(i));
+    }
+    return nextSequences;
+  }
+}

@@ -1,0 +1,19 @@
+package org.zinnia.tierlog.gateway.writer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SavedPayment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+
+/** The member's writer, in this process or another. Thread-safe. */
+public interface PaymentStore {
+  int MAX_PAYMENTS_PER_CALL = 1000;
+
+  /** Fails with {@link WriterOverloadedException}, and submits nothing, if too many are pending. */
+  CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments);
+
+  /** Returns the payments of those {@code keys} that the writer knows, once they are saved. */
+  CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys);
+}

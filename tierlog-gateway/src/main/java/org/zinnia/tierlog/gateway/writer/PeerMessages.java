@@ -1,0 +1,88 @@
+package org.zinnia.tierlog.gateway.writer;
+
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Metadata;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SavedPayment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/** The encoding of the calls between a standby and the writer. */
+final class PeerMessages {
+  static final Metadata.Key<byte[]> TOKEN_KEY =
+      Metadata.Key.of("tierlog-gateway-token-bin", Metadata.BINARY_BYTE_MARSHALLER);
+
+  /** Twice the size of a caller's request. */
+  static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+  private PeerMessages() {}
+
+  static <T> BytesValue encodeList(Collection<T> values, BiConsumer<Encoder, T> writer) {
+    return BytesValue.of(
+        UnsafeByteOperations.unsafeWrap(
+            new Encoder().writeList(values, writer).toBytes().asByteBuffer()));
+  }
+
+  static <T> List<T> decodeList(BytesValue message, Function<Decoder, T> reader) {
+    return Decoder.decodeAll(
+        Bytes.wrap(message.getValue().toByteArray()),
+        decoder -> decoder.readList(PaymentStore.MAX_PAYMENTS_PER_CALL, reader));
+  }
+
+  static String decodeKey(Decoder decoder) {
+    return decoder.readString(Payment.MAX_KEY_LENGTH);
+  }
+
+  static void encodePayment(Encoder encoder, Payment payment) {
+    encoder.writeString(payment.idempotencyKey()).writeBytes(payment.transfer().toBytes());
+  }
+
+  static Payment decodePayment(Decoder decoder) {
+    return new Payment(decodeKey(decoder), Transfer.parse(decoder.readBytes(MAX_MESSAGE_BYTES)));
+  }
+
+  static void encodeResult(Encoder encoder, SubmitResult result) {
+    encoder.writeString(result.idempotencyKey()).writeString(result.status().name());
+    encodeId(encoder, result.id()).writeLong(result.index());
+  }
+
+  static SubmitResult decodeResult(Decoder decoder) {
+    return new SubmitResult(
+        decodeKey(decoder),
+        SubmitResult.Status.valueOf(decoder.readString(MAX_MESSAGE_BYTES)),
+        decodeId(decoder),
+        decoder.readLong());
+  }
+
+  static void encodeRow(Encoder encoder, Map.Entry<String, SavedPayment> row) {
+    SavedPayment saved = row.getValue();
+    encodeId(encoder.writeString(row.getKey()), saved.id())
+        .writeLong(saved.index())
+        .writeBytes(saved.digest());
+  }
+
+  static Map.Entry<String, SavedPayment> decodeRow(Decoder decoder) {
+    return Map.entry(
+        decodeKey(decoder),
+        new SavedPayment(
+            decodeId(decoder), decoder.readLong(), decoder.readBytes(MAX_MESSAGE_BYTES)));
+  }
+
+  private static Encoder encodeId(Encoder encoder, InstructionId id) {
+    return encoder.writeInt(id.member()).writeInt(id.stream()).writeLong(id.sequence());
+  }
+
+  private static InstructionId decodeId(Decoder decoder) {
+    return new InstructionId(decoder.readInt(), decoder.readInt(), decoder.readLong());
+  }
+}

@@ -1,0 +1,89 @@
+package org.zinnia.tierlog.gateway.writer;
+
+import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
+import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.BytesValue;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
+
+/** Passes the standbys' calls to this process's writer. Thread-safe. */
+final class PeerService extends WriterGrpc.WriterImplBase {
+  private final BooleanSupplier isLogReachable;
+
+  /** Null on a standby, and incomplete while the process is becoming the writer. */
+  private volatile @Nullable CompletableFuture<PaymentStore> writer;
+
+  PeerService(BooleanSupplier isLogReachable) {
+    this.isLogReachable = isLogReachable;
+  }
+
+  void setWriter(@Nullable CompletableFuture<PaymentStore> writer) {
+    this.writer = writer;
+  }
+
+  @Override
+  public void ping(BytesValue request, StreamObserver<BytesValue> responses) {
+    sendResponse(
+        responses,
+        writer != null && isLogReachable.getAsBoolean()
+            ? CompletableFuture.completedFuture(BytesValue.getDefaultInstance())
+            : createRefusal());
+  }
+
+  @Override
+  public void submitPayments(BytesValue request, StreamObserver<BytesValue> responses) {
+    List<Payment> payments = decodeList(request, PeerMessages::decodePayment);
+    sendResponse(
+        responses,
+        getWriter()
+            .thenCompose(store -> store.submitPayments(payments))
+            .thenApply(results -> encodeList(results, PeerMessages::encodeResult)));
+  }
+
+  @Override
+  public void findPayments(BytesValue request, StreamObserver<BytesValue> responses) {
+    List<String> keys = decodeList(request, PeerMessages::decodeKey);
+    sendResponse(
+        responses,
+        getWriter()
+            .thenCompose(store -> store.findPayments(keys))
+            .thenApply(rows -> encodeList(rows.entrySet(), PeerMessages::encodeRow)));
+  }
+
+  private CompletableFuture<PaymentStore> getWriter() {
+    return Objects.requireNonNullElseGet(writer, PeerService::createRefusal);
+  }
+
+  private static <T> CompletableFuture<T> createRefusal() {
+    return CompletableFuture.failedFuture(
+        new IllegalStateException("the gateway is not the writer, or cannot reach the log"));
+  }
+
+  private static void sendResponse(
+      StreamObserver<BytesValue> responses, CompletableFuture<BytesValue> result) {
+    var _ =
+        result.whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                responses.onNext(response);
+                responses.onCompleted();
+              } else {
+                Throwable cause = Throwables.getRootCause(failure);
+                Status status =
+                    cause instanceof WriterOverloadedException
+                        ? Status.RESOURCE_EXHAUSTED
+                        : Status.UNAVAILABLE;
+                responses.onError(status.withDescription(cause.getMessage()).asException());
+              }
+            });
+  }
+}

@@ -1,0 +1,103 @@
+package org.zinnia.tierlog.gateway.writer;
+
+import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
+import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
+
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.protobuf.BytesValue;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SavedPayment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
+
+/** A standby's connection to the writer, whose certificate the log has pinned. */
+final class RemoteWriter implements PaymentStore, AutoCloseable {
+  /** A writer that is silent for this long is replaced. A closed port is noticed at once. */
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ManagedChannel channel;
+  private final WriterGrpc.WriterFutureStub stub;
+
+  RemoteWriter(Announcement writer, MemberIdentity identity) throws SSLException {
+    channel =
+        NettyChannelBuilder.forAddress(writer.address().host(), writer.address().port())
+            .sslContext(
+                GrpcSslContexts.forClient()
+                    .protocols("TLSv1.3")
+                    .trustManager(
+                        new PinnedTrustManager(
+                            presented -> Hash.compute(presented).equals(writer.certificateHash())))
+                    .build())
+            .proxyDetector(_ -> null)
+            .build();
+    Metadata headers = new Metadata();
+    headers.put(PeerMessages.TOKEN_KEY, identity.signToken(writer.certificateHash()).toArray());
+    stub =
+        WriterGrpc.newFutureStub(channel)
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
+  CompletableFuture<BytesValue> sendPing() {
+    return adaptFuture(stub.withDeadlineAfter(PING_TIMEOUT).ping(BytesValue.getDefaultInstance()));
+  }
+
+  @Override
+  public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
+    return adaptFuture(stub.submitPayments(encodeList(payments, PeerMessages::encodePayment)))
+        .thenApply(response -> decodeList(response, PeerMessages::decodeResult));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
+    return adaptFuture(stub.findPayments(encodeList(keys, Encoder::writeString)))
+        .thenApply(
+            response ->
+                decodeList(response, PeerMessages::decodeRow).stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
+  /** Fails the calls in progress. */
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+
+  private static CompletableFuture<BytesValue> adaptFuture(ListenableFuture<BytesValue> call) {
+    CompletableFuture<BytesValue> result = new CompletableFuture<>();
+    Futures.addCallback(
+        call,
+        new FutureCallback<>() {
+          @Override
+          public void onSuccess(@Nullable BytesValue response) {
+            result.complete(response);
+          }
+
+          @Override
+          public void onFailure(Throwable failure) {
+            boolean isOverloaded =
+                Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED;
+            result.completeExceptionally(isOverloaded ? new WriterOverloadedException() : failure);
+          }
+        },
+        Runnable::run);
+    return result;
+  }
+}

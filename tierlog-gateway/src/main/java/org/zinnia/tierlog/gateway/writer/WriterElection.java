@@ -1,0 +1,272 @@
+package org.zinnia.tierlog.gateway.writer;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.gateway.payment.KeyIndex;
+import org.zinnia.tierlog.gateway.payment.KeyTableException;
+import org.zinnia.tierlog.gateway.payment.LogAccess;
+import org.zinnia.tierlog.gateway.payment.StreamSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * Decides whether this gateway is the writer or a standby. The last {@link Announcement} names the
+ * writer. Each gateway that cannot reach it submits its own at the next sequence, and the log
+ * orders one of them. Thread-safe.
+ */
+public final class WriterElection implements AutoCloseable {
+  private static final Logger LOGGER = System.getLogger(WriterElection.class.getName());
+  private static final Duration PING_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Gateways that reach the log but not each other take turns, each for about this long. */
+  private static final Duration MIN_STANDBY_PERIOD = Duration.ofSeconds(10);
+
+  /** One gateway's period as the writer. */
+  public record Term(long number, PaymentStore store) {}
+
+  private final LogAccess log;
+  private final MemberIdentity identity;
+  private final KeyIndex keys;
+  private final PeerService peerService;
+  private final PeerListener peerListener;
+  private final Announcement ownAnnouncement;
+  private final Thread thread =
+      Thread.ofPlatform().name("gateway-election").unstarted(this::runTerms);
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** Incomplete between terms. */
+  private volatile CompletableFuture<Term> currentTerm = new CompletableFuture<>();
+
+  /** Incomplete while a local writer holds the streams. */
+  private volatile CompletableFuture<Void> streamRelease = CompletableFuture.completedFuture(null);
+
+  /** A standby's update of the key table, which must not delay its pings. */
+  private CompletableFuture<Void> tableUpdate = CompletableFuture.completedFuture(null);
+
+  private long nextTableUpdateNs = System.nanoTime();
+  private long earliestCandidacyNs = System.nanoTime();
+
+  public WriterElection(
+      LogAccess log,
+      LogProbe probe,
+      MemberIdentity identity,
+      KeyIndex keys,
+      InetSocketAddress peerAddress,
+      int instance)
+      throws IOException {
+    this.log = log;
+    this.identity = identity;
+    this.keys = keys;
+    this.peerService = new PeerService(() -> probe.getFailure().isEmpty());
+    this.peerListener = new PeerListener(peerAddress, identity, peerService);
+    this.ownAnnouncement = peerListener.createAnnouncement(instance);
+    thread.start();
+  }
+
+  /** Completes when this gateway is the writer, or has reached a writer that accepts payments. */
+  public CompletableFuture<Term> getTerm() {
+    return currentTerm;
+  }
+
+  public boolean isWriter() {
+    return !streamRelease.isDone();
+  }
+
+  /** Returns whether no later writer was announced before this call. It waits for one commit. */
+  public CompletableFuture<Boolean> confirmTerm(Term term) {
+    return log.refreshFloor()
+        .thenCompose(_ -> fetchTermCount())
+        .thenApply(termCount -> termCount <= term.number() + 1);
+  }
+
+  /** Completes on {@link #resignWriter}, and fails if the key table is unusable. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Starts no further term, and blocks until a local writer has saved its pending payments. */
+  public void resignWriter() {
+    termination.complete(null);
+    streamRelease.join();
+  }
+
+  /** Blocks until the key table is unused. The caller has resigned, and closed the log access. */
+  @Override
+  public void close() {
+    peerListener.close();
+    Uninterruptibles.joinUninterruptibly(thread);
+    tableUpdate.join();
+  }
+
+  private void runTerms() {
+    while (!termination.isDone()) {
+      try {
+        runTerm();
+      } catch (SSLException | RuntimeException e) {
+        handleFailure(e);
+        waitForEvent(RETRY_DELAY, termination);
+      }
+    }
+  }
+
+  private void runTerm() throws SSLException {
+    long termCount = fetchTermCount().join();
+    Optional<Announcement> writer =
+        termCount == 0
+            ? Optional.empty()
+            : Announcement.parse(log.readEntry(createId(termCount - 1)).join().instruction());
+    if (writer.isEmpty()) {
+      keys.retireStreams();
+      // The election stream may itself have been among the retired ones.
+      termCount = termCount == 0 ? 0 : fetchTermCount().join();
+    } else if (!writer.get().equals(ownAnnouncement)) {
+      runStandby(termCount - 1, writer.get());
+    }
+    if (System.nanoTime() - earliestCandidacyNs < 0) {
+      waitForEvent(RETRY_DELAY, termination);
+    } else if (!termination.isDone()) {
+      runCandidate(termCount);
+    }
+  }
+
+  /** Returns when {@code writer} fails a ping. */
+  private void runStandby(long termNumber, Announcement writer) throws SSLException {
+    try (RemoteWriter remote = new RemoteWriter(writer, identity)) {
+      // A new writer answers pings at once, and other calls when it has recovered its keys.
+      CompletableFuture<?> firstAnswer = remote.findPayments(List.of());
+      while (!termination.isDone()) {
+        remote.sendPing().join();
+        if (!currentTerm.isDone() && firstAnswer.isDone()) {
+          firstAnswer.join();
+          LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
+          currentTerm.complete(new Term(termNumber, remote));
+        }
+        updateTableIfDue();
+        waitForEvent(PING_INTERVAL, termination);
+      }
+    } catch (CompletionException e) {
+      LOGGER.log(
+          Logger.Level.WARNING,
+          "cannot use the writer, "
+              + writer
+              + " (its --peer address): "
+              + Throwables.getRootCause(e).getMessage());
+    } finally {
+      endTerm();
+    }
+  }
+
+  private void updateTableIfDue() {
+    if (tableUpdate.isDone() && System.nanoTime() - nextTableUpdateNs >= 0) {
+      nextTableUpdateNs = System.nanoTime() + MAINTENANCE_INTERVAL.toNanos();
+      tableUpdate =
+          CompletableFuture.runAsync(keys::updateTable, Thread::startVirtualThread)
+              .exceptionally(
+                  failure -> {
+                    handleFailure(failure);
+                    return null;
+                  });
+    }
+  }
+
+  /** Returns at once if another gateway wins the term, and otherwise when the term ends. */
+  private void runCandidate(long termNumber) {
+    CompletableFuture<PaymentStore> store = new CompletableFuture<>();
+    peerService.setWriter(store);
+    try {
+      Bytes announcement = ownAnnouncement.toBytes();
+      LogEntry winner =
+          log.submitBundle(createId(termNumber), List.of(announcement)).join().getFirst();
+      if (winner.instruction().equals(announcement)) {
+        LOGGER.log(Logger.Level.INFO, "taking over the streams for term " + termNumber);
+        tableUpdate.join();
+        runWriter(termNumber, store);
+      }
+    } finally {
+      peerService.setWriter(null);
+      store.completeExceptionally(new IllegalStateException("another gateway is the writer"));
+    }
+  }
+
+  private void runWriter(long termNumber, CompletableFuture<PaymentStore> store) {
+    Duration linger =
+        Duration.ofMillis(Math.max(1, identity.getConfiguration().parameters().bundleLingerMs()));
+    try (LocalWriter writer = new LocalWriter(keys, linger)) {
+      streamRelease = new CompletableFuture<>();
+      LOGGER.log(Logger.Level.INFO, "writer in term " + termNumber + " as " + ownAnnouncement);
+      store.complete(writer);
+      currentTerm.complete(new Term(termNumber, writer));
+      CompletableFuture<Object> termEnd =
+          CompletableFuture.anyOf(termination, writer.getTermination());
+      while (!termEnd.isDone()) {
+        writer.runMaintenance();
+        var _ =
+            fetchTermCount()
+                .thenAccept(
+                    termCount -> {
+                      if (termCount > termNumber + 1) {
+                        termEnd.complete(termCount);
+                      }
+                    });
+        waitForEvent(MAINTENANCE_INTERVAL, termEnd);
+      }
+      termEnd.join();
+    } finally {
+      endTerm();
+      streamRelease.complete(null);
+      earliestCandidacyNs = System.nanoTime() + MIN_STANDBY_PERIOD.toNanos();
+    }
+  }
+
+  private void endTerm() {
+    if (currentTerm.isDone()) {
+      currentTerm = new CompletableFuture<>();
+    }
+  }
+
+  /** Only a restart repairs the key table. Any other failure ends with its cause. */
+  private void handleFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException
+            ? Objects.requireNonNull(failure.getCause())
+            : failure;
+    if (cause instanceof KeyTableException || cause instanceof IllegalArgumentException) {
+      termination.completeExceptionally(cause);
+    } else if (!termination.isDone()) {
+      LOGGER.log(Logger.Level.WARNING, "retrying after a failure: " + cause.getMessage());
+    }
+  }
+
+  private CompletableFuture<Long> fetchTermCount() {
+    return log.getNextSequences(List.of(StreamSet.ELECTION_STREAM)).thenApply(List::getFirst);
+  }
+
+  private InstructionId createId(long termNumber) {
+    return new InstructionId(identity.member(), StreamSet.ELECTION_STREAM, termNumber);
+  }
+
+  /** Returns when {@code event} completes or fails, or after {@code timeout}. */
+  private static void waitForEvent(Duration timeout, CompletableFuture<?> event) {
+    try {
+      Uninterruptibles.getUninterruptibly(event, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The caller inspects the event.
+    }
+  }
+}
