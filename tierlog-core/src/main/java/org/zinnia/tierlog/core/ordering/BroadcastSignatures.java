@@ -14,7 +14,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * Signs and verifies a leader's broadcasts. A signature covers the route, so that no other replica
  * can pass a proposal on and take the votes for it.
  */
-final class BroadcastSignatures {
+public final class BroadcastSignatures {
   private BroadcastSignatures() {}
 
   static GroupBroadcast signBroadcast(
@@ -39,8 +39,8 @@ final class BroadcastSignatures {
                 broadcast.signature());
   }
 
-  /** A block with evidence can exceed what the signature scheme takes, so it is hashed first. */
-  private static Bytes createSignedMessage(
+  /** Returns the signed bytes. A block can exceed what the scheme takes, so it is hashed first. */
+  public static Bytes createSignedMessage(
       Epoch epoch, int hub, List<Integer> members, EngineMessage message) {
     return Domain.GROUP_BROADCAST.createMessage(
         epoch.getClusterId(),

@@ -31,6 +31,7 @@ public enum FaultAction {
   CENSOR,
   FALSIFY_REPLIES,
   CERTIFY_INVALID,
+  FLOOD,
   TWIN;
 
   /** Parses a name such as {@code cut_power}, in any letter case. */

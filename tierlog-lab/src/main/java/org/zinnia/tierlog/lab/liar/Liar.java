@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -26,6 +27,9 @@ import org.zinnia.tierlog.server.ServerHooks;
  * lock. They serve one incarnation at a time. Thread-safe.
  */
 public class Liar implements ServerHooks {
+  /** A liar signs bundles on the streams from this one on, and leaves the others to its clients. */
+  public static final int FIRST_OWN_STREAM = Limits.MAX_STREAMS_PER_MEMBER / 2;
+
   private final int self;
   private final LiarEnvironment environment;
   private final Object lock = new Object();
@@ -161,7 +165,9 @@ public class Liar implements ServerHooks {
     List<Behavior> behaviors = new ArrayList<>();
     behaviors.add(new Collusion(context, next, protectsLeaders));
     for (Lie lie : expected.lies().stream().sorted(Comparator.reverseOrder()).toList()) {
-      behaviors.addFirst(lie.createBehavior(context, behaviors.getFirst()));
+      // A flood has messages of every type, including those that the coalition suppresses.
+      behaviors.addFirst(
+          lie.createBehavior(context, lie == Lie.FLOOD ? next : behaviors.getFirst()));
     }
     return new Pipeline(expected, context, List.copyOf(behaviors));
   }

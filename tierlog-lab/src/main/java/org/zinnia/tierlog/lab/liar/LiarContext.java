@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
@@ -28,6 +29,7 @@ final class LiarContext {
   private final Set<Integer> coalition;
   private final LiarEnvironment environment;
   private final StepClock clock;
+  private final EpochChain epochs;
   private final MessageReader reader;
   private final List<Integer> honestMembers;
   private final Map<Integer, ReplicaKeys> keysByMember = new HashMap<>();
@@ -50,7 +52,8 @@ final class LiarContext {
     this.clock = clock;
     this.epoch = replica.getEpoch();
     this.status = replica.getStatus();
-    this.reader = new MessageReader(replica.getEpochs());
+    this.epochs = replica.getEpochs();
+    this.reader = new MessageReader(epochs);
     this.honestMembers = listHonestMembers(epoch.getValidators());
   }
 
@@ -61,6 +64,10 @@ final class LiarContext {
 
   int getSelf() {
     return self;
+  }
+
+  EpochChain getEpochs() {
+    return epochs;
   }
 
   Epoch getEpoch() {

@@ -15,7 +15,8 @@ public enum Lie {
   BREAK_RULES(RuleBreaker::new),
   FALSIFY_REPLIES(ReplyFalsifier::new),
   WITHHOLD_DATA(DataWithholder::new),
-  DELAY_PROPOSALS(Delayer::new);
+  DELAY_PROPOSALS(Delayer::new),
+  FLOOD(Flooder::new);
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor reference has no state.
   private final BiFunction<LiarContext, Network, Behavior> factory;

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.lab.liar.LiarEnvironment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 
@@ -38,6 +39,11 @@ final class LabLiarEnvironment implements LiarEnvironment {
         member,
         crypto.bls().createSigner(readSecret(member, KeyFile.Kind.VOTE)),
         crypto.ed25519().createSigner(readSecret(member, KeyFile.Kind.REPLY)));
+  }
+
+  @Override
+  public Signer loadClientSigner(int member, Crypto crypto) {
+    return crypto.ed25519().createSigner(readSecret(member, KeyFile.Kind.CLIENT));
   }
 
   @Override

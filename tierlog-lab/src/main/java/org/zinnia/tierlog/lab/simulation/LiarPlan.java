@@ -37,6 +37,8 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
       return NONE;
     }
     List<Lie> lies = new ArrayList<>(List.of(Lie.values()));
+    // A flood takes far longer to simulate than a scenario does, and has its own runs.
+    lies.remove(Lie.FLOOD);
     Collections.shuffle(lies, random);
     return new LiarPlan(
         lies.stream().limit(1 + random.nextInt(1 + random.nextInt(3))).sorted().toList(),

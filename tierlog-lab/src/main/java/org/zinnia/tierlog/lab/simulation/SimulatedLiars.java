@@ -16,6 +16,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.MemoryDisk;
 
@@ -69,6 +70,11 @@ final class SimulatedLiars implements LiarEnvironment {
   public ReplicaKeys loadKeys(int member, Crypto crypto) {
     Checks.checkState(members.contains(member), "a liar asks for honest member %d's keys", member);
     return SimulatedKeys.createReplicaKeys(member);
+  }
+
+  @Override
+  public Signer loadClientSigner(int member, Crypto crypto) {
+    return SimulatedKeys.createClientSigner(member);
   }
 
   @Override

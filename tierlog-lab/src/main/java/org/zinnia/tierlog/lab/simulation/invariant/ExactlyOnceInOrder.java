@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation.invariant;
 import java.util.HashMap;
 import java.util.Map;
 import org.zinnia.tierlog.core.port.BlockContents;
+import org.zinnia.tierlog.lab.liar.Liar;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -38,12 +39,16 @@ public final class ExactlyOnceInOrder implements Invariant {
           index, sequence, stream, nextIndex, expectedSequence);
     }
     nextIndex++;
-    if (cluster.getClients().stream()
-        .noneMatch(
-            client ->
-                client.getStream().equals(stream)
-                    && sequence < client.getCreatedCount()
-                    && client.getInstruction(sequence).equals(instruction))) {
+    boolean isLiarsOwnStream =
+        stream.stream() >= Liar.FIRST_OWN_STREAM
+            && !cluster.getMachines().get(stream.member()).isHonest();
+    if (!isLiarsOwnStream
+        && cluster.getClients().stream()
+            .noneMatch(
+                client ->
+                    client.getStream().equals(stream)
+                        && sequence < client.getCreatedCount()
+                        && client.getInstruction(sequence).equals(instruction))) {
       throw createViolation("index %d has an instruction that no client submitted", index);
     }
   }
