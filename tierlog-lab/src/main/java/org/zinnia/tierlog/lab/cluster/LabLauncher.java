@@ -62,6 +62,8 @@ public final class LabLauncher {
 
   private List<Integer> startReplicas(
       List<Integer> members, JvmSizing sizing, LaunchOptions options) throws IOException {
+    int stoppedCount = members.size() - processes.findProcesses(members).size();
+    MemoryCheck.checkFits(stoppedCount, MemoryCheck.readAvailableMib(sizing));
     for (int member : members) {
       ReplicaProvisioner.provisionReplica(lab, member, options.dataRoot());
       if (options.monitoringPort() != null) {
@@ -69,7 +71,7 @@ public final class LabLauncher {
       }
     }
     endAbandonedFaults();
-    int stoppedCount = members.size() - processes.findProcesses(members).size();
+
     if (stoppedCount > 0) {
       boolean usesAotCache =
           Objects.requireNonNullElse(
