@@ -5,6 +5,7 @@ import {
   computeSha256,
   type Decoder,
   encodeBytes,
+  encodeExtension,
   encodeInt32,
   encodeInt64,
   encodeList,
@@ -28,6 +29,7 @@ export interface Genesis {
   name: string;
   seed: string;
   committee_count: bigint;
+  protocol_version?: bigint;
   parameters: Record<(typeof INT32_PARAMETERS)[number] | "epoch_duration_ms", bigint> & {
     leader_region: string;
   };
@@ -43,6 +45,7 @@ export interface Genesis {
     client_keys: string[];
     account_count: bigint;
     opening_balance: bigint;
+    governance_key?: { public_key: string; possession_proof: string };
   }[];
 }
 
@@ -69,6 +72,10 @@ function encodeAddress(address: string): Buffer {
 
 const encodeMember = (member: Genesis["members"][number]) =>
   Buffer.concat([
+    encodeExtension(
+      member.governance_key &&
+        parseHex(member.governance_key.public_key + member.governance_key.possession_proof),
+    ),
     encodeString(member.name),
     encodeString(member.region),
     encodeAddress(member.peer_address),
@@ -82,8 +89,10 @@ const encodeMember = (member: Genesis["members"][number]) =>
 
 export function createFirstEpoch(genesis: Genesis): Epoch {
   const seed = parseHex(genesis.seed);
+  const version = genesis.protocol_version ?? 1n;
   const clusterId = hashInDomain(
     "genesis",
+    encodeExtension(version === 1n ? undefined : encodeInt32(version)),
     encodeString(genesis.name),
     seed,
     encodeInt32(genesis.committee_count),
@@ -104,6 +113,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
 const readAddress = (decoder: Decoder) => [decoder.readBytes(), decoder.readInt32()];
 
 const readMember = (decoder: Decoder) => ({
+  governanceKey: decoder.readExtension(() => decoder.readFixed(192 + 96)),
   name: decoder.readBytes().toString(),
   region: decoder.readBytes().toString(),
   addresses: [readAddress(decoder), readAddress(decoder)],
@@ -120,6 +130,7 @@ export const readNextEpoch = (decoder: Decoder) => ({
   seed: decoder.readHash(),
   doubleSigners: decoder.readList(decoder.readInt32),
   record: decoder.readOptional(() => ({
+    protocolVersion: decoder.readExtension(decoder.readInt32),
     configurationNumber: decoder.readInt64(),
     expiresAtMs: decoder.readInt64(),
     changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),

@@ -30,6 +30,11 @@ export const encodeBytes = (bytes: Buffer) => Buffer.concat([encodeInt32(bytes.l
 export const encodeString = (text: string) => encodeBytes(Buffer.from(text));
 export const encodeList = (items: Buffer[]) => Buffer.concat([encodeInt32(items.length), ...items]);
 
+const EXTENSION_MARKER = 0xff;
+
+export const encodeExtension = (value: Buffer | undefined) =>
+  Buffer.concat(value ? [Buffer.of(EXTENSION_MARKER), value] : []);
+
 export const computeSha256 = (...parts: Buffer[]) =>
   createHash("sha256").update(Buffer.concat(parts)).digest();
 
@@ -72,6 +77,14 @@ export class Decoder {
     const flag = this.readByte();
     check(flag <= 1, `a flag is ${flag}, expected 0 or 1`);
     return flag === 1 ? read(this) : undefined;
+  }
+
+  readExtension<T>(read: (decoder: Decoder) => T): T | undefined {
+    if (this.input[this.offset] !== EXTENSION_MARKER) {
+      return undefined;
+    }
+    this.offset++;
+    return read(this);
   }
 
   /** Reads a structure, and adds the bytes that encode it, which are what is hashed or signed. */

@@ -37,7 +37,7 @@ final class EpochOptions {
     return epochs.getLatestEpoch();
   }
 
-  Epoch fetchLatestEpoch(Genesis genesis) throws IOException {
-    return fetchLatestEpoch(new EpochChain(Epoch.createFirst(genesis, Crypto.createNative())));
+  static EpochChain createChain(Genesis genesis) {
+    return new EpochChain(Epoch.createFirst(genesis, Crypto.createNative()));
   }
 }

@@ -4,15 +4,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import picocli.CommandLine.Command;
 
 /** {@code tierlog governance}. */
 @Command(
     name = "governance",
-    description = "Change members, keys, addresses and parameters by a quorum's signatures.",
+    description =
+        "Change members, keys, addresses, parameters and the version by a quorum's signatures.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      GovernanceKeygenCommand.class,
       GovernanceShowCommand.class,
       GovernanceProposeCommand.class,
       GovernanceSignCommand.class,
@@ -31,5 +36,21 @@ final class GovernanceCommand {
         content.clusterId(),
         epoch.getClusterId());
     return content;
+  }
+
+  /**
+   * Returns the epoch that {@code content} was proposed in. It asks the cluster only if the file
+   * lacks the boundaries.
+   */
+  static Epoch resolveProposalEpoch(ProposalFile content, EpochChain epochs, EpochOptions options)
+      throws IOException {
+    content
+        .boundaries()
+        .forEach(
+            boundary -> epochs.addBoundary(Decoder.decodeAll(boundary, OrderCertificate::decode)));
+    Epoch epoch = epochs.getLatestEpoch();
+    return epoch.getConfiguration().number() + 1 < content.proposal().configurationNumber()
+        ? options.fetchLatestEpoch(epochs)
+        : epoch;
   }
 }

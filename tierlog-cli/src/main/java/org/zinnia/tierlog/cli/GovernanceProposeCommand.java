@@ -17,10 +17,12 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
 import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
 import org.zinnia.tierlog.protocol.governance.MemberChange;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,6 +73,12 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   Map<String, String> parameters = new LinkedHashMap<>();
 
   @Option(
+      names = "--protocol-version",
+      paramLabel = "V",
+      description = "Move to the next protocol version. Replicas switch to their staged builds.")
+  @Nullable Integer protocolVersion;
+
+  @Option(
       names = "--valid-hours",
       paramLabel = "H",
       description = "For how long the proposal can be submitted (default: ${DEFAULT-VALUE}).")
@@ -79,7 +87,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Checks.checkRange("--valid-hours", validHours, 1, 366 * 24);
-    Epoch epoch = epochOptions.fetchLatestEpoch(cluster.readGenesis());
+    EpochChain epochs = EpochOptions.createChain(cluster.readGenesis());
+    Epoch epoch = epochOptions.fetchLatestEpoch(epochs);
     Configuration current = epoch.getConfiguration();
     int memberCount =
         current.listActiveMembers().size() + addedFiles.size() - removedMembers.size();
@@ -92,8 +101,15 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             Objects.requireNonNullElse(
                 committeeCount,
                 Math.min(current.committeeCount(), memberCount / Limits.MIN_MEMBERS)),
-            ParameterNames.replaceValues(current.parameters(), parameters));
-    ProposalFile content = new ProposalFile(epoch.getClusterId(), proposal);
+            ParameterNames.replaceValues(current.parameters(), parameters),
+            protocolVersion);
+    ProposalFile content =
+        new ProposalFile(
+            epoch.getClusterId(),
+            proposal,
+            epochs.getBoundaries(epoch.getNumber()).stream()
+                .map(OrderCertificate::toBytes)
+                .toList());
     ProposalSummary summary = ProposalSummary.create(content, epoch);
     ProposalFile.FORMAT.write(proposalFile, content);
     output.printResult(summary, summary::formatText);

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,11 +37,13 @@ final class GovernanceShowCommand implements Callable<Integer> {
       String peerAddress,
       String clientAddress,
       List<Integer> clientKeyIndexes,
+      boolean hasGovernanceKey,
       String fingerprint) {}
 
   record Result(
       long epoch,
       long configurationNumber,
+      int protocolVersion,
       int quorum,
       int committeeCount,
       Map<String, Object> parameters,
@@ -54,17 +58,22 @@ final class GovernanceShowCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Epoch epoch = epochOptions.fetchLatestEpoch(cluster.readGenesis());
+    EpochChain epochs = EpochOptions.createChain(cluster.readGenesis());
+
     if (proposalFile != null) {
+      ProposalFile content = GovernanceCommand.readProposal(proposalFile, epochs.getLatestEpoch());
       ProposalSummary summary =
-          ProposalSummary.create(GovernanceCommand.readProposal(proposalFile, epoch), epoch);
+          ProposalSummary.create(
+              content, GovernanceCommand.resolveProposalEpoch(content, epochs, epochOptions));
       output.printResult(summary, summary::formatText);
       return ExitCodes.SUCCESS;
     }
+    Epoch epoch = epochOptions.fetchLatestEpoch(epochs);
     Result result =
         new Result(
             epoch.getNumber(),
             epoch.getConfiguration().number(),
+            epoch.getConfiguration().version(),
             epoch.getValidators().getQuorum(),
             epoch.getLaneCount(),
             ParameterNames.toMap(epoch.getParameters()),
@@ -89,21 +98,23 @@ final class GovernanceShowCommand implements Callable<Integer> {
             .filter(index -> configuration.findClientKey(id, index) != null)
             .boxed()
             .toList(),
+        member.governanceKey() != null,
         MemberDescriptor.computeFingerprint(member).toHex());
   }
 
   private static String formatResult(Result result) {
-    return "configuration %d in epoch %d: quorum %d, %d committees%n%s%n"
+    return "configuration %d in epoch %d: protocol version %d, quorum %d, %d committees%n%s%n"
             .formatted(
                 result.configurationNumber(),
                 result.epoch(),
+                result.protocolVersion(),
                 result.quorum(),
                 result.committeeCount(),
                 result.parameters())
         + result.members().stream()
             .map(
                 row ->
-                    "%4d  %-7s  %s  %s  peers %s  clients %s  client keys %s"
+                    "%4d  %-7s  %s  %s  peers %s  clients %s  client keys %s%s"
                         .formatted(
                             row.member(),
                             row.state(),
@@ -111,7 +122,8 @@ final class GovernanceShowCommand implements Callable<Integer> {
                             row.name(),
                             row.peerAddress(),
                             row.clientAddress(),
-                            row.clientKeyIndexes()))
+                            row.clientKeyIndexes(),
+                            row.hasGovernanceKey() ? "" : "  no governance key"))
             .collect(Collectors.joining("\n"));
   }
 }

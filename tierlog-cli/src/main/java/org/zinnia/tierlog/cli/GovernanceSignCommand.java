@@ -2,10 +2,13 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "sign",
     sortOptions = false,
-    description = "Approve a proposal with a member's vote key.")
+    description = "Approve a proposal. It needs no network.")
 final class GovernanceSignCommand implements Callable<Integer> {
   @Mixin GenesisOptions cluster = new GenesisOptions();
   @Mixin EpochOptions epochOptions = new EpochOptions();
@@ -35,7 +38,8 @@ final class GovernanceSignCommand implements Callable<Integer> {
   @Option(
       names = "--key",
       paramLabel = "FILE",
-      description = "The member's current vote key. Optional with --lab.")
+      description =
+          "The member's governance key, or its vote key if it has none. Optional with --lab.")
   @Nullable Path keyFile;
 
   @Option(
@@ -50,16 +54,21 @@ final class GovernanceSignCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Epoch epoch = epochOptions.fetchLatestEpoch(cluster.readGenesis());
-    ProposalFile content = GovernanceCommand.readProposal(proposalFile, epoch);
+    EpochChain epochs = EpochOptions.createChain(cluster.readGenesis());
+    ProposalFile content = GovernanceCommand.readProposal(proposalFile, epochs.getLatestEpoch());
+    Epoch epoch = GovernanceCommand.resolveProposalEpoch(content, epochs, epochOptions);
     ProposalSummary summary = ProposalSummary.create(content, epoch);
     epoch.getConfiguration().checkActive(member);
-    Path file = cluster.resolveKeyFile(keyFile, member, KeyFile.Kind.VOTE);
-    Signer signer = epoch.getCrypto().bls().createSigner(KeyFile.read(file, KeyFile.Kind.VOTE));
+    Member description = epoch.getMember(member);
+    KeyFile.Kind kind =
+        description.governanceKey() == null ? KeyFile.Kind.VOTE : KeyFile.Kind.GOVERNANCE;
+    Path file = cluster.resolveKeyFile(keyFile, member, kind);
+    Signer signer = epoch.getCrypto().bls().createSigner(KeyFile.read(file, kind));
     Checks.checkArgument(
-        signer.getPublicKey().equals(epoch.getMember(member).voteKey()),
-        "key file %s is not the current vote key of member %d",
+        signer.getPublicKey().equals(description.selectApprovalKey()),
+        "key file %s is not the current %s key of member %d",
         file,
+        kind.name().toLowerCase(Locale.ROOT),
         member);
     SignatureFile.FORMAT.write(
         signatureFile,

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
@@ -83,6 +84,13 @@ final class KeygenCommand implements Callable<Integer> {
   @Nullable Long openingBalance;
 
   @Option(
+      names = "--governance-key",
+      paramLabel = "FILE",
+      description =
+          "The public file from 'governance keygen'. Without one, the replica's vote key approves proposals.")
+  @Nullable Path governanceKeyFile;
+
+  @Option(
       names = "--from",
       paramLabel = "DIR",
       description = "Update this key directory: copy every key and value that no option changes.")
@@ -130,7 +138,7 @@ final class KeygenCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private MemberProfile createProfile() {
+  private MemberProfile createProfile() throws IOException {
     if (name == null || region == null || peerAddress == null || clientAddress == null) {
       throw new IllegalArgumentException(
           "a new member needs --name, --region, --peer-address and --client-address");
@@ -141,10 +149,11 @@ final class KeygenCommand implements Callable<Integer> {
         peerAddress,
         clientAddress,
         requireNonNullElse(accountCount, DEFAULT_ACCOUNT_COUNT),
-        requireNonNullElse(openingBalance, 0L));
+        requireNonNullElse(openingBalance, 0L),
+        readGovernanceKey(null));
   }
 
-  private MemberProfile updateProfile(Member source) {
+  private MemberProfile updateProfile(Member source) throws IOException {
     Checks.checkArgument(
         accountCount == null && openingBalance == null,
         "--accounts and --opening-balance cannot change with --from");
@@ -154,7 +163,13 @@ final class KeygenCommand implements Callable<Integer> {
         requireNonNullElse(peerAddress, source.peerAddress()),
         requireNonNullElse(clientAddress, source.clientAddress()),
         source.accountCount(),
-        source.openingBalance());
+        source.openingBalance(),
+        readGovernanceKey(source.governanceKey()));
+  }
+
+  private @Nullable GovernanceKey readGovernanceKey(@Nullable GovernanceKey defaultKey)
+      throws IOException {
+    return governanceKeyFile == null ? defaultKey : GovernanceKey.FORMAT.read(governanceKeyFile);
   }
 
   private Set<KeyChange> collectChanges() {

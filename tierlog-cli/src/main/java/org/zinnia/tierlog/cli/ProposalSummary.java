@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -53,8 +55,13 @@ record ProposalSummary(
     }
     listDifferences(
         "",
-        Map.of("committee_count", current.committeeCount()),
-        Map.of("committee_count", proposal.committeeCount()),
+        Map.of("committee_count", current.committeeCount(), "protocol_version", current.version()),
+        new TreeMap<>(
+            Map.of(
+                "committee_count",
+                proposal.committeeCount(),
+                "protocol_version",
+                current.applyProposal(proposal).version())),
         changes);
     listDifferences(
         "",
@@ -90,6 +97,10 @@ record ProposalSummary(
         Hash.compute(
                 new Encoder().writeList(member.listReplicaKeys(), Encoder::writeBytes).toBytes())
             .toHex());
+    GovernanceKey governanceKey = member.governanceKey();
+    fields.put(
+        "governance key",
+        governanceKey == null ? "none" : Hash.compute(governanceKey.publicKey()).toHex());
     fields.put("client_keys", member.clientKeys().stream().map(Bytes::toHex).toList());
     fields.put("account_count", member.accountCount());
     fields.put("opening_balance", member.openingBalance());

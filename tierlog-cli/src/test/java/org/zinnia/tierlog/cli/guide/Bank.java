@@ -126,7 +126,8 @@ final class Bank implements AutoCloseable {
   private List<String> readSecrets() throws IOException {
     List<String> secrets = new ArrayList<>();
     for (KeyFile.Kind kind : KeyFile.Kind.values()) {
-      secrets.add(KeyFile.read(kind.resolveFile(resolveFile("keys")), kind).toHex());
+      Path keyDirectory = resolveFile(kind == KeyFile.Kind.GOVERNANCE ? "offline" : "keys");
+      secrets.add(KeyFile.read(kind.resolveFile(keyDirectory), kind).toHex());
     }
     return secrets;
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -18,11 +19,16 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
  * What governance can change: the genesis with every record so far applied to it.
  *
  * @param number how many records have been applied
+ * @param version the {@link ProtocolVersion} in effect
  * @param memberships indexed by member id. A removed member keeps its entry, so ids are never
  *     reused.
  */
 public record Configuration(
-    long number, int committeeCount, Parameters parameters, List<Membership> memberships) {
+    long number,
+    int version,
+    int committeeCount,
+    Parameters parameters,
+    List<Membership> memberships) {
   public Configuration {
     long activeCount = memberships.stream().filter(Membership::isActive).count();
     Checks.checkRange("member count", activeCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
@@ -32,12 +38,19 @@ public record Configuration(
         memberships.stream().mapToLong(entry -> entry.member().accountCount()).sum(),
         0,
         Limits.MAX_ACCOUNTS);
+    Checks.checkArgument(
+        version >= ProtocolVersion.GOVERNANCE_KEYS
+            || memberships.stream().allMatch(entry -> entry.member().governanceKey() == null),
+        "a governance key needs protocol version %d, but the configuration has version %d",
+        ProtocolVersion.GOVERNANCE_KEYS,
+        version);
     memberships = List.copyOf(memberships);
   }
 
   public static Configuration createFirst(Genesis genesis) {
     return new Configuration(
         0,
+        genesis.protocolVersion(),
         genesis.committeeCount(),
         genesis.parameters(),
         genesis.members().stream().map(Membership::create).toList());
@@ -89,7 +102,18 @@ public record Configuration(
       checkActive(id);
       next.set(id, next.get(id).deactivate());
     }
-    return new Configuration(number + 1, proposal.committeeCount(), proposal.parameters(), next);
+    Integer nextVersion = proposal.protocolVersion();
+    Checks.checkArgument(
+        nextVersion == null || nextVersion == version + 1,
+        "the proposal sets protocol version %s, but the next one is %d",
+        String.valueOf(nextVersion),
+        version + 1);
+    return new Configuration(
+        number + 1,
+        Objects.requireNonNullElse(nextVersion, version),
+        proposal.committeeCount(),
+        proposal.parameters(),
+        next);
   }
 
   /** Rejects a proposal that was made for another configuration. */
@@ -166,6 +190,20 @@ public record Configuration(
     Member member = getMember(id);
     return member.listReplicaKeys().equals(other.getMember(id).listReplicaKeys())
         && member.peerAddress().equals(other.getMember(id).peerAddress());
+  }
+
+  /** Returns the members whose replicas run on unchanged in {@code next}. */
+  public List<Integer> listContinuingMembers(Configuration next) {
+    return listActiveMembers().stream().filter(id -> hasSameReplica(id, next)).toList();
+  }
+
+  /**
+   * Returns how many continuing members the change to {@code next} needs. With this configuration's
+   * quorum they can commit the boundary although a leaving replica has its only certificate. With
+   * the next one they need not wait for a joining replica.
+   */
+  public int getTransitionQuorum(Configuration next) {
+    return Quorums.getQuorum(Math.max(listActiveMembers().size(), next.listActiveMembers().size()));
   }
 
   private List<Bytes> getClientKeySlots(int id) {

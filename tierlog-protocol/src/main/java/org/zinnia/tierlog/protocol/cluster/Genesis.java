@@ -1,6 +1,12 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -13,14 +19,46 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * The root of trust of a cluster: everything that a replica or an offline verifier starts from.
  *
  * @param seed seeds the first committee assignment; it is chosen after all keys are
+ * @param protocolVersion the {@link ProtocolVersion} of the first configuration
  */
 public record Genesis(
-    String name, Hash seed, int committeeCount, Parameters parameters, List<Member> members)
+    String name,
+    Hash seed,
+    int committeeCount,
+    Parameters parameters,
+    List<Member> members,
+    int protocolVersion)
     implements Encodable {
   public Genesis {
     Checks.checkRange("member count", members.size(), Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
     Checks.checkRange("committeeCount", committeeCount, 1, members.size() / Limits.MIN_MEMBERS);
+    Checks.checkRange(
+        "protocolVersion", protocolVersion, ProtocolVersion.FIRST, ProtocolVersion.LATEST);
     members = List.copyOf(members);
+  }
+
+  /** Creates the genesis of a new cluster, which starts at this build's protocol version. */
+  public Genesis(
+      String name, Hash seed, int committeeCount, Parameters parameters, List<Member> members) {
+    this(name, seed, committeeCount, parameters, members, ProtocolVersion.LATEST);
+  }
+
+  @JsonCreator
+  static Genesis createFromFile(
+      @JsonProperty("name") String name,
+      @JsonProperty("seed") Hash seed,
+      @JsonProperty("committee_count") int committeeCount,
+      @JsonProperty("parameters") Parameters parameters,
+      @JsonProperty("members") List<Member> members,
+      @JsonProperty("protocol_version") @JsonSetter(nulls = Nulls.SET)
+          @Nullable Integer protocolVersion) {
+    return new Genesis(
+        name,
+        seed,
+        committeeCount,
+        parameters,
+        members,
+        Objects.requireNonNullElse(protocolVersion, ProtocolVersion.FIRST));
   }
 
   /** Returns the digest that every signature of this cluster covers. */
@@ -40,6 +78,8 @@ public record Genesis(
   @Override
   public void encode(Encoder encoder) {
     encoder
+        .writeExtension(
+            protocolVersion == ProtocolVersion.FIRST ? null : protocolVersion, Encoder::writeInt)
         .writeString(name)
         .write(seed)
         .writeInt(committeeCount)

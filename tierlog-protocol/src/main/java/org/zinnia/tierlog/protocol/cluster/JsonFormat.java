@@ -1,11 +1,12 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.JsonErrors;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -13,7 +14,6 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -21,7 +21,6 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,7 +37,8 @@ public record JsonFormat<T>(String label, Class<T> type, int version, int maxFil
   private static final JsonMapper MAPPER = createMapper();
 
   /**
-   * Reads a file, in which an unknown, repeated or missing key is an error.
+   * Reads a file, in which an unknown, repeated or missing key is an error. An optional component
+   * has {@code @JsonSetter(nulls = Nulls.SET)}.
    *
    * @throws IllegalArgumentException if the content is invalid; the message names the file and key
    */
@@ -55,7 +55,8 @@ public record JsonFormat<T>(String label, Class<T> type, int version, int maxFil
           version);
       return MAPPER.treeToValue(((ObjectNode) root).without(VERSION_KEY), type);
     } catch (JacksonException e) {
-      throw new IllegalArgumentException(label + " " + file + ": " + describeError(e), e);
+      throw new IllegalArgumentException(
+          label + " " + file + ": " + JsonErrors.describeError(e), e);
     }
   }
 
@@ -67,28 +68,6 @@ public record JsonFormat<T>(String label, Class<T> type, int version, int maxFil
     SmallFiles.syncParentDirectory(file);
   }
 
-  private static String describeError(JacksonException error) {
-    if (!(error instanceof DatabindException)) {
-      // A violated limit, such as that on nesting, has no location.
-      String line =
-          error.getLocation() == null ? "" : "line " + error.getLocation().getLineNr() + ": ";
-      return line + error.getOriginalMessage();
-    }
-    String path =
-        error.getPath().isEmpty()
-            ? ""
-            : error.getPath().stream()
-                .map(step -> step.getIndex() < 0 ? step.getPropertyName() : "" + step.getIndex())
-                .collect(Collectors.joining("/", "/", ": "));
-    if (error instanceof UnrecognizedPropertyException) {
-      return path + "unknown key";
-    }
-    return path
-        + (error.getCause() instanceof IllegalArgumentException cause
-            ? cause.getMessage()
-            : error.getOriginalMessage());
-  }
-
   private static JsonMapper createMapper() {
     SimpleModule module = new SimpleModule();
     addTextType(module, Bytes.class, Bytes::toHex, Bytes::parseHex);
@@ -98,11 +77,10 @@ public record JsonFormat<T>(String label, Class<T> type, int version, int maxFil
         .addModule(module)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-        .enable(
-            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-            DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-            DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-        .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .changeDefaultNullHandling(nulls -> nulls.withValueNulls(Nulls.FAIL, Nulls.FAIL))
+        .changeDefaultPropertyInclusion(
+            inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .build();
   }

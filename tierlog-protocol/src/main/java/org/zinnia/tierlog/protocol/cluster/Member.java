@@ -1,8 +1,11 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -22,6 +25,7 @@ import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
  * @param clientKeys the Ed25519 keys that may sign the member's bundles
  * @param accountCount how many ledger accounts the member owns
  * @param openingBalance the genesis balance of each of those accounts, in minor units
+ * @param governanceKey null if the member approves proposals with its vote key
  */
 public record Member(
     String name,
@@ -34,7 +38,8 @@ public record Member(
     Bytes tlsCertificate,
     List<Bytes> clientKeys,
     int accountCount,
-    long openingBalance)
+    long openingBalance,
+    @JsonSetter(nulls = Nulls.SET) @Nullable GovernanceKey governanceKey)
     implements Encodable {
   public Member {
     checkLength("voteKey", voteKey, BlsScheme.PUBLIC_KEY_BYTES);
@@ -44,10 +49,42 @@ public record Member(
     clientKeys.forEach(key -> checkLength("clientKey", key, Ed25519Scheme.PUBLIC_KEY_BYTES));
     Checks.checkRange("accountCount", accountCount, 0, 1 << 24);
     Checks.checkRange("openingBalance", openingBalance, 0, Limits.MAX_COUNTER);
+    Checks.checkArgument(
+        governanceKey == null || !governanceKey.publicKey().equals(voteKey),
+        "governanceKey equals voteKey, expected separate keys");
     clientKeys = List.copyOf(clientKeys);
   }
 
+  /** Creates a member without a governance key. */
+  public Member(
+      String name,
+      String region,
+      Address peerAddress,
+      Address clientAddress,
+      Bytes voteKey,
+      Bytes possessionProof,
+      Bytes replyKey,
+      Bytes tlsCertificate,
+      List<Bytes> clientKeys,
+      int accountCount,
+      long openingBalance) {
+    this(
+        name,
+        region,
+        peerAddress,
+        clientAddress,
+        voteKey,
+        possessionProof,
+        replyKey,
+        tlsCertificate,
+        clientKeys,
+        accountCount,
+        openingBalance,
+        null);
+  }
+
   public static Member decode(Decoder decoder) {
+    GovernanceKey governanceKey = decoder.readExtension(GovernanceKey::decode);
     return new Member(
         decoder.readString(Limits.MAX_MESSAGE_BYTES),
         decoder.readString(Limits.MAX_MESSAGE_BYTES),
@@ -60,10 +97,11 @@ public record Member(
         decoder.readList(
             Limits.MAX_CLIENT_KEYS, in -> in.readFixedBytes(Ed25519Scheme.PUBLIC_KEY_BYTES)),
         decoder.readInt(),
-        decoder.readLong());
+        decoder.readLong(),
+        governanceKey);
   }
 
-  /** Rejects a replica key that two of {@code members} share. */
+  /** Rejects a replica key or governance key that two of {@code members} share. */
   public static void checkDistinctKeys(List<Member> members) {
     Set<Bytes> seenKeys = new HashSet<>();
     for (Member member : members) {
@@ -71,13 +109,21 @@ public record Member(
           member.listReplicaKeys().stream().allMatch(seenKeys::add),
           "member %s repeats a replica key of another member",
           member.name());
+      GovernanceKey key = member.governanceKey();
+      Checks.checkArgument(
+          key == null || seenKeys.add(key.publicKey()),
+          "the governance key of member %s repeats a key of another member",
+          member.name());
     }
   }
 
-  /** Rejects a vote key without a valid proof of possession. It costs a pairing check. */
+  /** Rejects a BLS key without a valid proof of possession. Each costs a pairing check. */
   public void verifyPossession(BlsScheme bls) {
     Checks.checkArgument(
-        bls.verifyPossession(voteKey, possessionProof),
+        bls.verifyPossession(voteKey, possessionProof)
+            && (governanceKey == null
+                || bls.verifyPossession(
+                    governanceKey.publicKey(), governanceKey.possessionProof())),
         "member %s has an invalid proof of possession",
         name);
   }
@@ -94,7 +140,13 @@ public record Member(
         tlsCertificate,
         keys,
         accountCount,
-        openingBalance);
+        openingBalance,
+        governanceKey);
+  }
+
+  /** Returns the key that verifies the member's approval of a proposal. */
+  public Bytes selectApprovalKey() {
+    return governanceKey == null ? voteKey : governanceKey.publicKey();
   }
 
   /** Returns the vote key, the reply key and the TLS certificate. */
@@ -102,7 +154,7 @@ public record Member(
     return List.of(voteKey, replyKey, tlsCertificate);
   }
 
-  private static void checkLength(String name, Bytes value, int length) {
+  static void checkLength(String name, Bytes value, int length) {
     Checks.checkArgument(
         value.getLength() == length,
         "%s has %d bytes, expected %d",
@@ -114,6 +166,7 @@ public record Member(
   @Override
   public void encode(Encoder encoder) {
     encoder
+        .writeExtension(governanceKey, Encoder::write)
         .writeString(name)
         .writeString(region)
         .write(peerAddress)

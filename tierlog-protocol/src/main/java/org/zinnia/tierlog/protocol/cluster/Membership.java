@@ -34,6 +34,10 @@ public record Membership(Member member, List<Bytes> clientKeySlots, boolean isAc
         member.name(),
         member.accountCount(),
         member.openingBalance());
+    Checks.checkArgument(
+        next.governanceKey() != null || member.governanceKey() == null,
+        "member %s has a governance key, which can be replaced but not dropped",
+        member.name());
     List<Bytes> slots = new ArrayList<>(clientKeySlots);
     slots.replaceAll(key -> next.clientKeys().contains(key) ? key : Bytes.EMPTY);
     for (Bytes key : next.clientKeys()) {

@@ -122,6 +122,15 @@ public final class Decoder {
     return readBoolean() ? reader.apply(this) : null;
   }
 
+  /** Reads what {@link Encoder#writeExtension} has written. */
+  public <T> @Nullable T readExtension(Function<Decoder, T> reader) {
+    if (Byte.toUnsignedInt(require(1).get(getOffset())) != Encoder.EXTENSION_MARKER) {
+      return null;
+    }
+    skipBytes(1);
+    return reader.apply(this);
+  }
+
   public <T> List<T> readList(int maxSize, Function<Decoder, T> reader) {
     int size = readLength("list size", maxSize);
     List<T> values = new ArrayList<>();

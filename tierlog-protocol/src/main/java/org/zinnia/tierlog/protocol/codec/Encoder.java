@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the canonical encoding to a growing buffer. */
 public final class Encoder {
+  static final int EXTENSION_MARKER = 0xFF;
+
   private ByteBuffer buffer;
 
   public Encoder() {
@@ -65,6 +67,17 @@ public final class Encoder {
 
   public Encoder writeOptional(@Nullable Encodable value) {
     return value == null ? writeBoolean(false) : writeBoolean(true).write(value);
+  }
+
+  /**
+   * Writes an optional field that was added to a released encoding: nothing if it is absent. It
+   * must precede a non-negative integer, whose first byte differs from the marker.
+   */
+  public <T> Encoder writeExtension(@Nullable T value, BiConsumer<Encoder, T> writer) {
+    if (value != null) {
+      writer.accept(writeByte(EXTENSION_MARKER), value);
+    }
+    return this;
   }
 
   public Encoder writeList(Collection<? extends Encodable> values) {

@@ -21,7 +21,8 @@ public final class KeyFile {
   private static final String PREFIX = "tierlog-key/1";
   private static final int MAX_FILE_BYTES = 1024;
   private static final Pattern LINE =
-      Pattern.compile("\\s*" + PREFIX + " +(vote|reply|client|tls) +((?:\\p{XDigit}{2})+)\\s*");
+      Pattern.compile(
+          "\\s*" + PREFIX + " +(vote|reply|client|tls|governance) +((?:\\p{XDigit}{2})+)\\s*");
   private static final Set<PosixFilePermission> OWNER_PERMISSIONS =
       PosixFilePermissions.fromString("rwx------");
 
@@ -34,7 +35,9 @@ public final class KeyFile {
     /** The secret of an Ed25519 key that signs a member's bundles. */
     CLIENT,
     /** A replica's P-256 key, in PKCS #8. */
-    TLS;
+    TLS,
+    /** The secret of the BLS key that approves proposals. It belongs on no replica. */
+    GOVERNANCE;
 
     /** Returns this key's file in a member's key directory, such as {@code client.key}. */
     public Path resolveFile(Path keyDirectory) {

@@ -1,13 +1,15 @@
 package org.zinnia.tierlog.protocol.governance;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
-import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -23,6 +25,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param expiresAtMs the Unix time after which no block may record it
  * @param changedMembers the members to add or to describe anew, in ascending order of id
  * @param removedMembers the ids of the members to remove, in ascending order
+ * @param protocolVersion the next protocol version, or null to keep the current one
  */
 public record GovernanceProposal(
     long configurationNumber,
@@ -30,7 +33,8 @@ public record GovernanceProposal(
     List<MemberChange> changedMembers,
     List<Integer> removedMembers,
     int committeeCount,
-    Parameters parameters)
+    Parameters parameters,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Integer protocolVersion)
     implements Encodable {
   /** A boundary certificate contains its proposal, and one message holds 64 of them. */
   public static final int MAX_BYTES = 32 << 10;
@@ -44,6 +48,24 @@ public record GovernanceProposal(
     removedMembers = List.copyOf(removedMembers);
   }
 
+  /** Creates a proposal that keeps the protocol version. */
+  public GovernanceProposal(
+      long configurationNumber,
+      long expiresAtMs,
+      List<MemberChange> changedMembers,
+      List<Integer> removedMembers,
+      int committeeCount,
+      Parameters parameters) {
+    this(
+        configurationNumber,
+        expiresAtMs,
+        changedMembers,
+        removedMembers,
+        committeeCount,
+        parameters,
+        null);
+  }
+
   private static void checkAscending(String name, List<Integer> ids) {
     Checks.checkArgument(
         ids.equals(ids.stream().distinct().sorted().toList()),
@@ -54,6 +76,7 @@ public record GovernanceProposal(
 
   public static GovernanceProposal decode(Decoder decoder) {
     int start = decoder.getOffset();
+    Integer protocolVersion = decoder.readExtension(Decoder::readInt);
     GovernanceProposal proposal =
         new GovernanceProposal(
             decoder.readLong(),
@@ -61,7 +84,8 @@ public record GovernanceProposal(
             decoder.readList(Limits.MAX_MEMBERS, MemberChange::decode),
             decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
             decoder.readInt(),
-            Parameters.decode(decoder));
+            Parameters.decode(decoder),
+            protocolVersion);
     checkSize(decoder.getOffset() - start);
     return proposal;
   }
@@ -70,7 +94,7 @@ public record GovernanceProposal(
     Checks.checkRange("proposal size in bytes", byteCount, 0, MAX_BYTES);
   }
 
-  /** Returns the bytes that a member signs with its vote key. */
+  /** Returns the bytes that a member signs. */
   public Bytes createMessage(Hash clusterId) {
     return Domain.GOVERNANCE.createMessage(clusterId, this);
   }
@@ -85,18 +109,17 @@ public record GovernanceProposal(
     Configuration current = epoch.getConfiguration();
     Configuration next = current.applyProposal(this);
     Checks.checkArgument(
-        !changedMembers.isEmpty()
+        protocolVersion != null
+            || !changedMembers.isEmpty()
             || !removedMembers.isEmpty()
             || committeeCount != current.committeeCount()
             || !parameters.equals(current.parameters()),
         "the proposal changes nothing");
-    // The others join late: they have to catch up or to reconnect first.
-    long continuingCount =
-        next.listActiveMembers().stream().filter(id -> next.hasSameReplica(id, current)).count();
-    int quorum = Quorums.getQuorum(next.listActiveMembers().size());
+    int continuingCount = current.listContinuingMembers(next).size();
+    int quorum = current.getTransitionQuorum(next);
     Checks.checkArgument(
         continuingCount >= quorum,
-        "only %d replicas keep their keys and peer address, expected the new quorum of %d: split the proposal",
+        "only %d replicas keep their keys and peer address, expected %d, a quorum before and after the change: split the proposal",
         continuingCount,
         quorum);
     Member.checkDistinctKeys(next.listMembers());
@@ -106,6 +129,7 @@ public record GovernanceProposal(
   @Override
   public void encode(Encoder encoder) {
     encoder
+        .writeExtension(protocolVersion, Encoder::writeInt)
         .writeLong(configurationNumber)
         .writeLong(expiresAtMs)
         .writeList(changedMembers)

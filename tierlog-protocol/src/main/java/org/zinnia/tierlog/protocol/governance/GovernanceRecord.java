@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.governance;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -10,6 +11,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 
 /**
  * A proposal that members have signed. The block that records it ends its epoch.
@@ -42,13 +44,19 @@ public record GovernanceRecord(GovernanceProposal proposal, AggregateSignature s
   }
 
   /**
-   * Returns whether the named signers, however few, signed the proposal with their keys in {@code
-   * epoch}.
+   * Returns whether the named signers, however few, signed the proposal with their approval keys in
+   * {@code epoch}.
    */
   public boolean isSigned(Epoch epoch) {
-    return epoch
-        .getValidators()
-        .verifySignature(proposal.createMessage(epoch.getClusterId()), signature);
+    BlsScheme bls = epoch.getCrypto().bls();
+    BlsScheme.KeySet keys =
+        bls.createKeySet(
+            epoch.getConfiguration().listActiveMembers().stream()
+                .map(id -> epoch.getMember(id).selectApprovalKey())
+                .toList());
+    Bytes message = proposal.createMessage(epoch.getClusterId());
+    return bls.verify(
+        List.of(new BlsScheme.Claim(keys, signature.signers(), message, signature.signature())));
   }
 
   /**

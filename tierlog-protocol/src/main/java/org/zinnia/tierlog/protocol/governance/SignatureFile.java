@@ -6,7 +6,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 /**
  * One member's approval of a proposal.
  *
- * @param signature by the member's vote key
+ * @param signature by the member's governance key, or by its vote key if it has none
  */
 public record SignatureFile(int member, Bytes signature) {
   public static final JsonFormat<SignatureFile> FORMAT =

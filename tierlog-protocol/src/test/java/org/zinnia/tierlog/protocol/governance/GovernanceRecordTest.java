@@ -3,15 +3,22 @@ package org.zinnia.tierlog.protocol.governance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
@@ -21,6 +28,7 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.NextEpoch;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 class GovernanceRecordTest {
   private static final Crypto CRYPTO = Crypto.createNative();
@@ -64,6 +72,70 @@ class GovernanceRecordTest {
             new GovernanceRecord(createProposal(FIRST, List.of(), List.of(5)), valid.signature())
                 .findFault(FIRST, 0))
         .contains("do not match");
+  }
+
+  @Test
+  void onceAMemberHasAGovernanceKeyItsVoteKeyApprovesNothing() {
+    Epoch epoch = apply(FIRST, List.of(addGovernanceKey(0, deriveGovernanceKey(20))), List.of());
+    GovernanceProposal proposal = createProposal(epoch, List.of(), List.of(6));
+
+    assertThat(sign(epoch, proposal, QUORUM).findFault(epoch, 0)).contains("do not match");
+    assertThat(
+            sign(epoch, proposal, QUORUM, id -> createKey(id == 0 ? 20 : id)).findFault(epoch, 0))
+        .isNull();
+    assertRejected(epoch, List.of(new MemberChange(0, createMember(0))), List.of(), "not dropped");
+    assertRejected(
+        epoch, List.of(addGovernanceKey(1, deriveGovernanceKey(20))), List.of(), "repeats a key");
+    GovernanceKey unproven =
+        new GovernanceKey(
+            deriveGovernanceKey(21).publicKey(), deriveGovernanceKey(22).possessionProof());
+    assertRejected(epoch, List.of(addGovernanceKey(1, unproven)), List.of(), "proof of possession");
+  }
+
+  @Test
+  void theProtocolVersionRisesByOneAndEnablesGovernanceKeys() {
+    Epoch epoch =
+        Epoch.createFirst(
+            new Genesis(
+                "test",
+                Hash.ZERO,
+                1,
+                FIRST.getParameters(),
+                FIRST.getMembers(),
+                ProtocolVersion.FIRST),
+            CRYPTO);
+    List<MemberChange> changes = List.of(addGovernanceKey(0, deriveGovernanceKey(20)));
+    IntFunction<GovernanceRecord> signUpgrade =
+        version ->
+            sign(
+                epoch,
+                new GovernanceProposal(
+                    1, EXPIRY_MS, changes, List.of(), 1, epoch.getParameters(), version),
+                QUORUM);
+
+    assertRejected(epoch, changes, List.of(), "a governance key needs protocol version 2");
+    assertThat(signUpgrade.apply(1).findFault(epoch, 0)).contains("the next one is 2");
+    assertThat(signUpgrade.apply(3).findFault(epoch, 0)).contains("the next one is 2");
+    GovernanceRecord upgrade = signUpgrade.apply(2);
+    assertThat(upgrade.findFault(epoch, 0)).isNull();
+    CodecAssertions.assertCanonical(upgrade, GovernanceRecord::decode);
+    assertThat(startNext(epoch, upgrade, List.of()).getConfiguration().version()).isEqualTo(2);
+  }
+
+  /** The record removes member 3 and replaces the keys of member 5. */
+  @Test
+  void aGenesisAndARecordOfTheFirstReleaseKeepTheirHashAndSignatures() throws IOException {
+    Path directory = Path.of("src/test/resources/release-0.1.0");
+    Epoch first = Epoch.createFirst(GenesisFile.read(directory.resolve("genesis.json")), CRYPTO);
+    Bytes encoding = Bytes.parseHex(Files.readString(directory.resolve("boundary.hex")).strip());
+    OrderCertificate boundary = Decoder.decodeAll(encoding, OrderCertificate::decode);
+
+    assertThat(first.getClusterId().toHex())
+        .isEqualTo("b3f7dfe0cf8fbbe9534d20d9e0d3bff5ee9562efa954f54c0f9120b162907654");
+    assertThat(boundary.verify(first)).isTrue();
+    assertThat(boundary.checkpoint().getGovernanceRecord().findFault(first, 0)).isNull();
+    assertThat(first.createNext(boundary.checkpoint()).getConfiguration().version())
+        .isEqualTo(ProtocolVersion.FIRST);
   }
 
   @Test
@@ -126,6 +198,7 @@ class GovernanceRecordTest {
     assertRejected(FIRST, List.of(), List.of(0, 1, 2, 3), "member count is 3");
     assertRejected(FIRST, List.of(), List.of(2, 2), "distinct ids");
     assertRejected(FIRST, threeRotations, List.of(), "only 4 replicas keep their keys");
+    assertRejected(FIRST, List.of(), List.of(0, 1, 2), "expected 5, a quorum before and after");
   }
 
   @Test
@@ -217,6 +290,11 @@ class GovernanceRecordTest {
 
   private static GovernanceRecord sign(
       Epoch epoch, GovernanceProposal proposal, List<Integer> signers) {
+    return sign(epoch, proposal, signers, GovernanceRecordTest::createKey);
+  }
+
+  private static GovernanceRecord sign(
+      Epoch epoch, GovernanceProposal proposal, List<Integer> signers, IntFunction<Bytes> secrets) {
     Bytes message = proposal.createMessage(epoch.getClusterId());
     return GovernanceRecord.assemble(
         epoch,
@@ -224,7 +302,15 @@ class GovernanceRecordTest {
         signers.stream()
             .collect(
                 Collectors.toMap(
-                    id -> id, id -> CRYPTO.bls().createSigner(createKey(id)).sign(message))));
+                    id -> id, id -> CRYPTO.bls().createSigner(secrets.apply(id)).sign(message))));
+  }
+
+  private static GovernanceKey deriveGovernanceKey(int keyIndex) {
+    return GovernanceKey.deriveFromSecret(createKey(keyIndex), CRYPTO.bls());
+  }
+
+  private static MemberChange addGovernanceKey(int id, GovernanceKey key) {
+    return new MemberChange(id, createMember(id, FIRST.getMember(id).possessionProof(), 1, key));
   }
 
   private static Bytes createKey(int index) {
@@ -236,6 +322,11 @@ class GovernanceRecordTest {
   }
 
   private static Member createMember(int keyIndex, Bytes possessionProof, int accountCount) {
+    return createMember(keyIndex, possessionProof, accountCount, null);
+  }
+
+  private static Member createMember(
+      int keyIndex, Bytes possessionProof, int accountCount, GovernanceKey governanceKey) {
     Address address = new Address("127.0.0.1", 1000);
     return new Member(
         "bank-" + keyIndex,
@@ -248,6 +339,7 @@ class GovernanceRecordTest {
         createKey(-1 - keyIndex),
         List.of(createKey(keyIndex)),
         accountCount,
-        0);
+        0,
+        governanceKey);
   }
 }

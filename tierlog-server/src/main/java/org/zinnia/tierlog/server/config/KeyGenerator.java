@@ -32,6 +32,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.zinnia.tierlog.protocol.SmallFiles;
+import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
@@ -109,6 +110,22 @@ public final class KeyGenerator {
     return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
   }
 
+  /** Returns the public key's file in the directory of a governance key. */
+  public static Path resolvePublicGovernanceKeyFile(Path directory) {
+    return directory.resolve("governance.json");
+  }
+
+  /** Creates a directory, which must be missing or empty, with a new governance key. */
+  public static void generateGovernanceKey(Path directory, Crypto crypto) throws IOException {
+    Bytes secret = generateSecret();
+    createEmptyDirectory(directory);
+    KeyFile.write(Kind.GOVERNANCE.resolveFile(directory), Kind.GOVERNANCE, secret);
+    GovernanceKey.FORMAT.write(
+        resolvePublicGovernanceKeyFile(directory),
+        GovernanceKey.deriveFromSecret(secret, crypto.bls()));
+    SmallFiles.syncParentDirectory(directory);
+  }
+
   /** The descriptor is written last, so that no published key lacks its secret after a crash. */
   private static Member writeKeyDirectory(
       Path keyDirectory,
@@ -135,7 +152,8 @@ public final class KeyGenerator {
             certificate,
             clientKeys,
             profile.accountCount(),
-            profile.openingBalance());
+            profile.openingBalance(),
+            profile.governanceKey());
     MemberDescriptor descriptor = MemberDescriptor.sign(member, voteSigner);
     createEmptyDirectory(keyDirectory);
     for (Map.Entry<Kind, Bytes> secret : secrets.entrySet()) {

@@ -55,9 +55,13 @@ class GeneratedFilesTest {
           "version" : 1, | "version" : 1, "colour" : 1, | /colour: unknown key
           "version" : 1, | "version" : 1, "version" : 1, | line 2: Duplicate
           "version" : 1, | "version" : 1 | line 3
-          "region" : "local", | '' | /members/0/region
+          "region" : "local", | '' | /members/0/region: missing
           "region" : "local" | "region" : null | /members/0/region
-          "account_count" : 10 | "account_count" : 1.5 | /members/0/account_count
+          "account_count" : 10 | "account_count" : 1.5 | /members/0/account_count: expected an integer
+          "account_count" : 10 | "account_count" : 9999999999 | /members/0/account_count: the number is out of range
+          "account_count" : 10, | '' | /members/0/account_count: missing
+          "committee_count" : 1, | '' | /committee_count: missing
+          "region" : "local" | "region" : [] | /members/0/region: expected a string
           "reply_key" : " | "reply_key" : "zz | /members/0/reply_key
           "reply_key" : " | "reply_key" : "00 | replyKey has 33 bytes, expected 32
           "client_keys" : [ | "client_keys" : [ null, | /members/0/client_keys
@@ -84,7 +88,9 @@ class GeneratedFilesTest {
   @ParameterizedTest
   @EnumSource(Kind.class)
   void createsKeyFilesForTheOwnerOnlyAndNeverReplacesOne(Kind kind) throws IOException {
-    Path file = getKeyFile(0, kind);
+    Path offlineDirectory = genesisFile.resolveSibling("offline");
+    KeyGenerator.generateGovernanceKey(offlineDirectory, TestCluster.CRYPTO);
+    Path file = kind == Kind.GOVERNANCE ? kind.resolveFile(offlineDirectory) : getKeyFile(0, kind);
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");

@@ -1,0 +1,19 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+/**
+ * The versions that governance chooses among. A version names the rules that decide outcomes and
+ * the formats that clients decode. A build applies those of every version up to {@link #LATEST},
+ * since history must replay, but it speaks only one wire protocol with its peers.
+ */
+public final class ProtocolVersion {
+  /** The version of a genesis that names none. */
+  public static final int FIRST = 1;
+
+  /** The first version in which a member can have a {@link GovernanceKey}. */
+  public static final int GOVERNANCE_KEYS = 2;
+
+  /** The highest version that this build runs, and that of a cluster that it founds. */
+  public static final int LATEST = 2;
+
+  private ProtocolVersion() {}
+}
