@@ -1,9 +1,12 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.server.ReplicaProcess;
 import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.runtime.JvmSizing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +18,16 @@ final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return ReplicaProcess.run(configOption.readConfig(), ServerHooks.NONE, _ -> {});
+    ReplicaConfig config = configOption.readConfig();
+    int exitCode = ReplicaProcess.run(config, ServerHooks.NONE, _ -> {});
+    if (exitCode == ReplicaProcess.EXIT_UPGRADED) {
+      ProcessImage.replaceWith(
+          List.of(
+              new StagedBuild(config).getLauncher().toString(),
+              "start",
+              "--config",
+              configOption.file.toString()));
+    }
+    return exitCode;
   }
 }

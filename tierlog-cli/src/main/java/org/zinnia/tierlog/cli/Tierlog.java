@@ -2,6 +2,8 @@ package org.zinnia.tierlog.cli;
 
 import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -53,7 +55,14 @@ public final class Tierlog {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"tierlog " + BuildInfo.getVersion() + " on Java " + Runtime.version()};
+      return new String[] {
+        "tierlog "
+            + BuildInfo.getVersion()
+            + " on Java "
+            + Runtime.version()
+            + " "
+            + StagedBuild.formatProtocolVersion(ProtocolVersion.LATEST)
+      };
     }
   }
 

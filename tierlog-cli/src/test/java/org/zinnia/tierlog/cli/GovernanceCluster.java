@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -49,6 +52,7 @@ final class GovernanceCluster implements AutoCloseable {
   private final Genesis genesis;
   private final Set<Integer> usedPorts = new HashSet<>();
   private final Map<Integer, ReplicaServer> servers = new TreeMap<>();
+  private volatile Predicate<PeerMessage> messageFilter = _ -> true;
   private int proposalCount;
 
   GovernanceCluster(Path directory) throws IOException {
@@ -121,7 +125,23 @@ final class GovernanceCluster implements AutoCloseable {
             LogFormat.TEXT,
             null,
             bootstrap);
-    servers.put(member, ReplicaServer.start(config, ServerHooks.NONE));
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return messageFilter.test(message.getMessage());
+          }
+        };
+    servers.put(member, ReplicaServer.start(config, hooks));
+  }
+
+  ReplicaServer getServer(int member) {
+    return servers.get(member);
+  }
+
+  /** Has every replica ignore the messages that {@code filter} rejects. */
+  void setMessageFilter(Predicate<PeerMessage> filter) {
+    messageFilter = filter;
   }
 
   void stopReplica(int member) {

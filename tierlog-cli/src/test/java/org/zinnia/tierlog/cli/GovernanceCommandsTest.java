@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,13 +21,19 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.server.config.StagedBuild;
 
 /** Runs the procedures of docs/governance.md on replicas with real sockets, keys and disks. */
 @Timeout(180)
@@ -95,6 +106,58 @@ class GovernanceCommandsTest {
   }
 
   @Test
+  void aMemberIsNotAddedWhileThatWouldLeaveTheLogWithoutAQuorum() throws Exception {
+    cluster.waitUntilActive(0);
+    cluster.generateKeys(4);
+    Path proposal = cluster.propose("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    String signatures = cluster.sign(proposal, List.of(0, 1, 2));
+    cluster.stopReplica(3);
+    TierlogClient client = connect(context, 0);
+    pay(client, 0, 1).join();
+
+    assertThat(cluster.submit(0, proposal, signatures + " --timeout-s 3").err())
+        .contains("without a quorum: members [3] are not active");
+
+    assertThat(pay(client, 0, 1).join().getIndex()).isOne();
+    cluster.startReplica(3);
+    cluster.submit(0, proposal, signatures).assertSuccess();
+  }
+
+  @Test
+  void theLogContinuesFromABoundaryThatOnlyTheRemovedReplicaHolds() throws Exception {
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    // The removed leader commits its removal, and no peer accepts the certificate.
+    int leader = cluster.getServer(4).getStatus().topLayerLeader();
+    List<Integer> others =
+        IntStream.range(0, 5).filter(member -> member != leader).boxed().toList();
+    Path proposal = cluster.propose("--remove-member " + leader);
+    String signatures = cluster.sign(proposal, others);
+    cluster.setMessageFilter(new BoundaryCommitFilter());
+    CompletableFuture<CommandResult> submission =
+        CompletableFuture.supplyAsync(
+            () -> cluster.submit(others.getFirst(), proposal, signatures));
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(60), () -> cluster.getServer(leader).getStatus().epoch() == 2))
+        .isTrue();
+    cluster.stopReplica(leader);
+    cluster.stopReplica(others.getLast());
+    cluster.setMessageFilter(_ -> true);
+
+    cluster.startReplica(leader);
+
+    submission.join().assertSuccess();
+    assertThat(
+            pay(connect(context, others.getFirst()), others.getFirst(), others.get(1))
+                .join()
+                .getIndex())
+        .isZero();
+  }
+
+  @Test
   void clientsAndAnEmptyDiskFollowTheRotationOfEveryReplicaKey() throws Exception {
     TierlogClient client = connect(context, 0);
     Receipt first = pay(client, 0, 1).join();
@@ -135,6 +198,51 @@ class GovernanceCommandsTest {
     assertThat(cluster.runGovernance("show", "").err()).contains("pass --bootstrap");
     assertThat(cluster.runGovernance("show", "--bootstrap " + last).assertSuccess().out())
         .contains("configuration 4");
+  }
+
+  @Test
+  void aReplicaWhoseKeysWereReplacedSaysSoWhenItStopsAndWhenItStarts() throws Exception {
+    Path otherKeys = directory.resolve("other-keys");
+    CommandResult.runCommand(
+            "keygen --from %s --dir %s --rotate replica", cluster.getKeyDirectory(0), otherKeys)
+        .assertSuccess();
+
+    cluster.applyChanges("--update-member 0=" + otherKeys + "/member.json");
+
+    String expected = "governance has replaced the replica keys of member 0";
+    assertThatThrownBy(cluster.getServer(0)::awaitTermination).hasMessageContaining(expected);
+    cluster.stopReplica(0);
+    assertThatThrownBy(() -> cluster.startReplica(0)).hasMessageStartingWith(expected);
+  }
+
+  @Test
+  void anUpgradeNeedsAQuorumOfStagedBuildsAndEndsThisBuildsLogAtItsBoundary() throws Exception {
+    Path proposal = cluster.propose("--protocol-version " + StagedBuild.PROTOCOL_VERSION);
+    String signatures = cluster.sign(proposal, List.of(0, 1, 2));
+    cluster.waitUntilActive(0);
+    assertThat(cluster.submit(0, proposal, signatures + " --timeout-s 3").err())
+        .contains("members [0, 1, 2, 3]", "have staged no build");
+
+    // The key directories have one parent, so all replicas share this build.
+    Path launcher =
+        Files.createDirectories(
+                directory.resolve("builds/" + StagedBuild.PROTOCOL_VERSION + "/bin"))
+            .resolve("tierlog");
+    Files.writeString(
+        launcher,
+        "#!/bin/sh\necho '"
+            + StagedBuild.formatProtocolVersion(StagedBuild.PROTOCOL_VERSION)
+            + "'");
+    Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+    cluster.stopReplica(3);
+    cluster.submit(0, proposal, signatures).assertSuccess();
+    cluster.startReplica(3);
+
+    for (int member = 0; member < 4; member++) {
+      cluster.getServer(member).awaitTermination();
+      assertThat(cluster.getServer(member).isUpgradeDue()).isTrue();
+      assertThat(cluster.getServer(member).getStatus().checkpoint().epoch()).isZero();
+    }
   }
 
   @Test
@@ -184,6 +292,34 @@ class GovernanceCommandsTest {
         .isEqualTo(result)
         .contains("configuration 1 is in effect");
     cluster.submit(0, rival, rivalSignatures).assertInvalidInput("the next one is 2");
+  }
+
+  /** Rejects every message from the first one on that shows the commit of a boundary. */
+  private static final class BoundaryCommitFilter implements Predicate<PeerMessage> {
+    private long boundaryHeight = Long.MAX_VALUE;
+    private boolean isCommitted;
+
+    @Override
+    public synchronized boolean test(PeerMessage message) {
+      if (message instanceof PeerMessage.Agreement agreement && agreement.engine().isTopLayer()) {
+        switch (agreement.message()) {
+          case EngineMessage.Propose(Proposal proposal, _) -> {
+            if (proposal.getBlock().checkpoint().isBoundary()) {
+              boundaryHeight = Math.min(boundaryHeight, proposal.getHeight());
+            }
+            checkCertificate(proposal.getJustify());
+          }
+          case EngineMessage.Heartbeat heartbeat -> checkCertificate(heartbeat.highest());
+          default -> {}
+        }
+      }
+      return !isCommitted;
+    }
+
+    private void checkCertificate(QuorumCertificate certificate) {
+      isCommitted |=
+          certificate.isCommit() && certificate.getCommitted().height() >= boundaryHeight;
+    }
   }
 
   private ClientContext createContext() {

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -17,6 +18,7 @@ final class GovernanceSubmitter {
   private final GovernanceRecord record;
   private final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
   private int attemptCount;
+  private boolean wasRefused;
   private String lastFailure = "the replicas have accepted it";
 
   GovernanceSubmitter(ClusterAccess cluster, GovernanceRecord record) {
@@ -65,7 +67,13 @@ final class GovernanceSubmitter {
                 replica, LogGrpc.getSubmitGovernanceMethod(), request, cluster.getStallTimeoutMs()),
         _ -> followUp.run(),
         error -> {
-          lastFailure = "replica " + replica + ": " + ReplicaFailure.fromError(error).cause();
+          // A refusal explains more than the failure of a replica that is down.
+          boolean isRefusal =
+              Status.fromThrowable(error).getCode() == Status.Code.FAILED_PRECONDITION;
+          if (isRefusal || !wasRefused) {
+            lastFailure = "replica " + replica + ": " + ReplicaFailure.fromError(error).cause();
+          }
+          wasRefused |= isRefusal;
           followUp.run();
         });
   }

@@ -2,6 +2,8 @@ package org.zinnia.tierlog.core;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -45,6 +47,7 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -77,6 +80,7 @@ public final class Replica {
   private final NonceRequester nonceRequester;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
+  private final GovernanceAdmission governance;
   private final Deadline nextEpochProbe;
   private StreamCounters counters;
   private EpochRuntime runtime;
@@ -119,6 +123,7 @@ public final class Replica {
     this.replyCollector = new ReplyCollector(context);
     this.inboundFilter = new InboundFilter(keys.member());
     this.nonceRequester = new NonceRequester(context);
+    this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
 
     resumeFromStore();
@@ -178,14 +183,19 @@ public final class Replica {
         && runtime.getLanes().get(engine.lane()).getChain().hasReached(batch.getRef());
   }
 
-  /** Has tier 2 order a client's governance record. An invalid one is ignored. */
-  public void submitGovernance(GovernanceRecord record) {
-    context
-        .outbox()
-        .send(
-            context.getSelf(),
-            new PeerMessage.GovernanceReport(
-                runtime.getEpoch().getValidators().getEngine(), record));
+  /**
+   * Has tier 2 order a client's governance record, if enough replicas are ready for it.
+   *
+   * @param resultListener is called within a block timeout, with the cause of a refusal if there is
+   *     one
+   */
+  public void submitGovernance(GovernanceRecord record, Consumer<Optional<String>> resultListener) {
+    governance.startCheck(getEpoch(), record, resultListener);
+  }
+
+  /** Sets the highest protocol version that the shell has a build for, running or staged. */
+  public void setMaxProtocolVersion(int version) {
+    governance.setMaxProtocolVersion(version);
   }
 
   /**
@@ -198,7 +208,7 @@ public final class Replica {
 
   /** Makes this replica the entry replica of a client's bundle. */
   public Admission submit(VerifiedBundle bundle) {
-    if (isRemoved() || !bundle.isAuthorized(getEpoch())) {
+    if (isHalted() || !bundle.isAuthorized(getEpoch())) {
       return new Admission.Refused(
           "the bundle's client key or this replica is not valid in epoch " + getEpoch().getNumber(),
           getEpoch().getParameters().roundTripMs());
@@ -237,9 +247,10 @@ public final class Replica {
     int passCount = 0;
     do {
       clock.beginPoll();
-      if (isRemoved()) {
+      if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
         history.poll();
+        governance.poll();
         break;
       }
       if (isRestoringTip) {
@@ -252,7 +263,12 @@ public final class Replica {
         dispatch(local);
       }
       followKnownBoundary();
+      governance.poll();
       commitBlocks();
+      if (isHalted()) {
+        clock.requestPoll();
+        continue;
+      }
       runtime.poll();
       entry.poll();
       if (entry.hasPendingBundles()) {
@@ -283,7 +299,7 @@ public final class Replica {
         epoch.getNumber(),
         epoch.getSeed(),
         ownLane,
-        engine.isActive() && !isRemoved(),
+        engine.isActive() && !isHalted(),
         lanes.get(ownLane).isValidatorActive(),
         engine.getView(),
         engine.getLeader(),
@@ -314,8 +330,24 @@ public final class Replica {
     }
   }
 
-  private boolean isRemoved() {
-    return context.getLatestEpoch().getConfiguration().isRemoved(context.getSelf());
+  /**
+   * A halted replica only serves history: it has been removed, or its epoch needs a later build.
+   */
+  private boolean isHalted() {
+    return context.getLatestEpoch().getConfiguration().isRemoved(context.getSelf())
+        || !isEpochSupported();
+  }
+
+  private boolean isEpochSupported() {
+    return getEpoch().getConfiguration().version() <= ProtocolVersion.LATEST;
+  }
+
+  private boolean isVotingIn(long epoch) {
+    TopLayer topLayer = runtime.getTopLayer();
+    return epoch == getEpoch().getNumber()
+        && topLayer.getEngine().isActive()
+        && !topLayer.isCatchingUp()
+        && !isHalted();
   }
 
   /**
@@ -420,13 +452,20 @@ public final class Replica {
       case PeerMessage.ReplyRequest request -> replySigner.onRequest(sender, request);
       case PeerMessage.Sync(SyncMessage message) -> onSyncMessage(sender, message);
       case PeerMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
+      case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
+      case PeerMessage.ReadinessQuery query -> {
+        if (isVotingIn(query.epoch())) {
+          governance.answerQuery(sender, query);
+        }
+      }
       case PeerMessage.Scoped message -> {
         long epochsAhead = message.engine().epoch() - runtime.getEpoch().getNumber();
         if (epochsAhead > 0) {
           onFutureMessage(envelope, epochsAhead);
         } else if (epochsAhead < 0) {
           onPastMessage(sender, message);
-        } else if (MessageReader.isValidIn(getEpoch(), message, envelope.bundles())) {
+        } else if (isEpochSupported()
+            && MessageReader.isValidIn(getEpoch(), message, envelope.bundles())) {
           onCurrentMessage(sender, message, envelope.bundles());
         }
       }

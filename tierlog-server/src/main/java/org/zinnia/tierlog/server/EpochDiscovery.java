@@ -1,57 +1,63 @@
 package org.zinnia.tierlog.server;
 
+import java.lang.System.Logger;
+import java.util.Map;
 import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
-import org.zinnia.tierlog.server.transport.Transport;
+import org.zinnia.tierlog.server.runtime.LogEvent;
 
 /**
- * Fetches boundaries for a replica that has missed a governance record. Its peers may have
- * certificates or addresses that it does not know, or may refuse its own, so the transport cannot
- * tell it.
+ * Exchanges boundaries through the client API. After a governance record that only one of two
+ * replicas has, the transport between them may refuse a certificate, an address or a wire version.
  */
-final class EpochDiscovery implements AutoCloseable {
-  /** Without a rejected connection, an outage is far more likely than a missed record. */
-  private static final int SILENCE_PERIOD_MS = 60_000;
+final class EpochDiscovery {
+  private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
 
   private final EpochChain epochs;
-  private final ReplicaHandle replica;
-  private final Transport transport;
-  private final Thread thread;
+  private final int self;
 
-  EpochDiscovery(
-      EpochChain epochs, ReplicaHandle replica, Transport transport, Lifecycle lifecycle) {
+  EpochDiscovery(EpochChain epochs, int self) {
     this.epochs = epochs;
-    this.replica = replica;
-    this.transport = transport;
-    this.thread =
-        Thread.ofVirtual()
-            .name("discovery")
-            .start(lifecycle.guardTask("epoch discovery", this::watchProgress));
+    this.self = self;
   }
 
-  @Override
-  public void close() {
-    thread.interrupt();
-  }
-
-  private void watchProgress() {
-    long silenceMs = 0;
-    while (true) {
+  /**
+   * Fetches boundaries whenever the replica has committed nothing for two timeouts. Once the
+   * replica has been removed, it waits until no peer needs the boundary from here.
+   */
+  void watchProgress(ReplicaHandle replica) throws InterruptedException {
+    while (!isRemoved()) {
       long height = replica.getStatus().checkpoint().height();
-      long rejectionCount = transport.getRejectionCount();
-      int periodMs = 2 * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
-      try {
-        Thread.sleep(periodMs);
-      } catch (InterruptedException _) {
-        return;
-      }
-      silenceMs = replica.getStatus().checkpoint().height() > height ? 0 : silenceMs + periodMs;
-      if (silenceMs >= SILENCE_PERIOD_MS
-          || (silenceMs > 0 && transport.getRejectionCount() > rejectionCount)) {
-        silenceMs = 0;
+      Thread.sleep(getPeriodMs());
+      if (replica.getStatus().checkpoint().height() == height) {
         BoundaryFetcher.fetchOnce(epochs);
       }
     }
+    while (!isRemovalComplete()) {
+      Thread.sleep(getPeriodMs());
+    }
+    new LogEvent(
+            "removed",
+            "member %d has been removed, and its replica can be stopped".formatted(self),
+            Map.of())
+        .log(LOGGER);
+  }
+
+  /**
+   * Returns whether a quorum of the remaining members has committed this one's removal. It blocks.
+   */
+  boolean isRemovalComplete() {
+    return isRemoved()
+        && BoundaryFetcher.countBoundaryHolders(epochs)
+            >= epochs.getLatestEpoch().getValidators().getQuorum();
+  }
+
+  private boolean isRemoved() {
+    return epochs.getLatestEpoch().getConfiguration().isRemoved(self);
+  }
+
+  private long getPeriodMs() {
+    return 2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
   }
 }

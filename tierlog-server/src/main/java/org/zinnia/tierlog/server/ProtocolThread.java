@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server;
 
 import io.netty.channel.EventLoop;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -130,8 +131,10 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   @Override
-  public void submitGovernance(GovernanceRecord record) {
-    queueEvent(target -> target.submitGovernance(record));
+  public CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record) {
+    CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
+    queueEvent(target -> target.submitGovernance(record, refusal::complete));
+    return refusal;
   }
 
   @Override

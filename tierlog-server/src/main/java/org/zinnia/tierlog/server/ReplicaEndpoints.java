@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.server.config.ReplacedKeysException;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.transport.TlsIdentity;
@@ -64,7 +65,7 @@ final class ReplicaEndpoints implements AutoCloseable {
   /**
    * Applies a configuration, unless it is not a later one. It blocks.
    *
-   * @throws IllegalStateException if the replica lacks the keys that the configuration lists
+   * @throws ReplacedKeysException if the replica lacks the keys that the configuration lists
    */
   synchronized void applyConfiguration(Configuration configuration) {
     if (isClosed || configuration.number() <= configurationNumber) {
@@ -74,7 +75,8 @@ final class ReplicaEndpoints implements AutoCloseable {
     if (configuration.isRemoved(config.member())) {
       LOGGER.log(
           Level.WARNING,
-          "member %d has been removed, and its replica can be stopped".formatted(config.member()));
+          "member %d has been removed, but its replica must run until a quorum has the boundary"
+              .formatted(config.member()));
       return;
     }
     try {
@@ -85,7 +87,7 @@ final class ReplicaEndpoints implements AutoCloseable {
         clientListener.close();
         clientListener = listenerFactory.createListener(clientAddress, next);
       }
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IOException e) {
       throw new IllegalStateException(
           "cannot adopt the keys of configuration "
               + configuration.number()

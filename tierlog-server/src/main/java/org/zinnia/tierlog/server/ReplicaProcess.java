@@ -10,7 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.server.config.ReplacedKeysException;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.monitoring.MonitoringServer;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 import org.zinnia.tierlog.server.runtime.Logging;
@@ -23,6 +25,9 @@ public final class ReplicaProcess {
   private static final int EXIT_STOPPED = 0;
   private static final int EXIT_FAILED = 1;
   private static final int EXIT_INVALID_INPUT = 2;
+
+  /** The caller is to run the {@link StagedBuild}. */
+  public static final int EXIT_UPGRADED = 3;
 
   /** A disk that is damaged more often than this is failing, and needs an operator. */
   private static final int MAX_REPAIRS = 16;
@@ -54,6 +59,9 @@ public final class ReplicaProcess {
       throws InterruptedException {
     // Leak detection records a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    if (new StagedBuild(config).isActivated()) {
+      return EXIT_UPGRADED;
+    }
     Logging.startServerLog(config.logFormat(), config.member());
     int exitCode = new ReplicaProcess(config, hooks, onStarted).runWithRepairs();
     // After SIGTERM the shutdown hook writes the last line.
@@ -68,6 +76,10 @@ public final class ReplicaProcess {
       try {
         return runServer();
       } catch (RuntimeException e) {
+        if (e.getCause() instanceof ReplacedKeysException cause) {
+          logger.log(Level.ERROR, "stopping: " + cause.getMessage());
+          return EXIT_INVALID_INPUT;
+        }
         if (!isDamage(e) || repairCount == MAX_REPAIRS) {
           logger.log(Level.ERROR, "stopping: " + e.getMessage(), e);
           return EXIT_FAILED;
@@ -101,7 +113,12 @@ public final class ReplicaProcess {
       setMonitoredReplica(server);
       onStarted.accept(server);
       server.awaitTermination();
-      return EXIT_STOPPED;
+      if (!server.isUpgradeDue()) {
+        return EXIT_STOPPED;
+      }
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      activateStagedBuild(server);
+      return EXIT_UPGRADED;
     } catch (RuntimeException e) {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
       if (isDamage(e)) {
@@ -122,6 +139,24 @@ public final class ReplicaProcess {
   private static boolean isDamage(RuntimeException failure) {
     return failure instanceof DamagedStoreException
         || failure.getCause() instanceof DamagedStoreException;
+  }
+
+  private void activateStagedBuild(ReplicaServer server) {
+    server.close();
+    if (monitoring != null) {
+      monitoring.close();
+    }
+    StagedBuild build = new StagedBuild(config);
+    try {
+      build.recordActivation();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    new LogEvent(
+            "upgrade",
+            "switching to " + build.getLauncher(),
+            Map.of("protocol_version", StagedBuild.PROTOCOL_VERSION))
+        .log(logger);
   }
 
   private void stopServer(ReplicaServer server) {

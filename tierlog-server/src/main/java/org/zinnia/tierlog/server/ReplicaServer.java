@@ -15,6 +15,7 @@ import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.sync.SyncOptions;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -30,6 +31,7 @@ import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
+import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import org.zinnia.tierlog.server.runtime.EventLoops;
@@ -63,6 +65,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private final ReplicaWorkers workers;
   private final @Nullable Archiver archiver;
   private final Transport transport;
+  private volatile boolean isUpgradeDue;
 
   /**
    * Opens the store and starts to listen. The replica then recovers by itself; see {@link
@@ -157,7 +160,13 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       epochs.addListener(_ -> Thread.startVirtualThread(update));
       // The protocol thread may have committed a record meanwhile.
       update.run();
-      addResource(new EpochDiscovery(epochs, protocol, transport, lifecycle));
+      EpochDiscovery discovery = new EpochDiscovery(epochs, self);
+      addResource(
+          new BackgroundTask(
+              "epoch discovery", lifecycle, () -> discovery.watchProgress(protocol)));
+      UpgradeWatch upgrade = new UpgradeWatch(new StagedBuild(config), epochs, protocol);
+      addResource(
+          new BackgroundTask("the upgrade watch", lifecycle, () -> stopForUpgrade(upgrade)));
     } catch (IOException | RuntimeException | Error e) {
       close();
       throw e;
@@ -210,7 +219,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   }
 
   /**
-   * Returns once {@link #close} has been called.
+   * Returns once {@link #close} has been called, or {@link #isUpgradeDue}.
    *
    * @throws ReplicaFailureException as soon as the replica has failed
    */
@@ -229,6 +238,17 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         LOGGER.log(Level.WARNING, "shutdown continues after an error: " + e);
       }
     }
+  }
+
+  /** Returns whether the replica has stopped because its {@link StagedBuild} must take over. */
+  public boolean isUpgradeDue() {
+    return isUpgradeDue;
+  }
+
+  private void stopForUpgrade(UpgradeWatch upgrade) throws InterruptedException {
+    upgrade.waitUntilSwitchIsDue();
+    isUpgradeDue = true;
+    lifecycle.stop();
   }
 
   ReplicaHandle getHandle() {
@@ -252,7 +272,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     BoundaryFetcher.fetchUntil(
         epochs,
         known -> known.isRemoved(config.member()) || keyring.findCredentials(known).isPresent());
-    return keyring.loadCredentials(epochs.getLatestEpoch().getConfiguration()).tls();
+    Checks.checkArgument(
+        !new EpochDiscovery(epochs, config.member()).isRemovalComplete(),
+        "member %d has been removed",
+        config.member());
+    return keyring.loadLatestCredentials(epochs).tls();
   }
 
   private SegmentStore openStore(Disk disk, ReplicaConfig config, Hash clusterId)

@@ -330,6 +330,16 @@ public sealed interface PeerMessage extends Encodable {
   /** The signature of the sender's {@link Reply} for the checkpoint at {@code height}. */
   record ReplyDelivery(long height, Bytes signature) implements PeerMessage {}
 
+  /** Asks a replica to confirm that it votes in {@code epoch}. One that does not stays silent. */
+  record ReadinessQuery(long epoch) implements PeerMessage {}
+
+  /**
+   * Answers a {@link ReadinessQuery}. Nothing proves it.
+   *
+   * @param maxProtocolVersion the highest version of the sender's running and staged builds
+   */
+  record ReadinessReply(long epoch, int maxProtocolVersion) implements PeerMessage {}
+
   /** A message of snapshot transfer or of backfill. */
   record Sync(SyncMessage message) implements PeerMessage {
     @Override

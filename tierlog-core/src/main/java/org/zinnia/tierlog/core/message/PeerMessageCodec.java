@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -34,7 +35,7 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 /** Encodes a message as a type byte and then its fields in declaration order. */
 public final class PeerMessageCodec {
   /** The version of this encoding. Peers compare it when they connect. */
-  public static final int WIRE_VERSION = 1;
+  public static final int WIRE_VERSION = ProtocolVersion.LATEST;
 
   private static final int AGREEMENT = 1;
   private static final int BATCH_DELIVERY = 2;
@@ -60,6 +61,8 @@ public final class PeerMessageCodec {
   private static final int PAUSE_REQUEST = 22;
   private static final int EXEMPTION_REQUEST = 23;
   private static final int LOAD_REPORT = 24;
+  private static final int READINESS_QUERY = 40;
+  private static final int READINESS_REPLY = 41;
 
   private PeerMessageCodec() {}
 
@@ -82,6 +85,9 @@ public final class PeerMessageCodec {
       case PeerMessage.EvidenceReport m -> out.writeByte(EVIDENCE_REPORT).write(m.evidence());
       case PeerMessage.GovernanceReport m ->
           out.writeByte(GOVERNANCE_REPORT).write(m.engine()).write(m.record());
+      case PeerMessage.ReadinessQuery m -> out.writeByte(READINESS_QUERY).writeLong(m.epoch());
+      case PeerMessage.ReadinessReply m ->
+          out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
       case PeerMessage.Sync m -> out.writeByte(SYNC).write(m.message());
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case Subscription m -> out.writeByte(SUBSCRIPTION).write(m.engine()).writeBoolean(m.active());
@@ -147,6 +153,8 @@ public final class PeerMessageCodec {
       case EVIDENCE_REPORT -> new PeerMessage.EvidenceReport(LaneEvidence.decode(in));
       case GOVERNANCE_REPORT ->
           new PeerMessage.GovernanceReport(EngineId.decode(in), GovernanceRecord.decode(in));
+      case READINESS_QUERY -> new PeerMessage.ReadinessQuery(in.readLong());
+      case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case SUBSCRIPTION -> new Subscription(EngineId.decode(in), in.readBoolean());

@@ -17,9 +17,11 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -35,6 +37,8 @@ public final class BoundaryFetcher {
 
   /** How many members one call asks in turn, or at once, at most. */
   private static final int MAX_SOURCES = 16;
+
+  private static final int MAX_CONCURRENT_CALLS = 128;
 
   private BoundaryFetcher() {}
 
@@ -89,6 +93,32 @@ public final class BoundaryFetcher {
     askMembers(epochs, 1, () -> false);
   }
 
+  /**
+   * Returns how many current members report that they have committed the latest boundary of {@code
+   * epochs}.
+   */
+  public static long countBoundaryHolders(EpochChain epochs) {
+    Epoch latest = epochs.getLatestEpoch();
+    Epoch ended = epochs.getEpoch(latest.getNumber() - 1);
+    return latest.getConfiguration().listActiveMembers().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_CALLS, id -> hasBoundary(latest.getMember(id), ended)))
+        .filter(Boolean::booleanValue)
+        .count();
+  }
+
+  private static boolean hasBoundary(Member member, Epoch ended) {
+    ManagedChannel channel = openChannel(member.clientAddress(), member.tlsCertificate()::equals);
+    try {
+      return requestBoundaries(channel, ended).getOrderCertificatesCount() > 0;
+    } catch (StatusRuntimeException _) {
+      return false;
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
   private static void askMembers(EpochChain epochs, int maxSourceCount, BooleanSupplier isDone) {
     Set<Address> asked = new HashSet<>();
     while (asked.size() < maxSourceCount && !isDone.getAsBoolean()) {
@@ -118,23 +148,12 @@ public final class BoundaryFetcher {
    * fails or lies.
    */
   public static boolean fetchBoundaries(EpochChain epochs, Address clientAddress) {
-    ChannelCredentials credentials =
-        TlsChannelCredentials.newBuilder().trustManager(new PinnedTrustManager(_ -> true)).build();
-    ManagedChannel channel =
-        Grpc.newChannelBuilderForAddress(clientAddress.host(), clientAddress.port(), credentials)
-            .maxInboundMessageSize(WireBytes.MAX_MESSAGE_BYTES)
-            .disableServiceConfigLookUp()
-            .build();
+    ManagedChannel channel = openChannel(clientAddress, _ -> true);
     try {
       Epoch known;
       do {
         known = epochs.getLatestEpoch();
-        GetBoundariesResponse response =
-            LogGrpc.newBlockingStub(channel)
-                .withDeadlineAfter(Duration.ofMillis(4L * known.getParameters().blockTimeoutMs()))
-                .getBoundaries(
-                    GetBoundariesRequest.newBuilder().setFirstEpoch(known.getNumber()).build());
-        epochs.addBoundaries(response);
+        epochs.addBoundaries(requestBoundaries(channel, known));
       } while (epochs.getLatestEpoch().getNumber() > known.getNumber());
       return true;
     } catch (StatusRuntimeException | DecodeException | InvalidProofException e) {
@@ -143,5 +162,20 @@ public final class BoundaryFetcher {
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  private static ManagedChannel openChannel(Address address, Predicate<Bytes> isTrusted) {
+    ChannelCredentials credentials =
+        TlsChannelCredentials.newBuilder().trustManager(new PinnedTrustManager(isTrusted)).build();
+    return Grpc.newChannelBuilderForAddress(address.host(), address.port(), credentials)
+        .maxInboundMessageSize(WireBytes.MAX_MESSAGE_BYTES)
+        .disableServiceConfigLookUp()
+        .build();
+  }
+
+  private static GetBoundariesResponse requestBoundaries(ManagedChannel channel, Epoch first) {
+    return LogGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(Duration.ofMillis(4L * first.getParameters().blockTimeoutMs()))
+        .getBoundaries(GetBoundariesRequest.newBuilder().setFirstEpoch(first.getNumber()).build());
   }
 }

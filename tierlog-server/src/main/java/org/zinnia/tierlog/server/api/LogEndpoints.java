@@ -5,6 +5,7 @@ import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -157,10 +158,17 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             () ->
                 Optional.ofNullable(
                     record.findFault(epochs.getLatestEpoch(), System.currentTimeMillis())));
+    if (fault.isEmpty()) {
+      try {
+        fault = replica.submitGovernance(record).get();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException(e);
+      }
+    }
     if (fault.isPresent()) {
       throw Status.FAILED_PRECONDITION.withDescription(fault.get()).asException();
     }
-    replica.submitGovernance(record);
+
     return SubmitGovernanceResponse.getDefaultInstance();
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.api;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
@@ -15,8 +16,11 @@ public interface ReplicaHandle {
    */
   CompletableFuture<Admission> submit(VerifiedBundle bundle);
 
-  /** Queues a call of the replica's {@code submitGovernance}. */
-  void submitGovernance(GovernanceRecord record);
+  /**
+   * Queues a call of the replica's {@code submitGovernance}. The result is the cause of a refusal,
+   * if there is one.
+   */
+  CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record);
 
   /** Queues a call of the replica's {@code requestReplies}. */
   void requestReplies();

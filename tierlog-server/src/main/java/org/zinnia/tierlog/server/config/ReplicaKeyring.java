@@ -13,6 +13,8 @@ import org.zinnia.tierlog.core.Keyring;
 import org.zinnia.tierlog.core.ReplicaKeys;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -81,14 +83,35 @@ public final class ReplicaKeyring implements Keyring {
         "configuration %d has no member %d; a new member starts once the record that adds it is in effect",
         configuration.number(),
         member);
-    configuration.checkActive(member);
+
     Member description = configuration.getMember(member);
     ReplicaCredentials credentials = loaded.get(description.listReplicaKeys());
     if (credentials == null) {
-      credentials = readCredentials(description);
+      try {
+        credentials = readCredentials(description);
+      } catch (IllegalArgumentException e) {
+        throw loaded.isEmpty()
+            ? e
+            : new ReplacedKeysException(member, configuration.number(), keyDirectory, e);
+      }
       loaded.put(description.listReplicaKeys(), credentials);
     }
     return credentials;
+  }
+
+  /**
+   * Returns the credentials of the latest configuration of {@code epochs}.
+   *
+   * @throws ReplacedKeysException if the key directory holds those of an earlier one
+   */
+  public ReplicaCredentials loadLatestCredentials(EpochChain epochs) throws IOException {
+    Epoch latest = epochs.getLatestEpoch();
+    for (long number = latest.getNumber(); number >= 0; number--) {
+      if (findCredentials(epochs.getEpoch(number).getConfiguration()).isPresent()) {
+        break;
+      }
+    }
+    return loadCredentials(latest.getConfiguration());
   }
 
   private ReplicaCredentials readCredentials(Member description) throws IOException {

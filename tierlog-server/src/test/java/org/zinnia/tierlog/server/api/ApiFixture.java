@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -202,7 +203,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   }
 
   @Override
-  public void submitGovernance(GovernanceRecord record) {
+  public CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record) {
     throw new AssertionError("the API has admitted " + record);
   }
 

@@ -76,7 +76,7 @@ public final class Machine {
   /** Passes a record to the replica if it runs, as its client API would. */
   public void submitGovernance(GovernanceRecord record) {
     if (process != null) {
-      process.callReplica(replica -> replica.submitGovernance(record));
+      process.callReplica(replica -> replica.submitGovernance(record, _ -> {}));
     }
   }
 

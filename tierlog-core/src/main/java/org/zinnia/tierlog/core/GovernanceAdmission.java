@@ -1,0 +1,107 @@
+package org.zinnia.tierlog.core;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+
+/**
+ * Passes a client's governance record to tier 2 only if the replicas that are up can carry the log
+ * through the change. Members sign days ahead, so their signatures do not show that.
+ */
+final class GovernanceAdmission {
+  /** {@code unreadyMembers} are the continuing members that have not confirmed yet. */
+  private record Check(
+      PeerMessage.GovernanceReport report,
+      int protocolVersion,
+      Set<Integer> unreadyMembers,
+      int maxUnreadyCount,
+      Consumer<Optional<String>> resultListener) {}
+
+  private final ReplicaContext context;
+  private final Deadline deadline;
+  private int maxProtocolVersion = ProtocolVersion.LATEST;
+  private @Nullable Check check;
+
+  GovernanceAdmission(ReplicaContext context) {
+    this.context = context;
+    this.deadline = context.createDeadline();
+  }
+
+  void setMaxProtocolVersion(int version) {
+    maxProtocolVersion = version;
+  }
+
+  void startCheck(Epoch epoch, GovernanceRecord record, Consumer<Optional<String>> resultListener) {
+    String fault =
+        check == null
+            ? record.findFault(epoch, context.clock().getWallClockMs())
+            : "another submission is in progress";
+    if (fault != null) {
+      resultListener.accept(Optional.of(fault));
+      return;
+    }
+    Configuration current = epoch.getConfiguration();
+    Configuration next = current.applyProposal(record.proposal());
+    List<Integer> continuingMembers = current.listContinuingMembers(next);
+    check =
+        new Check(
+            new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), record),
+            next.version(),
+            new TreeSet<>(continuingMembers),
+            continuingMembers.size() - current.getTransitionQuorum(next),
+            resultListener);
+    deadline.restart(epoch.getParameters().blockTimeoutMs());
+    context
+        .outbox()
+        .multicast(continuingMembers, new PeerMessage.ReadinessQuery(epoch.getNumber()));
+  }
+
+  /** The caller has checked that this replica votes in the query's epoch. */
+  void answerQuery(int sender, PeerMessage.ReadinessQuery query) {
+    context
+        .outbox()
+        .send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
+  }
+
+  void onReply(int sender, PeerMessage.ReadinessReply reply) {
+    if (check != null
+        && reply.epoch() == check.report().engine().epoch()
+        && reply.maxProtocolVersion() >= check.protocolVersion()) {
+      check.unreadyMembers().remove(sender);
+    }
+  }
+
+  void poll() {
+    Check current = check;
+    if (current == null) {
+      return;
+    }
+    if (current.unreadyMembers().size() <= current.maxUnreadyCount()) {
+      check = null;
+      context.outbox().send(context.getSelf(), current.report());
+      current.resultListener().accept(Optional.empty());
+    } else if (deadline.hasExpired()) {
+      check = null;
+      current.resultListener().accept(Optional.of(describeRefusal(current)));
+    }
+  }
+
+  private static String describeRefusal(Check failed) {
+    String versionCause =
+        failed.protocolVersion() > ProtocolVersion.LATEST
+            ? " or have staged no build for protocol version " + failed.protocolVersion()
+            : "";
+    return "the change could leave the log without a quorum: members %s are not active%s, expected at most %d such members"
+        .formatted(failed.unreadyMembers(), versionCause, failed.maxUnreadyCount());
+  }
+}
