@@ -73,6 +73,8 @@ final class LoadReport {
             "blocks",
             "messages",
             "handshakes",
+            "moves",
+            "entry",
             "CPU %");
     for (LoadResult.Second second : result.seconds()) {
       LoadResult.Latencies latencies = second.latencies();
@@ -93,6 +95,9 @@ final class LoadReport {
           second.traffic().blockCount(),
           mean.getCount(Usage.Counter.SENT_MESSAGES),
           total.getCount(Usage.Counter.HANDSHAKES) / 2,
+          total.getCount(Usage.Counter.SUBMIT_CALLS),
+          second.busiestEntryReplica()
+              + (result.faultyMembers().contains(second.busiestEntryReplica()) ? "*" : ""),
           mean.getCount(Usage.Counter.BUSY_US) / 10_000 + "/" + second.traffic().maxBusyMs() / 10);
     }
     return table.formatText();

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
@@ -124,7 +125,11 @@ final class ClusterAccess {
 
   void recordFailure(int replica, ReplicaFailure failure) {
     lastFailure = "replica " + replica + ": " + failure.cause();
-    ranking.recordFailure(replica, failure.kind(), getNowMs());
+    switch (failure.kind()) {
+      case UNAVAILABLE -> ranking.avoidUnavailable(replica, getNowMs());
+      case STALLED -> ranking.avoidStalled(replica, getNowMs());
+      case INVALID -> ranking.avoidInvalid(replica, getNowMs());
+    }
     connections.onFailure(replica, failure);
   }
 

@@ -10,7 +10,7 @@ final class Draft {
   /**
    * A busy member's bundles end here, so that even one linger period spreads over several lanes.
    */
-  static final int TARGET_BUNDLE_BYTES = 256 << 10;
+  static final int TARGET_BUNDLE_BYTES = 64 << 10;
 
   /**
    * Charged for each instruction besides its bytes: about the size of its future and its

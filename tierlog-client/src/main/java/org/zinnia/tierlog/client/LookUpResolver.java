@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
@@ -24,7 +25,7 @@ final class LookUpResolver {
 
   private final ClusterAccess cluster;
   private final ReplicaQueries queries;
-  private final SendQueue queue;
+  private final SubmitFailover<PendingBundle> failover;
   private final ReplicaQueries.Attempt attempt;
   private final LongConsumer onResolved;
   private final Consumer<Throwable> onFailure;
@@ -39,13 +40,13 @@ final class LookUpResolver {
   /** {@code onResolved} gets the request id of each bundle whose instructions all have a result. */
   LookUpResolver(
       ClusterAccess cluster,
-      SendQueue queue,
+      SubmitFailover<PendingBundle> failover,
       int replica,
       LongConsumer onResolved,
       Consumer<Throwable> onFailure) {
     this.cluster = cluster;
     this.queries = new ReplicaQueries(cluster);
-    this.queue = queue;
+    this.failover = failover;
     this.attempt = new ReplicaQueries.Attempt(replica, 0, cluster.getStallTimeoutMs());
     this.onResolved = onResolved;
     this.onFailure = onFailure;
@@ -67,7 +68,7 @@ final class LookUpResolver {
         && lookUpCount < MAX_LOOK_UPS_IN_PROGRESS
         && !stridesByRequestId.isEmpty()) {
       Map.Entry<Long, Integer> next = stridesByRequestId.pollFirstEntry();
-      PendingBundle bundle = queue.findBundle(next.getKey());
+      PendingBundle bundle = failover.findBundle(next.getKey());
       if (bundle == null || bundle.isResolved()) {
         requestIds.remove(next.getKey());
       } else {

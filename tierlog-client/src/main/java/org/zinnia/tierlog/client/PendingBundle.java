@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -14,9 +15,7 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 
 /** A signed bundle, and the receipts that its instructions wait for. */
-final class PendingBundle {
-  /** Stands for the work that a bundle causes on every replica, whatever its size. */
-  private static final long SIGNATURE_COST = 8 << 10;
+final class PendingBundle implements SubmitFailover.QueuedBundle {
 
   private final BundleHeader header;
   private final Bundle bundle;
@@ -52,12 +51,13 @@ final class PendingBundle {
     return bundle;
   }
 
-  /** Returns the bundle's weight in a send window. */
-  long getCost() {
-    return bundle.toBytes().getLength() + SIGNATURE_COST;
+  @Override
+  public int getByteCount() {
+    return bundle.toBytes().getLength();
   }
 
-  int getStream() {
+  @Override
+  public int getStream() {
     return header.stream().stream();
   }
 

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replica that one kind of traffic goes to. It is the preferred replica until that fails, and
- * then the result of a search. The route returns to the preferred replica once that passes a probe.
+ * The replica that reads go to. It is the preferred replica until that fails, and then the result
+ * of a search. The route returns to the preferred replica once that passes a probe.
  */
 final class ReplicaRoute {
   private static final int NONE = -1;
@@ -43,7 +43,7 @@ final class ReplicaRoute {
     }
     if (search == null) {
       selection = new CompletableFuture<>();
-      search = new ReplicaSearch(cluster, _ -> false, _ -> true);
+      search = new ReplicaSearch(cluster);
       cluster.handleResult(search.start(), this::useReplica, selection::completeExceptionally);
     }
     return selection;

@@ -8,9 +8,8 @@ import io.grpc.Status;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.zinnia.tierlog.client.failover.SubmitFailover;
+import org.zinnia.tierlog.client.failover.SubmitTransport;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
@@ -19,92 +18,47 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
-/**
- * One Submit call to one replica: it sends from a queue, and verifies the results into that queue.
- */
-final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
-  /** Keeps a replica that refuses with no delay from causing a busy loop. */
-  private static final int MIN_RETRY_DELAY_MS = 5;
-
+/** One Submit call to one replica. It verifies the results, and reports them to the failover. */
+final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements SubmitTransport.Call {
   private final ClusterAccess cluster;
+  private final SubmitFailover<PendingBundle> failover;
   private final LookUpResolver resolver;
-  private final SendQueue queue;
-  private final SendCursor cursor;
   private final int replica;
-  private final Predicate<SubmitCall> isHedge;
-  private final BiConsumer<SubmitCall, ReplicaFailure> onFailure;
-  private final Consumer<SubmitCall> onProgress;
   private final ClientCall<SubmitRequest, SubmitResponse> grpcCall;
-
-  private long lastResultMs = Long.MIN_VALUE;
   private boolean isSending = true;
-  private boolean isPacingTimerSet;
 
-  SubmitCall(
-      ClusterAccess cluster,
-      SendQueue queue,
-      int replica,
-      Predicate<SubmitCall> isHedge,
-      BiConsumer<SubmitCall, ReplicaFailure> onFailure,
-      Consumer<SubmitCall> onProgress) {
-    this.onProgress = onProgress;
+  SubmitCall(ClusterAccess cluster, SubmitFailover<PendingBundle> failover, int replica) {
     this.cluster = cluster;
-    this.resolver = new LookUpResolver(cluster, queue, replica, this::removeBundle, this::fail);
-    this.queue = queue;
-    this.cursor =
-        new SendCursor(
-            queue,
-            ClusterAccess.getNowMs(),
-            cluster.getConfiguration().parameters().blockIntervalMs());
+    this.failover = failover;
+    this.resolver =
+        new LookUpResolver(cluster, failover, replica, failover::onResolved, this::fail);
     this.replica = replica;
-    this.isHedge = isHedge;
-    this.onFailure = onFailure;
     this.grpcCall =
         cluster
             .getConnections()
             .startCall(replica, LogGrpc.getSubmitMethod(), CallOptions.DEFAULT, this);
   }
 
-  int getReplica() {
+  @Override
+  public int getReplica() {
     return replica;
   }
 
-  /** Returns whether the replica has sent a verified checkpoint within the stall timeout. */
-  boolean hasRecentResult(long nowMs) {
-    return lastResultMs > nowMs - cluster.getStallTimeoutMs();
+  @Override
+  public boolean isReady() {
+    return isSending && grpcCall.isReady();
   }
 
-  /** Sends as much as flow control allows, so that unsent bundles are held only by the queue. */
-  void sendBundles() {
-    long lastRequestId = isHedge.test(this) ? queue.findLastHedgedRequestId() : Long.MAX_VALUE;
-    while (isSending && grpcCall.isReady()) {
-      long nowMs = ClusterAccess.getNowMs();
-      Long requestId = cursor.pollUnsent(lastRequestId, nowMs);
-      if (requestId == null) {
-        setPacingTimer(nowMs);
-        return;
-      }
-      ByteString bundle =
-          WireBytes.encodeField(Objects.requireNonNull(queue.findBundle(requestId)).getBundle());
-      grpcCall.sendMessage(
-          SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build());
-    }
+  @Override
+  public void sendBundle(long requestId) {
+    ByteString bundle =
+        WireBytes.encodeField(Objects.requireNonNull(failover.findBundle(requestId)).getBundle());
+    grpcCall.sendMessage(
+        SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build());
   }
 
-  private void setPacingTimer(long nowMs) {
-    if (!isPacingTimerSet && cursor.isPaced(nowMs)) {
-      isPacingTimerSet = true;
-      cluster.scheduleTask(
-          cursor.getNextDoublingDelayMs(nowMs),
-          () -> {
-            isPacingTimerSet = false;
-            sendBundles();
-          });
-    }
-  }
-
-  /** Sends nothing more, but accepts results for one more stall timeout. */
-  void stopSending() {
+  @Override
+  public void stopSending() {
     isSending = false;
     grpcCall.halfClose();
     cluster.scheduleTask(cluster.getStallTimeoutMs(), this::cancel);
@@ -118,7 +72,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
 
   @Override
   public void onReady() {
-    sendBundles();
+    failover.sendBundles();
   }
 
   @Override
@@ -132,9 +86,6 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     cluster.handleResult(
         evidence,
         verified -> {
-          if (verified.isPresent()) {
-            lastResultMs = ClusterAccess.getNowMs();
-          }
           response.getResultsList().forEach(result -> applyResult(result, verified));
           grpcCall.request(1);
         },
@@ -144,13 +95,13 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
   @Override
   public void onClose(Status status, Metadata trailers) {
     if (isSending) {
-      onFailure.accept(this, ReplicaFailure.fromStatus(status));
+      reportFailure(ReplicaFailure.fromStatus(status));
     }
   }
 
   private void applyResult(SubmitResult result, Optional<Receipt.Evidence> evidence) {
     long requestId = result.getRequestId();
-    PendingBundle bundle = queue.findBundle(requestId);
+    PendingBundle bundle = failover.findBundle(requestId);
     if (bundle == null) {
       // Another replica has answered first.
       return;
@@ -162,23 +113,13 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
             evidence.orElseThrow(
                 () -> new InvalidProofException("an ordered result has no saved checkpoint")));
         if (bundle.isResolved()) {
-          removeBundle(requestId);
+          failover.onResolved(requestId);
         } else {
           resolver.addBundle(requestId);
         }
       }
       case SUPERSEDED -> resolver.addBundle(requestId);
-      case REFUSED -> {
-        if (isSending) {
-          long delayMs =
-              Math.clamp(
-                  result.getRefused().getRetryAfterMs(),
-                  MIN_RETRY_DELAY_MS,
-                  Math.max(MIN_RETRY_DELAY_MS, cluster.getStallTimeoutMs()));
-          cursor.recordRefusal(requestId, ClusterAccess.getNowMs() + delayMs);
-          cluster.scheduleTask(delayMs, this::sendBundles);
-        }
-      }
+      case REFUSED -> failover.onRefused(this, requestId, result.getRefused().getRetryAfterMs());
       // The client has checked its key against the genesis and has encoded the bundle itself.
       case INVALID, RESULT_NOT_SET ->
           throw new InvalidProofException(
@@ -186,12 +127,15 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> {
     }
   }
 
-  private void removeBundle(long requestId) {
-    queue.removeBundle(requestId, ClusterAccess.getNowMs());
-    onProgress.accept(this);
+  private void fail(Throwable error) {
+    reportFailure(ReplicaFailure.fromError(error));
   }
 
-  private void fail(Throwable error) {
-    onFailure.accept(this, ReplicaFailure.fromError(error));
+  private void reportFailure(ReplicaFailure failure) {
+    if (isSending || failure.kind() == ReplicaFailure.Kind.INVALID) {
+      cluster.recordFailure(replica, failure);
+    }
+    cancel();
+    failover.onCallFailed(this);
   }
 }

@@ -21,22 +21,22 @@ final class Submitters {
 
   void sendBundle(PendingBundle bundle) {
     if (submitter == null) {
-      submitter =
-          new Submitter(cluster, new ReplicaRoute(cluster, cluster.getCredentials().member()));
+      submitter = new Submitter(cluster, cluster.getCredentials().member());
     }
-    submitter.submitBundle(bundle);
+    submitter.getFailover().submitBundle(bundle);
   }
 
   void sendRetry(PendingBundle bundle) {
     int excluded =
-        submitter == null ? cluster.getCredentials().member() : submitter.getRoute().getReplica();
+        submitter == null
+            ? cluster.getCredentials().member()
+            : submitter.getFailover().getReplica();
     if (retrySubmitter == null) {
-      retrySubmitter =
-          new Submitter(cluster, new ReplicaRoute(cluster, selectOtherReplica(excluded)));
-    } else if (retrySubmitter.getRoute().getReplica() == excluded) {
-      retrySubmitter.getRoute().setPreferred(selectOtherReplica(excluded));
+      retrySubmitter = new Submitter(cluster, selectOtherReplica(excluded));
+    } else if (retrySubmitter.getFailover().getReplica() == excluded) {
+      retrySubmitter.getFailover().setPreferredReplica(selectOtherReplica(excluded));
     }
-    retrySubmitter.submitBundle(bundle);
+    retrySubmitter.getFailover().submitBundle(bundle);
   }
 
   void close() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.client.FakeReplica.Behavior;
+import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
@@ -61,21 +62,6 @@ class FailoverTest extends ClientTestBase {
   }
 
   @Test
-  void longStallKeepsTheCallToTheOwnReplica() throws Exception {
-    restartWithShortTimeouts();
-    TierlogClient client = connectFifoClient();
-    cluster.setBehaviorOfAll(Behavior.CENSORING);
-    client.submit(Bytes.EMPTY);
-
-    // By then every replica has had a call, and a replaced one would have been opened again.
-    while (cluster.countArrivals() < 3 * FakeCluster.MEMBER_COUNT / 2) {
-      Thread.sleep(10);
-    }
-
-    assertThat(getOwnReplica().arrivals).as("one for each call").hasSize(1);
-  }
-
-  @Test
   void replicaThatTricklesResultsIsBypassed() throws Exception {
     restartWithShortTimeouts();
     TierlogClient client = connectFifoClient();
@@ -89,7 +75,7 @@ class FailoverTest extends ClientTestBase {
   }
 
   @Test
-  void noHedgeIsOpenedUntilAStalledLogHasResumed() throws Exception {
+  void clientStaysUntilAStalledLogHasResumed() throws Exception {
     restartWithShortTimeouts();
     TierlogClient client = connectFifoClient();
     getOwnReplica().behavior = Behavior.CENSORING;
@@ -146,17 +132,6 @@ class FailoverTest extends ClientTestBase {
                 .map(FakeReplica.Arrival::header)
                 .distinct())
         .hasSizeLessThan(50);
-  }
-
-  @Test
-  void replicaThatEndsItsOwnStallIsForgivenTwice() {
-    ReplicaRanking ranking = new ReplicaRanking(0, context.getVerifier().getEpochs());
-    List<Boolean> verdicts = new ArrayList<>();
-    for (long nowMs : List.of(0L, 10_000L, 20_000L)) {
-      ranking.recordFailure(0, ReplicaFailure.Kind.STALLED, nowMs);
-      verdicts.add(ranking.forgiveStall(0, nowMs));
-    }
-    assertThat(verdicts).containsExactly(true, true, false);
   }
 
   @Test
@@ -291,12 +266,12 @@ class FailoverTest extends ClientTestBase {
   void repeatedStallsDoubleTheAvoidanceAndConcurrentReportsDoNot() {
     ReplicaRanking ranking = new ReplicaRanking(0, context.getVerifier().getEpochs());
 
-    ranking.recordFailure(0, ReplicaFailure.Kind.STALLED, 0);
-    ranking.recordFailure(0, ReplicaFailure.Kind.STALLED, 1);
+    ranking.avoidStalled(0, 0);
+    ranking.avoidStalled(0, 1);
     assertThat(ranking.rankReplicas(3999).getLast()).isZero();
     assertThat(ranking.rankReplicas(4000).getFirst()).isZero();
 
-    ranking.recordFailure(0, ReplicaFailure.Kind.STALLED, 5000);
+    ranking.avoidStalled(0, 5000);
     assertThat(ranking.isAvoided(0, 12_999)).isTrue();
     assertThat(ranking.isAvoided(0, 13_000)).isFalse();
   }

@@ -40,8 +40,12 @@ public record LoadResult(
     List<LeaderChange> leaderChanges,
     Map<StageTimer.Stage, StageTimer.Latency> stages) {
 
-  /** One second, numbered from the start of the fault. */
-  public record Second(int number, Latencies latencies, Traffic traffic) {}
+  /**
+   * One second, numbered from the start of the fault.
+   *
+   * @param busiestEntryReplica what the busiest member sends through at its end
+   */
+  public record Second(int number, Latencies latencies, Traffic traffic, int busiestEntryReplica) {}
 
   /**
    * Of the instructions that were created in one second.

@@ -60,6 +60,7 @@ public final class LoadSimulation {
 
   private final ZipfDistribution memberRanks;
   private final List<LoadClient> clients = new ArrayList<>();
+  private final List<Integer> busiestEntryReplicas = new ArrayList<>();
   private double instructionCredit;
 
   public LoadSimulation(LoadScenario scenario, long seed) {
@@ -122,6 +123,7 @@ public final class LoadSimulation {
     for (int second = -LEAD_S; second < scenario.faultS() + scenario.recoveryS(); second++) {
       scheduler.runFor(1000);
       traffic.add(trafficMeter.takeSample());
+      busiestEntryReplicas.add(clients.getFirst().getEntryReplica());
     }
     // The backlog of an overload takes many times its duration to drain.
     boolean isOverloaded = scenario.getFaultLoadMegabytesPerS() > scenario.loadMegabytesPerS();
@@ -210,7 +212,10 @@ public final class LoadSimulation {
             .mapToObj(
                 index ->
                     new LoadResult.Second(
-                        index - LEAD_S, latencies.summarizeSecond(index), traffic.get(index)))
+                        index - LEAD_S,
+                        latencies.summarizeSecond(index),
+                        traffic.get(index),
+                        busiestEntryReplicas.get(index)))
             .toList();
     List<LoadResult.LeaderChange> changes = leaderChanges.listChanges(faultStartMs);
     Usage usage =

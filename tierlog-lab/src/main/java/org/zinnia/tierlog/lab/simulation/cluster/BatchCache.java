@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -25,6 +26,8 @@ final class BatchCache {
 
   private final Map<ProposalRef, Bytes> bodies = new HashMap<>();
   private final SequencedMap<FrameKey, Frame> frames = new LinkedHashMap<>();
+
+  private final Map<ProposalRef, Frame> orderedFrames = new HashMap<>();
 
   private record FrameKey(ProposalRef batch, boolean isPulled) {}
 
@@ -54,6 +57,11 @@ final class BatchCache {
 
   /** Encodes and reads a batch only once, however many replicas forward it. */
   Frame createFrame(PeerMessage message, MessageReader reader) {
+    if (message instanceof PeerMessage.Sync(SyncMessage.OrderedBatch ordered)
+        && ordered.body().equals(bodies.get(ordered.proposal().getRef()))) {
+      return orderedFrames.computeIfAbsent(
+          ordered.proposal().getRef(), _ -> createOrderedFrame(message, reader));
+    }
     if (!(message instanceof PeerMessage.BatchDelivery batch)) {
       return Frame.create(message, reader);
     }
@@ -65,6 +73,15 @@ final class BatchCache {
     frames.putLast(key, frame);
     if (frames.size() > MAX_FRAME_COUNT) {
       frames.pollFirstEntry();
+    }
+    return frame;
+  }
+
+  /** The stored body becomes a slice of the frame, so that only one copy stays. */
+  private Frame createOrderedFrame(PeerMessage message, MessageReader reader) {
+    Frame frame = Frame.create(message, reader);
+    if (frame.message().getMessage() instanceof PeerMessage.Sync(SyncMessage.HashedBatch hashed)) {
+      bodies.put(hashed.batch().proposal().getRef(), hashed.batch().body());
     }
     return frame;
   }

@@ -40,7 +40,7 @@ public final class Cluster {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<EngineId, Boolean> corruptedEngines = new HashMap<>();
   private final SimulatedNetwork network;
-  private final List<LoadClient> loadClients = new ArrayList<>();
+
   private @Nullable BatchCache batchCache;
   private long committedHeight;
 
@@ -86,8 +86,7 @@ public final class Cluster {
   }
 
   public LoadClient addLoadClient(int member, LoadClient.SavedListener savedListener) {
-    loadClients.add(new LoadClient(this, member, savedListener));
-    return loadClients.getLast();
+    return new LoadClient(this, member, savedListener);
   }
 
   /** Returns null unless processors are limited. */
@@ -192,6 +191,6 @@ public final class Cluster {
 
   void onSaved(Machine entry, LogStore store, SavedCheckpoint checkpoint) {
     clients.forEach(client -> client.onSaved(entry, store, checkpoint));
-    loadClients.forEach(client -> client.onSaved(entry, store, checkpoint));
+    entry.getSubmitCalls().forEach(call -> call.onSaved(store, checkpoint));
   }
 }

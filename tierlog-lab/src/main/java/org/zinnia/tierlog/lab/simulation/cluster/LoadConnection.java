@@ -28,7 +28,7 @@ final class LoadConnection {
   private final TrafficClass trafficClass;
   private final int number;
   private final Deque<QueuedFrame> queue = new ArrayDeque<>(0);
-  private State state = State.CLOSED;
+  private State state;
 
   /** Changes with the state, which cancels the events of the previous one. */
   private int generation;
@@ -63,6 +63,10 @@ final class LoadConnection {
     this.to = to;
     this.trafficClass = trafficClass;
     this.number = number;
+    // The run starts from a cluster that has had the time to open its connections in advance.
+    boolean isPreconnected =
+        settings.preconnectIntervalMs() > 0 && from.getStopCount() + to.getStopCount() == 0;
+    this.state = isPreconnected ? State.OPEN : State.CLOSED;
   }
 
   void sendMessage(InboundMessage message, int byteCount) {

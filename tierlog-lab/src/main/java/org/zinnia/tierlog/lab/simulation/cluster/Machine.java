@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class Machine {
   private final int index;
   private final ClusterSpec.MachineSpec spec;
   private final Observer observer;
+  private final List<SimulatedSubmitCall> submitCalls = new ArrayList<>();
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk backup;
   private final MemoryMarkStorage mark = new MemoryMarkStorage();
@@ -102,9 +105,12 @@ public final class Machine {
     if (process != null) {
       process.stopThreads();
       process = null;
-      stopCount++;
+
       disk.killProcess();
       cluster.getNetwork().onProcessStopped(this);
+      stopCount++;
+      submitCalls.forEach(SimulatedSubmitCall::onServerStopped);
+      submitCalls.clear();
     }
   }
 
@@ -230,8 +236,9 @@ public final class Machine {
     return START_UNIX_TIME_MS + cluster.getScheduler().getNowMs() + clockSkewMs;
   }
 
-  boolean isPaused() {
-    return pauseCount > 0;
+  /** Returns the live list of the calls of load clients to this machine. */
+  List<SimulatedSubmitCall> getSubmitCalls() {
+    return submitCalls;
   }
 
   int getStopCount() {

@@ -67,7 +67,7 @@ public final class Processor {
     process(connection, byteCount + MESSAGE_COST_BYTES + signatureBytes, onReceived);
   }
 
-  void receiveBundle(int connection, int byteCount, Runnable onReceived) {
+  void receiveRequest(int connection, int byteCount, Runnable onReceived) {
     usage.addCount(Usage.Counter.SUBMITTED_BYTES, byteCount);
     process(connection, CLIENT_BYTE_COST * byteCount + MESSAGE_COST_BYTES, onReceived);
   }

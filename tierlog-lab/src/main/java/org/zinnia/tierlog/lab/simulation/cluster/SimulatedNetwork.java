@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -158,13 +157,14 @@ public final class SimulatedNetwork {
     return connection;
   }
 
+  /** Must be called before the machine counts the stop. */
   void onProcessStopped(Machine machine) {
-    for (Machine peer : cluster.getMachines()) {
-      for (TrafficClass trafficClass : CLASSES) {
-        Optional.ofNullable(loadConnections[getConnection(getLink(machine, peer), trafficClass)])
-            .ifPresent(LoadConnection::onSenderStopped);
-        Optional.ofNullable(loadConnections[getConnection(getLink(peer, machine), trafficClass)])
-            .ifPresent(LoadConnection::onReceiverStopped);
+    if (cluster.getBatchCache() != null) {
+      for (Machine peer : cluster.getMachines()) {
+        for (TrafficClass trafficClass : CLASSES) {
+          getLoadConnection(machine, peer, trafficClass).onSenderStopped();
+          getLoadConnection(peer, machine, trafficClass).onReceiverStopped();
+        }
       }
     }
   }

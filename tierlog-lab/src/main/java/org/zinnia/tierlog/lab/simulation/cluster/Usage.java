@@ -18,6 +18,8 @@ public final class Usage {
     SENT_BYTES,
     SENT_MESSAGES,
     HANDSHAKES,
+    /** Opened by the member's client. */
+    SUBMIT_CALLS,
     /** Bundles from clients. */
     SUBMITTED_BYTES,
     /** Bundles from other replicas, outside batches. */

@@ -1,10 +1,11 @@
-package org.zinnia.tierlog.client;
+package org.zinnia.tierlog.client.failover;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Shuffle;
@@ -12,7 +13,7 @@ import org.zinnia.tierlog.protocol.cluster.Shuffle;
 /**
  * The order in which one client tries replicas. A failure moves a replica to the end for a while.
  */
-final class ReplicaRanking {
+public final class ReplicaRanking {
   private static final long UNAVAILABLE_AVOIDANCE_MS = 500;
   private static final long INVALID_AVOIDANCE_MS = 600_000;
 
@@ -23,7 +24,8 @@ final class ReplicaRanking {
   private static final long MIN_STALL_AVOIDANCE_MS = 4_000;
 
   private static final long MAX_STALL_AVOIDANCE_MS = 64_000;
-  private static final long MAX_FORGIVEN_AVOIDANCE_MS = 2 * MIN_STALL_AVOIDANCE_MS;
+
+  private static final int NEAR_FALLBACK_COUNT = 2;
 
   private record Stall(long avoidedUntilMs, long avoidanceMs) {}
 
@@ -34,13 +36,13 @@ final class ReplicaRanking {
   private List<Integer> preferences = List.of();
   private long preferencesEpoch = -1;
 
-  ReplicaRanking(int member, EpochChain epochs) {
+  public ReplicaRanking(int member, EpochChain epochs) {
     this.member = member;
     this.epochs = epochs;
   }
 
   /** Returns every replica, best first. Avoided ones come last, in the order in which that ends. */
-  List<Integer> rankReplicas(long nowMs) {
+  public List<Integer> rankReplicas(long nowMs) {
     return getPreferences().stream()
         .sorted(
             Comparator.comparingLong(
@@ -48,30 +50,20 @@ final class ReplicaRanking {
         .toList();
   }
 
-  boolean isAvoided(int replica, long nowMs) {
+  public boolean isAvoided(int replica, long nowMs) {
     return avoidedUntilMs.getOrDefault(replica, nowMs) > nowMs;
   }
 
-  void recordFailure(int replica, ReplicaFailure.Kind kind, long nowMs) {
-    long untilMs =
-        switch (kind) {
-          case UNAVAILABLE -> nowMs + UNAVAILABLE_AVOIDANCE_MS;
-          case STALLED -> recordStall(replica, nowMs).avoidedUntilMs();
-          case INVALID -> nowMs + INVALID_AVOIDANCE_MS;
-        };
-    avoidedUntilMs.merge(replica, untilMs, Math::max);
+  public void avoidUnavailable(int replica, long nowMs) {
+    avoidedUntilMs.merge(replica, nowMs + UNAVAILABLE_AVOIDANCE_MS, Math::max);
   }
 
-  /**
-   * Takes back a stall that the replica has ended itself, and returns whether it is fit for use. A
-   * replica that keeps answering only just after the timeout is not forgiven.
-   */
-  boolean forgiveStall(int replica, long nowMs) {
-    Stall last = lastStalls.get(replica);
-    if (last != null && last.avoidanceMs() <= MAX_FORGIVEN_AVOIDANCE_MS) {
-      avoidedUntilMs.remove(replica, last.avoidedUntilMs());
-    }
-    return !isAvoided(replica, nowMs);
+  public void avoidStalled(int replica, long nowMs) {
+    avoidedUntilMs.merge(replica, recordStall(replica, nowMs).avoidedUntilMs(), Math::max);
+  }
+
+  public void avoidInvalid(int replica, long nowMs) {
+    avoidedUntilMs.merge(replica, nowMs + INVALID_AVOIDANCE_MS, Math::max);
   }
 
   private Stall recordStall(int replica, long nowMs) {
@@ -100,8 +92,8 @@ final class ReplicaRanking {
 
   /**
    * Prefers the member's own replica, then other committees, since a committee may fail as a whole.
-   * So may a region, so only the first of those is chosen from the member's region. The rest is a
-   * shuffle that differs for each member, so that the clients of failed replicas spread.
+   * So may a region, so only the first two of those are chosen from the member's region. The rest
+   * is a shuffle that differs for each member, so that the clients of failed replicas spread.
    */
   private List<Integer> computePreferences(Epoch epoch) {
     String region = epoch.getMember(member).region();
@@ -112,17 +104,20 @@ final class ReplicaRanking {
             out -> out.writeString("failover").writeInt(member));
     Comparator<Integer> byCommittee =
         Comparator.comparing(replica -> epoch.getLane(replica) == epoch.getLane(member));
-    int firstFallback =
-        Collections.min(
-            shuffled,
-            Comparator.<Integer, Boolean>comparing(replica -> replica == member)
-                .thenComparing(byCommittee)
-                .thenComparing(replica -> !epoch.getMember(replica).region().equals(region)));
-    return shuffled.stream()
-        .sorted(
-            Comparator.<Integer, Boolean>comparing(replica -> replica != member)
-                .thenComparing(replica -> replica != firstFallback)
-                .thenComparing(byCommittee))
+    List<Integer> nearFallbacks =
+        shuffled.stream()
+            .filter(replica -> replica != member)
+            .sorted(
+                byCommittee.thenComparing(
+                    replica -> !epoch.getMember(replica).region().equals(region)))
+            .limit(NEAR_FALLBACK_COUNT)
+            .toList();
+    return Stream.of(
+            shuffled.stream().filter(replica -> replica == member),
+            nearFallbacks.stream(),
+            shuffled.stream().sorted(byCommittee))
+        .flatMap(Function.identity())
+        .distinct()
         .toList();
   }
 }

@@ -1,0 +1,47 @@
+package org.zinnia.tierlog.client.failover;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * The candidates of a search for a replica. Several are probed at once and the first to answer
+ * wins, so a dead or paused one costs no timeout. Successive rounds cover all replicas, best first.
+ */
+public final class ProbeRounds {
+  private static final int PROBES_PER_ROUND = 3;
+  private static final long MIN_INTERVAL_MS = 200;
+  private static final long MAX_INTERVAL_MS = 800;
+
+  private final ReplicaRanking ranking;
+  private final BitSet probed = new BitSet();
+  private long intervalMs;
+
+  public ProbeRounds(ReplicaRanking ranking) {
+    this.ranking = ranking;
+  }
+
+  /** Returns the time from the latest round to the next. */
+  public long getIntervalMs() {
+    return Math.max(MIN_INTERVAL_MS, intervalMs);
+  }
+
+  /** An avoided replica does not share a round with a better one, since it might answer first. */
+  public List<Integer> startRound(IntPredicate isExcluded, long nowMs) {
+    List<Integer> ranked =
+        ranking.rankReplicas(nowMs).stream().filter(replica -> !isExcluded.test(replica)).toList();
+    if (ranked.stream().allMatch(probed::get)) {
+      probed.clear();
+    }
+    List<Integer> remaining = ranked.stream().filter(replica -> !probed.get(replica)).toList();
+    boolean isAvoided = ranking.isAvoided(remaining.getFirst(), nowMs);
+    List<Integer> candidates =
+        remaining.stream()
+            .takeWhile(replica -> ranking.isAvoided(replica, nowMs) == isAvoided)
+            .limit(PROBES_PER_ROUND)
+            .toList();
+    candidates.forEach(probed::set);
+    intervalMs = Math.clamp(2 * intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+    return candidates;
+  }
+}

@@ -1,0 +1,44 @@
+package org.zinnia.tierlog.client.failover;
+
+import java.util.function.Consumer;
+
+/** The effects of a {@link SubmitFailover}. No method calls back before it returns. */
+public interface SubmitTransport {
+  /** What a replica claims about the whole log. */
+  enum LogState {
+    NORMAL,
+    OVERLOADED,
+    STALLED
+  }
+
+  /** One Submit call. */
+  interface Call {
+    int getReplica();
+
+    /** Returns whether flow control allows another bundle. */
+    boolean isReady();
+
+    void sendBundle(long requestId);
+
+    /** Sends nothing more, but delivers results for a while. */
+    void stopSending();
+  }
+
+  long getNowMs();
+
+  void scheduleTask(long delayMs, Runnable task);
+
+  Call openCall(int replica);
+
+  /** Runs {@code onActive} if the replica answers that it serves clients. */
+  void pingReplica(int replica, Runnable onActive);
+
+  /**
+   * Runs {@code onHealthy} if the replica serves clients and has every entry that this one has
+   * seen.
+   */
+  void probeReplica(int replica, Consumer<LogState> onHealthy);
+
+  /** Records in the {@link ReplicaRanking} that the replica was silent or late. */
+  void reportStall(int replica);
+}

@@ -1,0 +1,174 @@
+package org.zinnia.tierlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.client.ScriptedSubmitTransport.TIMEOUT_MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.tierlog.client.ScriptedSubmitTransport.SentBundle;
+import org.zinnia.tierlog.client.ScriptedSubmitTransport.TestBundle;
+import org.zinnia.tierlog.client.failover.ReplicaRanking;
+import org.zinnia.tierlog.client.failover.SubmitTransport.LogState;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
+
+/** The failover of a busy member, in virtual time. */
+class SubmitFailoverTest {
+  private static final int BUNDLE_BYTES = 50_000;
+  private static final int NEVER_MS = Integer.MAX_VALUE;
+
+  /** Offers 31,000 instructions/s of 400 B. */
+  private static final int BUSY_INTERVAL_MS = 4;
+
+  private static EpochChain epochs;
+
+  private final ReplicaRanking ranking = new ReplicaRanking(0, epochs);
+  private final ScriptedSubmitTransport transport = new ScriptedSubmitTransport(ranking);
+  private final List<Long> submissionTimesMs = new ArrayList<>();
+  private int oldestUnresolved;
+
+  @BeforeAll
+  static void createEpochs() throws Exception {
+    try (FakeCluster cluster = new FakeCluster()) {
+      epochs = new EpochChain(Epoch.createFirst(cluster.getGenesis(), FakeCluster.CRYPTO));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void silentReplicaIsLeftWithinHalfASecondWhateverTheLogsState(LogState state) {
+    offerLoad(1000, BUSY_INTERVAL_MS);
+    transport.logState = state;
+    transport.silentReplicas.addAll(ranking.rankReplicas(0).subList(0, 3));
+
+    offerLoad(500, BUSY_INTERVAL_MS);
+    assertThat(transport.entryReplicas).hasSize(2);
+
+    offerLoad(500, BUSY_INTERVAL_MS);
+    assertThat(offerLoad(1000, BUSY_INTERVAL_MS))
+        .as("the backlog is gone")
+        .isLessThanOrEqualTo(500);
+  }
+
+  @Test
+  void pauseOfTheClientIsNotSilenceOfItsReplica() {
+    offerLoad(1000, BUSY_INTERVAL_MS);
+    transport.pauseClient(5 * TIMEOUT_MS);
+    offerLoad(1000, BUSY_INTERVAL_MS);
+
+    assertThat(transport.entryReplicas).containsExactly(0);
+  }
+
+  @Test
+  void eachCensoringReplicaCostsOneTimeout() {
+    transport.resultDelayMs = callIndex -> callIndex < 3 ? NEVER_MS : 500;
+
+    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(3 * TIMEOUT_MS + 1000);
+    assertThat(offerLoad(1000, BUSY_INTERVAL_MS)).isLessThanOrEqualTo(500);
+  }
+
+  @Test
+  void replicaThatTricklesResultsIsLeft() {
+    transport.resultDelayMs =
+        callIndex -> callIndex == 0 ? 100 * transport.sentBundles.size() : 500;
+
+    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(TIMEOUT_MS + 1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "STALLED"})
+  void slowLogCausesNoDuplicate(LogState state) {
+    transport.logState = state;
+    transport.resultDelayMs =
+        _ -> state == LogState.STALLED ? NEVER_MS : 20 * transport.sentBundles.size();
+
+    assertThat(offerLoad(30_000, BUSY_INTERVAL_MS)).isGreaterThan(5 * TIMEOUT_MS);
+    assertThat(listSentRequestIds()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void movesEndWhenEveryReplicaIsEquallyLate() {
+    transport.resultDelayMs = _ -> (int) Math.min(transport.getNowMs(), 3 * TIMEOUT_MS);
+    offerLoad(60_000, 100);
+    List<Integer> earlierReplicas = List.copyOf(transport.entryReplicas);
+    offerLoad(60_000, 100);
+
+    assertThat(transport.entryReplicas).isEqualTo(earlierReplicas).hasSizeBetween(2, 5);
+  }
+
+  @Test
+  void busyClientReturnsOnceItsReplicaHasSettled() {
+    transport.silentReplicas.add(0);
+    offerLoad(10_000, BUSY_INTERVAL_MS);
+    transport.silentReplicas.clear();
+    offerLoad(10_000, BUSY_INTERVAL_MS);
+    assertThat(transport.failover.getReplica()).isNotZero();
+
+    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThanOrEqualTo(500);
+    assertThat(transport.failover.getReplica()).isZero();
+  }
+
+  @Test
+  void windowGrowsToCarry375000InstructionsASecond() {
+    transport.resultDelayMs = _ -> 1000;
+    for (int timeMs = 0; timeMs < 30_000; timeMs++) {
+      IntStream.range(0, 3).forEach(this::submitBundle);
+      transport.runFor(1);
+    }
+
+    assertThat(Set.copyOf(listSentRequestIds())).hasSameSizeAs(submissionTimesMs);
+  }
+
+  @Test
+  void backlogOutsideTheWindowIsNotLate() {
+    IntStream.range(0, 40_000).forEach(_ -> submitBundle(0));
+    assertThat(transport.sentBundles).hasSizeLessThan(1000);
+    transport.runFor(TIMEOUT_MS + 1000);
+
+    assertThat(transport.failover.listBundles()).isNotEmpty();
+    assertThat(transport.entryReplicas).containsExactly(0);
+  }
+
+  @Test
+  void refusalPausesOnlyItsStream() {
+    submitBundle(0);
+    transport.failover.onRefused(transport.sentBundles.getFirst().call(), 0, 300);
+    submitBundle(0);
+    submitBundle(1);
+    transport.runFor(299);
+    assertThat(listSentRequestIds()).containsExactly(0L, 2L);
+
+    transport.runFor(1);
+    assertThat(listSentRequestIds()).containsExactly(0L, 2L, 0L, 1L);
+  }
+
+  /** Returns the longest time that a bundle was seen waiting. */
+  private long offerLoad(int durationMs, int intervalMs) {
+    long longestWaitMs = 0;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += intervalMs) {
+      submitBundle(0);
+      while (transport.failover.findBundle(oldestUnresolved) == null) {
+        oldestUnresolved++;
+      }
+      longestWaitMs =
+          Math.max(longestWaitMs, transport.getNowMs() - submissionTimesMs.get(oldestUnresolved));
+      transport.runFor(intervalMs);
+    }
+    return longestWaitMs;
+  }
+
+  private void submitBundle(int stream) {
+    submissionTimesMs.add(transport.getNowMs());
+    transport.failover.submitBundle(new TestBundle(stream, BUNDLE_BYTES));
+  }
+
+  private List<Long> listSentRequestIds() {
+    return transport.sentBundles.stream().map(SentBundle::requestId).toList();
+  }
+}
