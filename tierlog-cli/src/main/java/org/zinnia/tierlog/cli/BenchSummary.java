@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.bench.BenchResult;
+import org.zinnia.tierlog.lab.bench.FaultImpact;
 
 /** The text form of a bench result. */
 final class BenchSummary {
@@ -32,7 +33,8 @@ final class BenchSummary {
       lines.add(
           formatLine(
               "worst p99",
-              "%s in a 10 s window, %s for a member",
+              "%s in a second, %s in a 10 s window, %s for a member",
+              formatMs(result.worstSecondP99Ms()),
               formatMs(result.worstWindowP99Ms()),
               formatMs(result.worstMemberP99Ms())));
       lines.add(formatLine("commit gap", "max %,d ms", result.maxCommitGapMs()));
@@ -60,6 +62,18 @@ final class BenchSummary {
               fault.startUs() / 1e6,
               fault.endUs() / 1e6,
               fault.members()));
+    }
+    for (FaultImpact impact : result.faultImpacts()) {
+      lines.add(
+          formatLine(
+              "impact",
+              "%s %s: worst second %s, within 2 s after %d s, honest leaders deposed: %d of lanes, %d of tier 2",
+              impact.action(),
+              impact.selector(),
+              formatMs(impact.worstSecondP99Ms()),
+              impact.recoveredS(),
+              impact.deposedHonestLaneLeaderCount(),
+              impact.deposedHonestTopLeaderCount()));
     }
     return String.join("\n", lines);
   }

@@ -77,13 +77,21 @@ public final class Bench {
                   lab.getMemberCount(), member -> clients.configureClient(member).connect()));
       Map<Integer, TierlogClient> readerClients =
           connectClients(options.readerCount(), reader -> connectReader(clients, reader));
+      TierlogClient statusClient = clients.configureDirectClient(0).createStatusClient();
       checkStartIsAhead();
       try (HistoryWriter history = historyFile == null ? null : new HistoryWriter(historyFile)) {
         Instant start =
             Objects.requireNonNullElseGet(
                 options.startAt(), () -> Instant.now().plusMillis(START_DELAY_MS));
         BenchResult result =
-            runLoad(RunClock.startAt(start), workload, faults, target, readerClients, history);
+            runLoad(
+                RunClock.startAt(start),
+                workload,
+                faults,
+                target,
+                readerClients,
+                statusClient,
+                history);
         if (history != null) {
           RunEpochs.listEpochs(clients.getVerifier(), start).forEach(history::writeEvent);
         }
@@ -98,19 +106,25 @@ public final class Bench {
       ScheduledFaults faults,
       LoadTarget target,
       Map<Integer, TierlogClient> readerClients,
+      TierlogClient statusClient,
       @Nullable HistoryWriter history)
       throws IOException, InterruptedException {
     TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
     RunStatistics statistics;
     try (Recorder recorder =
             new Recorder(clock, options.warmUpS(), payloads, history, stageTrace, progress);
-        Readers readers = new Readers(clock, history)) {
+        Readers readers = new Readers(clock, history);
+        LeaderWatcher leaders = new LeaderWatcher(statusClient, lab.getMemberCount(), clock)) {
+      if (shard.index() == 0) {
+        leaders.startSampling();
+      }
       Sender sender = new Sender(target, payloads, clock, recorder);
       faults.startFaults(clock);
       readerClients.forEach(readers::startReader);
       sender.sendRows(workload, shard, (long) (options.drainS() * 1e6));
       statistics = recorder.finishRun();
       statistics.recordReads(readers.finishReading());
+      statistics.recordDepositions(leaders.listDepositions());
     }
     return statistics.createResult(
         faults.finishFaults(history),

@@ -23,6 +23,7 @@ public record BenchResult(
     long savedCount,
     double savedPerS,
     Latency latencyMs,
+    @Nullable Double worstSecondP99Ms,
     @Nullable Double worstWindowP99Ms,
     @Nullable Double worstMemberP99Ms,
     int maxCommitGapMs,
@@ -34,6 +35,8 @@ public record BenchResult(
     long readCount,
     List<ResolvedFault> faults,
     List<String> faultErrors,
+    List<FaultImpact> faultImpacts,
+    List<Deposition> depositions,
     List<Window> windows,
     List<Window> timeline,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardState shard) {
@@ -56,6 +59,9 @@ public record BenchResult(
       List<Integer> members,
       long startUs,
       long endUs) {}
+
+  /** A leader was replaced: that of {@code lane}, or of tier 2 if that is null. */
+  public record Deposition(long timeUs, @Nullable Integer lane, int leader) {}
 
   /**
    * A shard's raw statistics.

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.bench;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ final class RunStatistics {
       long answeredRetryCount,
       long inconsistentRetryCount,
       long unansweredWarmUpCount,
-      long readCount) {}
+      long readCount,
+      List<BenchResult.Deposition> depositions) {}
 
   private static final int WINDOW_S = 10;
 
@@ -37,6 +39,7 @@ final class RunStatistics {
   private final Map<Integer, LatencyHistogram> members = new HashMap<>();
   private final LatencyHistogram sendLag = new LatencyHistogram();
   private final CommitTimeline timeline = new CommitTimeline();
+  private final List<BenchResult.Deposition> depositions = new ArrayList<>();
   private long firstScheduledUs = Long.MAX_VALUE;
   private long lastReceiptUs;
   private long retryCount;
@@ -100,6 +103,10 @@ final class RunStatistics {
     readCount += count;
   }
 
+  void recordDepositions(List<BenchResult.Deposition> observed) {
+    depositions.addAll(observed);
+  }
+
   BenchResult createResult(
       List<BenchResult.ResolvedFault> faults,
       List<String> faultErrors,
@@ -120,6 +127,7 @@ final class RunStatistics {
             total.computeQuantileMs(LatencyHistogram.P99),
             total.computeQuantileMs(LatencyHistogram.P999),
             total.computeQuantileMs(LatencyHistogram.MAX)),
+        computeWorstP99Ms(seconds.values()),
         computeWorstP99Ms(windows.values()),
         computeWorstP99Ms(members.values()),
         timeline.computeMaxGapMs(),
@@ -131,6 +139,8 @@ final class RunStatistics {
         readCount,
         faults,
         faultErrors,
+        FaultImpact.computeImpacts(faults, summarizeWindows(seconds), depositions),
+        List.copyOf(depositions),
         summarizeWindows(windows),
         summarizeWindows(seconds),
         shard);
@@ -149,7 +159,8 @@ final class RunStatistics {
         answeredRetryCount,
         inconsistentRetryCount,
         unansweredWarmUpCount,
-        readCount);
+        readCount,
+        List.copyOf(depositions));
   }
 
   void addSnapshot(Snapshot snapshot) {
@@ -164,6 +175,7 @@ final class RunStatistics {
     inconsistentRetryCount += snapshot.inconsistentRetryCount();
     unansweredWarmUpCount += snapshot.unansweredWarmUpCount();
     readCount += snapshot.readCount();
+    depositions.addAll(snapshot.depositions());
   }
 
   private LatencyHistogram getSecond(long scheduledUs) {

@@ -12,7 +12,10 @@ import org.zinnia.tierlog.lab.cluster.ClusterRoles;
 import org.zinnia.tierlog.lab.fault.FaultSelector.Role;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 
-/** Turns selectors into members, for one run. A {@code third:} selector is resolved only once. */
+/**
+ * Turns selectors into members, for one run. {@code third:even} and {@code third:packed} are
+ * resolved only once.
+ */
 public final class SelectorResolver {
   /** The load generators rank members by id, so this one offers the most. */
   public static final int BUSIEST_MEMBER = 0;
@@ -56,7 +59,7 @@ public final class SelectorResolver {
       return IntStream.range(0, memberCount).boxed().toList();
     }
     List<Integer> members = selectMembers(role, source.readRoles());
-    if (role == Role.EVEN_THIRD || role == Role.BUSIEST_THIRD || role == Role.PACKED_THIRD) {
+    if (role == Role.EVEN_THIRD || role == Role.PACKED_THIRD) {
       resolvedThirds.put(role, members);
     }
     return members;
