@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,10 +65,17 @@ class LabCommandTest {
                     readStatus().findValues("log_size").stream()
                         .allMatch(size -> size.asInt() == 3)))
         .isTrue();
+    runSuccessfully("lab fault flood members:3 --duration-s 4");
+    assertThat(LabDirectory.open(directory).getReplica(3).getLogFile())
+        .content()
+        .contains("EXTREME_MESSAGE");
+    assertThat(readStatus().findValuesAsString("state")).doesNotContain("stopped");
     runSuccessfully("lab down");
     assertThat(readStatus().findValuesAsString("state")).containsOnly("stopped");
     for (int member = 0; member < MEMBER_COUNT; member++) {
-      assertThat(runSuccessfully("log dump --member " + member)).isEqualTo(expectedDump.toString());
+      // Only the flooding member's own instructions may follow.
+      assertThat(runSuccessfully("log dump --member " + member))
+          .matches(Pattern.quote(expectedDump.toString()) + "(?:\\d+,3,.*\\n)*+");
     }
   }
 

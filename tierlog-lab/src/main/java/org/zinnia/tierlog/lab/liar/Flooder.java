@@ -166,7 +166,12 @@ final class Flooder extends Behavior {
         attemptCount -= encoding.getLength() / BYTES_PER_ATTEMPT;
         if (encoding.getLength() >= largest.getLength()
             && encoding.getLength() <= Math.min(2 * flow.maxBytes(), Limits.MAX_MESSAGE_BYTES)) {
-          var _ = reader.readMessage(encoding);
+          if (reader.readMessage(encoding).getMessage()
+              instanceof PeerMessage.BatchDelivery batch) {
+            var _ =
+                MessageReader.hashBatch(
+                    new SyncMessage.OrderedBatch(batch.proposal(), batch.body()));
+          }
           value = candidate;
           largest = encoding;
         }

@@ -57,7 +57,7 @@ public final class ReplicaTracer {
   }
 
   public synchronized void onReceived(InboundMessage message) {
-    if (message.getMessage() instanceof PeerMessage.BundleForward) {
+    if (message.getMessage() instanceof PeerMessage.BundleForward && message.isVerified()) {
       for (InstructionId id : listSampled(message.getBundles().getFirst().getHeader())) {
         recordEvent(id, TracePoint.FORWARDED);
         unproposed.put(id, 0L);
