@@ -63,6 +63,11 @@ final class SimulateCommand implements Callable<Integer> {
   boolean hasGovernance;
 
   @Option(
+      names = "--disk-loss",
+      description = "Also empty and restore any number of data directories.")
+  boolean hasDiskLoss;
+
+  @Option(
       names = "--threads",
       paramLabel = "T",
       description = "Number of seeds that run at once. Default: one for each core.")
@@ -85,7 +90,8 @@ final class SimulateCommand implements Callable<Integer> {
             memberCount,
             committeeCount,
             networkFile == null ? null : NetworkProfile.readFile(networkFile),
-            hasGovernance);
+            hasGovernance,
+            hasDiskLoss);
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null)
             .runSeeds(
@@ -121,7 +127,7 @@ final class SimulateCommand implements Callable<Integer> {
     RunResult.Failure failure = Objects.requireNonNull(result.failure());
     return String.format(
         Locale.ROOT,
-        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s --trace%n",
+        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s%s --trace%n",
         result.seed(),
         failure.invariant(),
         result.simulatedMs(),
@@ -131,7 +137,8 @@ final class SimulateCommand implements Callable<Integer> {
         memberCount == null ? "" : " --members " + memberCount,
         committeeCount == null ? "" : " --committees " + committeeCount,
         networkFile == null ? "" : " --network " + networkFile,
-        hasGovernance ? " --governance" : "");
+        hasGovernance ? " --governance" : "",
+        hasDiskLoss ? " --disk-loss" : "");
   }
 
   private static String formatDistribution(String label, Campaign.Distribution times) {

@@ -35,6 +35,7 @@ public final class Tierlog {
           AuditCommand.class,
           GatewayCommand.class,
           GovernanceCommand.class,
+          RecoveryCommand.class,
           PlanCommand.class,
           SimulateCommand.class,
           LabCommand.class,

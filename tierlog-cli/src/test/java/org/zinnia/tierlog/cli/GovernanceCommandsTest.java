@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.server.config.StagedBuild;
+import org.zinnia.tierlog.server.config.DataDirectory;
 
 /** Runs the procedures of docs/governance.md on replicas with real sockets, keys and disks. */
 @Timeout(180)
@@ -52,6 +53,53 @@ class GovernanceCommandsTest {
   void stopCluster() {
     context.close();
     cluster.close();
+  }
+
+  @Test
+  void aQuorumResumesTheLogAfterHalfOfTheDisksAreLost() throws Exception {
+    TierlogClient client = connect(context, 0);
+    Receipt first = pay(client, 0, 1).join();
+    Path plan = directory.resolve("plan.json");
+    assertThat(runRecovery("propose", 0, "client", "--out " + plan).err())
+        .contains("needs no recovery plan");
+    List.of(1, 2).forEach(cluster::stopReplica);
+    for (int member : List.of(1, 2)) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      // This is the oldest possible copy: one from before the first start.
+      DataDirectory.format(cluster.getDataDirectory(member), cluster.getGenesis(), member);
+      cluster.startReplica(member);
+    }
+
+    runRecovery("propose", 0, "client", "--out " + plan).assertSuccess();
+    assertThat(runRecovery("show", 1, "client", plan.toString()).out())
+        .contains("intact disk: members [0, 3]", "old disk: members [1, 2]", "at most 0 of");
+    String files = plan.toString();
+    for (int member = 0; member < 3; member++) {
+      if (member == 2) {
+        assertThat(runRecovery("submit", 0, "client", files).err())
+            .contains("has 2 signatures, expected at least 3");
+      }
+      Path signature = directory.resolve("signature-" + member);
+      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      files += " " + signature;
+    }
+    runRecovery("submit", 0, "client", files).assertSuccess();
+    cluster.applyChanges("--valid-hours 1");
+
+    Receipt last = pay(client, 0, 1).join();
+    assertThat(last.getIndex()).isEqualTo(first.getIndex() + 1);
+    verifyOffline(first, last);
+  }
+
+  private CommandResult runRecovery(String command, int member, String keyKind, String arguments) {
+    return CommandResult.runCommand(
+        "recovery %s --genesis %s --member %d --key %s/%s.key %s",
+        command,
+        cluster.getGenesisFile(),
+        member,
+        cluster.getKeyDirectory(member),
+        keyKind,
+        arguments);
   }
 
   @Test

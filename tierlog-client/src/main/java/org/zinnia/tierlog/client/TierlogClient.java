@@ -16,6 +16,8 @@ import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
+import org.zinnia.tierlog.protocol.api.RecoverRequest;
+import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -279,6 +281,17 @@ public final class TierlogClient implements AutoCloseable {
   public CompletableFuture<GetStatusResponse> fetchReplicaStatus(int replica, long timeoutMs) {
     checkMember("replica", replica);
     return runOnLoop(() -> cluster.fetchStatus(replica, timeoutMs));
+  }
+
+  /** Calls {@code Recover} on one replica, once. The answer is not verified. */
+  public CompletableFuture<RecoverResponse> recoverReplica(
+      int replica, RecoverRequest request, long timeoutMs) {
+    checkMember("replica", replica);
+    return runOnLoop(
+        () ->
+            cluster
+                .getConnections()
+                .callUnary(replica, LogGrpc.getRecoverMethod(), request, timeoutMs));
   }
 
   /** Asks one replica, once, for whole blocks. The answer is not verified; an audit does that. */

@@ -26,6 +26,8 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 
 /**
  * One validator of one lane, or of tier 2, for one epoch. It verifies certificates, follows them to
@@ -173,6 +175,22 @@ public final class Engine {
         onProgress(sender, answer.progress());
         recovery.onAnswer(sender, answer);
       }
+    }
+  }
+
+  public RecoveryReport createRecoveryReport() {
+    return new RecoveryReport(
+        recovery.getNonce(),
+        host.isDiskTrusted(),
+        highest,
+        chain.hasReached(highest.getProposal()));
+  }
+
+  /** Follows a plan whose signatures have been verified, if it names this incarnation. */
+  public void onRecoveryPlan(RecoveryPlan plan) {
+    if (plan.engine().equals(validators.getEngine()) && plan.containsNonce(recovery.getNonce())) {
+      onVerifiedCertificate(plan.certificate());
+      recovery.assumeCertificate(highest);
     }
   }
 

@@ -74,7 +74,13 @@ final class Recovery {
     return isNonceCommitted() || (stage == RecoveryStage.RESUMED_FROM_DISK && host.isDiskTrusted());
   }
 
-  boolean mayLead() {
+  /**
+ * Returns false while no new round could get this validator's vote. Its complaints would only let
+ * rounds fail, and their timeout grow, without a quorum of voters.
+ */
+boolean mayComplain() { return host.isDiskTrusted() || needsEndorsements || firstAssumedRound < Long.MAX_VALUE; }
+
+boolean mayLead() {
     return isRecovered() || getRound() >= firstAssumedRound;
   }
 

@@ -49,6 +49,8 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -229,6 +231,17 @@ public final class Replica {
   /** Has a block of tier 2 carry {@code nonce}. It replaces the nonce of any earlier call. */
   public void requestNonceCommit(Nonce nonce) {
     nonceRequester.requestCommit(nonce);
+  }
+
+  public RecoveryReport createRecoveryReport() {
+    return runtime.getTopLayer().getEngine().createRecoveryReport();
+  }
+
+  /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
+  public void onRecoveryPlan(RecoveryCertificate certificate) {
+    if (!isRestoringTip) {
+      runtime.getTopLayer().getEngine().onRecoveryPlan(certificate.statement());
+    }
   }
 
   /** Delivers the result of {@link ReplicaStore#sync}. */

@@ -17,6 +17,8 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
@@ -135,6 +137,18 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
     queueEvent(target -> target.submitGovernance(record, refusal::complete));
     return refusal;
+  }
+
+  @Override
+  public CompletableFuture<RecoveryReport> createRecoveryReport() {
+    CompletableFuture<RecoveryReport> report = new CompletableFuture<>();
+    queueEvent(target -> report.complete(target.createRecoveryReport()));
+    return report;
+  }
+
+  @Override
+  public void submitRecoveryPlan(RecoveryCertificate certificate) {
+    queueEvent(target -> target.onRecoveryPlan(certificate));
   }
 
   @Override

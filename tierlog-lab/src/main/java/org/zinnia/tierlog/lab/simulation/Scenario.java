@@ -33,19 +33,22 @@ public record Scenario(
     int chaosMs,
     int meanFaultIntervalMs,
     boolean leavesReplicasDown,
-    LiarPlan liars) {
+    LiarPlan liars,
+    DiskLossChaos.Extent diskLoss) {
 
   /**
    * Values that replace the drawn ones.
    *
    * @param hasGovernance whether the configuration changes at random during the faults
+   * @param hasDiskLoss whether any number of data directories are emptied or restored
    */
   public record Overrides(
       @Nullable Integer memberCount,
       @Nullable Integer committeeCount,
       @Nullable NetworkProfile network,
-      boolean hasGovernance) {
-    public static final Overrides NONE = new Overrides(null, null, null, false);
+      boolean hasGovernance,
+      boolean hasDiskLoss) {
+    public static final Overrides NONE = new Overrides(null, null, null, false, false);
 
     public Overrides {
       if (memberCount != null) {
@@ -110,25 +113,49 @@ public record Scenario(
                   sync.stateRangeBytes(),
                   HEAVY_BACKFILL_BYTES_PER_SECOND));
     }
+    Scenario scenario =
+        new Scenario(
+            seed,
+            (hasSmallWindow ? cluster.withSmallestLaneWindow() : cluster)
+                .withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0),
+            clientCount,
+            isHeavy ? 60 : pickValue(random, List.of(60, 200, 200, 1500)),
+            isHeavy ? LARGE_ATTACHMENT_BYTES / (hasSmallWindow ? clientCount : 1) : 0,
+            kinds.stream().limit(kindCount).sorted().toList(),
+            random.nextInt(2000, 15_000) * (seed % LONG_RUN_PERIOD == 0 ? LONG_RUN_FACTOR : 1),
+            pickValue(random, List.of(300, 1000, 3000)),
+            !isFaultFree && random.nextBoolean(),
+            isFaultFree ? LiarPlan.NONE : LiarPlan.draw(random),
+            DiskLossChaos.Extent.NONE);
+    return overrides.hasDiskLoss() ? scenario.withDiskLoss(random.nextInt(3) > 0) : scenario;
+  }
+
+  /**
+   * The load is light, because the log stalls for long. A recovery plan assumes no other faulty
+   * disk.
+   */
+  private Scenario withDiskLoss(boolean isRecoverable) {
+    List<FaultKind> excludedKinds =
+        isRecoverable ? List.of(FaultKind.WIPED_DISK, FaultKind.ROLLED_BACK_DISK) : List.of();
     return new Scenario(
         seed,
-        (hasSmallWindow ? cluster.withSmallestLaneWindow() : cluster)
-            .withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0),
+        cluster,
         clientCount,
-        isHeavy ? 60 : pickValue(random, List.of(60, 200, 200, 1500)),
-        isHeavy ? LARGE_ATTACHMENT_BYTES / (hasSmallWindow ? clientCount : 1) : 0,
-        kinds.stream().limit(kindCount).sorted().toList(),
-        random.nextInt(2000, 15_000) * (seed % LONG_RUN_PERIOD == 0 ? LONG_RUN_FACTOR : 1),
-        pickValue(random, List.of(300, 1000, 3000)),
-        !isFaultFree && random.nextBoolean(),
-        isFaultFree ? LiarPlan.NONE : LiarPlan.draw(random));
+        meanSubmitIntervalMs,
+        0,
+        faultKinds.stream().filter(kind -> !excludedKinds.contains(kind)).toList(),
+        chaosMs,
+        meanFaultIntervalMs,
+        leavesReplicasDown,
+        isRecoverable ? LiarPlan.NONE : liars,
+        isRecoverable ? DiskLossChaos.Extent.RECOVERABLE : DiskLossChaos.Extent.UNLIMITED);
   }
 
   /** Returns a one-line summary. */
   public String formatSummary() {
     return String.format(
         Locale.ROOT,
-        "%d members, %d committees, base timeout %d ms, epochs of %d ms, %d clients every %d ms with %d B, %d ms of %s%s%s",
+        "%d members, %d committees, base timeout %d ms, epochs of %d ms, %d clients every %d ms with %d B, %d ms of %s%s%s%s",
         cluster.memberCount(),
         cluster.committeeCount(),
         cluster.parameters().blockTimeoutMs(),
@@ -139,6 +166,7 @@ public record Scenario(
         chaosMs,
         faultKinds,
         liars.lies().isEmpty() ? "" : " with " + liars.placement() + " liars that " + liars.lies(),
+        diskLoss == DiskLossChaos.Extent.NONE ? "" : " and " + diskLoss + " disk loss",
         leavesReplicasDown ? ", then replicas stay down" : "");
   }
 

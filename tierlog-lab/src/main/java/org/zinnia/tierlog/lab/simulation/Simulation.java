@@ -43,7 +43,9 @@ public final class Simulation {
       cluster.addObserver(new TracePrinter(cluster.getScheduler(), trace));
     }
     invariants.forEach(cluster::addObserver);
-    if (scenario.faultKinds().isEmpty() && !scenario.cluster().hasGovernance()) {
+    if (scenario.faultKinds().isEmpty()
+        && scenario.diskLoss() == DiskLossChaos.Extent.NONE
+        && !scenario.cluster().hasGovernance()) {
       cluster.addObserver(new NoViewChange());
     }
   }
@@ -98,7 +100,18 @@ public final class Simulation {
     if (scenario.cluster().hasGovernance()) {
       governance.start();
     }
-    chaos.runFaults();
+    DiskLossChaos diskLoss = new DiskLossChaos(cluster, scenario.diskLoss());
+    switch (scenario.diskLoss()) {
+      case NONE -> chaos.runFaults();
+      case RECOVERABLE -> {
+        diskLoss.runFaults(chaos);
+        diskLoss.recoverCluster();
+      }
+      case UNLIMITED -> {
+        diskLoss.runFaults(chaos);
+        return;
+      }
+    }
     governance.waitUntilApplied();
     if (!liars.getMembers().isEmpty()) {
       cluster.reportMilestone("healed, except for the liars " + liars.getMembers());

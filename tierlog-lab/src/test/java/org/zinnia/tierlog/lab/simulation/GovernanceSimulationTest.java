@@ -13,7 +13,7 @@ class GovernanceSimulationTest {
   void everyInvariantHoldsWhileMembersKeysAndCommitteesChangeUnderFaults() {
     List<String> proposals = new ArrayList<>();
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
-      Scenario scenario = Scenario.draw(seed, new Scenario.Overrides(8, 2, null, true));
+      Scenario scenario = Scenario.draw(seed, new Scenario.Overrides(8, 2, null, true, false));
       Simulation simulation =
           new Simulation(
               scenario,

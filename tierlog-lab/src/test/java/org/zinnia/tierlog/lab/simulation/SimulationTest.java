@@ -30,7 +30,7 @@ class SimulationTest {
   @Test
   void everyInvariantHoldsWithAHundredMembers() {
     RunResult result =
-        new Simulation(Scenario.draw(3, new Scenario.Overrides(100, 4, null, false)), null)
+        new Simulation(Scenario.draw(3, new Scenario.Overrides(100, 4, null, false, false)), null)
             .runScenario();
 
     assertThat(result.failure()).isNull();
@@ -43,7 +43,17 @@ class SimulationTest {
     LiarPlan liars = new LiarPlan(List.of(Lie.BREAK_RULES), LiarPlan.Placement.EVEN);
     Scenario scenario =
         new Scenario(
-            2, spec, 1, 500, 96 << 10, List.of(FaultKind.SLOW_EXECUTION), 2000, 1000, false, liars);
+            2,
+            spec,
+            1,
+            500,
+            96 << 10,
+            List.of(FaultKind.SLOW_EXECUTION),
+            2000,
+            1000,
+            false,
+            liars,
+            DiskLossChaos.Extent.NONE);
 
     assertThat(new Simulation(scenario, null).runScenario().failure()).isNull();
   }
@@ -70,7 +80,7 @@ class SimulationTest {
 
   @Test
   void aSummaryDoesNotDependOnTheThreadCount() throws InterruptedException {
-    Scenario.Overrides overrides = new Scenario.Overrides(8, 2, null, false);
+    Scenario.Overrides overrides = new Scenario.Overrides(8, 2, null, false, false);
 
     assertThat(new Campaign(overrides, null).runSeeds(1, 8, 3))
         .isEqualTo(new Campaign(overrides, null).runSeeds(1, 8, 1));
@@ -87,7 +97,19 @@ class SimulationTest {
 
     RunResult result =
         new Simulation(
-                new Scenario(1, spec, 1, 100, 0, List.of(), 1000, 1000, false, LiarPlan.NONE), null)
+                new Scenario(
+                    1,
+                    spec,
+                    1,
+                    100,
+                    0,
+                    List.of(),
+                    1000,
+                    1000,
+                    false,
+                    LiarPlan.NONE,
+                    DiskLossChaos.Extent.NONE),
+                null)
             .runScenario();
 
     assertThat(result.failure().invariant()).isEqualTo("NoException");

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.api;
 
+import java.util.stream.Stream;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -82,9 +83,8 @@ final class AccessInterceptor implements ServerInterceptor {
     }
     MemberQuota quota =
         quotas.computeIfAbsent(caller.member(), member -> MemberQuota.create(member, limits));
-    boolean isStatus =
-        method.getFullMethodName().equals(LogGrpc.getGetStatusMethod().getFullMethodName());
-    if (!isStatus && !isPublic && !isActive.getAsBoolean()) {
+    boolean isAboutRecovery = Stream.of(LogGrpc.getGetStatusMethod(), LogGrpc.getRecoverMethod()).anyMatch(other -> method.getFullMethodName().equals(other.getFullMethodName()));
+    if (!isAboutRecovery && !isPublic && !isActive.getAsBoolean()) {
       return refuseCall(call, Status.UNAVAILABLE, "replica " + ownMember + " is not active");
     }
     boolean isUnary = method.getType() == MethodDescriptor.MethodType.UNARY;

@@ -29,6 +29,8 @@ import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
+import org.zinnia.tierlog.protocol.api.RecoverRequest;
+import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceResponse;
@@ -170,6 +172,11 @@ final class LogEndpoints implements LogGrpc.AsyncService {
     }
 
     return SubmitGovernanceResponse.getDefaultInstance();
+  }
+
+  @Override
+  public void recover(RecoverRequest request, StreamObserver<RecoverResponse> response) {
+    startUnaryRead(new RecoveryHandler(epochs, replica)::answerRequest, request, response);
   }
 
   @Override

@@ -6,6 +6,8 @@ import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** The client API's access to the protocol thread. Any thread may call it, and no call blocks. */
@@ -21,6 +23,12 @@ public interface ReplicaHandle {
    * if there is one.
    */
   CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record);
+
+  /** Queues a call of the replica's {@code createRecoveryReport}. */
+  CompletableFuture<RecoveryReport> createRecoveryReport();
+
+  /** Queues a call of the replica's {@code onRecoveryPlan}. */
+  void submitRecoveryPlan(RecoveryCertificate certificate);
 
   /** Queues a call of the replica's {@code requestReplies}. */
   void requestReplies();

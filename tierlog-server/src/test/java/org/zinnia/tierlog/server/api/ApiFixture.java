@@ -45,6 +45,8 @@ import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -205,6 +207,16 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   @Override
   public CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record) {
     throw new AssertionError("the API has admitted " + record);
+  }
+
+  @Override
+  public CompletableFuture<RecoveryReport> createRecoveryReport() {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public void submitRecoveryPlan(RecoveryCertificate certificate) {
+    throw new AssertionError("the API has admitted " + certificate);
   }
 
   @Override

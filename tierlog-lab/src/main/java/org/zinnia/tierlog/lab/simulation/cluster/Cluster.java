@@ -3,9 +3,11 @@ package org.zinnia.tierlog.lab.simulation.cluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -20,6 +22,7 @@ import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -39,6 +42,7 @@ public final class Cluster {
   private final List<Machine> machines = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<EngineId, Boolean> corruptedEngines = new HashMap<>();
+  private final Set<EngineId> plannedEngines = new HashSet<>();
   private final SimulatedNetwork network;
 
   private @Nullable BatchCache batchCache;
@@ -169,16 +173,22 @@ public final class Cluster {
   }
 
   /**
-   * Returns whether so many of a lane's disks have been lost that its members may resume unproved.
+   * Returns whether the engine has had a recovery plan, or is a lane that has lost its quorum of
+   * disks.
    */
   public boolean mayAssumeCertificate(EngineId engine) {
     ValidatorSet validators = getValidators(engine);
-    return !engine.isTopLayer()
-        && validators.getMembers().stream()
+    return engine.isTopLayer()
+        ? plannedEngines.contains(engine)
+        : validators.getMembers().stream()
                 .map(machines::get)
                 .filter(machine -> machine.isHonest() && !machine.hasLostDisk())
                 .count()
             < validators.getQuorum();
+  }
+
+  void onRecoveryPlan(RecoveryPlan plan) {
+    plannedEngines.add(plan.engine());
   }
 
   void onCommitted(CommittedBlock block) {

@@ -9,6 +9,8 @@ import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.MarkStorage;
 import org.zinnia.tierlog.storage.MemoryDisk;
@@ -80,6 +82,19 @@ public final class Machine {
   public void submitGovernance(GovernanceRecord record) {
     if (process != null) {
       process.callReplica(replica -> replica.submitGovernance(record, _ -> {}));
+    }
+  }
+
+  /** Returns the report of the replica, which must be running. */
+  public RecoveryReport createRecoveryReport() {
+    return Objects.requireNonNull(process, "the replica is not running").createRecoveryReport();
+  }
+
+  /** Passes a valid plan to the replica if it runs, as its client API would. */
+  public void submitRecoveryPlan(RecoveryCertificate certificate) {
+    cluster.onRecoveryPlan(certificate.statement());
+    if (process != null) {
+      process.callReplica(replica -> replica.onRecoveryPlan(certificate));
     }
   }
 
@@ -168,6 +183,14 @@ public final class Machine {
     replaceDisk(new MemoryDisk(), DiskLoss.EMPTIED);
   }
 
+  /**
+   * Ends the process, and replaces its high-water mark by a copy, as a move to another host does.
+   */
+  public void copyMark() {
+    replaceDisk(disk, DiskLoss.RESTORED);
+    mark.restoreMark(MarkStorage.Mark.INVALID);
+  }
+
   /** Ends the process, and lets {@code damage} change its disk. */
   public void damageDisk(Consumer<MemoryDisk> damage) {
     killProcess();
@@ -182,7 +205,9 @@ public final class Machine {
 
   /** Restores the data directory from the last backup, or as it was formatted. */
   public void restoreDataDirectory() {
-    replaceDisk(backup.copy(), DiskLoss.RESTORED);
+    // A mark that has not moved since the backup shows nothing, and nothing has been signed.
+boolean isMarkUnchanged = Objects.equals(mark.readMark(), backupMark);
+replaceDisk(backup.copy(), isMarkUnchanged ? DiskLoss.ROLLED_BACK : DiskLoss.RESTORED);
   }
 
   /**

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -129,6 +130,10 @@ final class ReplicaProcess implements ReplicaListener {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  RecoveryReport createRecoveryReport() {
+    return replica.createRecoveryReport();
   }
 
   EpochChain getEpochs() {

@@ -1,0 +1,69 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.api.RecoverRequest;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
+
+/** Calls {@code Recover} on every replica of the current epoch. */
+final class RecoveryClient {
+  /** Covers a TLS handshake with each member of the largest cluster. */
+  private static final int MAX_CALL_TIMEOUT_S = 20;
+
+  private final Epoch epoch;
+  private final TierlogClient client;
+  private final long timeoutMs;
+
+  RecoveryClient(ClientOptions options, ClientContext context) throws IOException {
+    this.epoch = options.epochOptions.fetchLatestEpoch(context.getEpochs());
+    this.client = options.newClient(context).createStatusClient();
+    this.timeoutMs = Math.min(options.timeoutS, MAX_CALL_TIMEOUT_S) * 1000L;
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the reports of the replicas that answer, by member. */
+  Map<Integer, RecoveryReport> fetchReports() throws IOException {
+    return callReplicas(RecoverRequest.getDefaultInstance());
+  }
+
+  /** Like {@link #fetchReports}, after each replica has taken {@code certificate}. */
+  Map<Integer, RecoveryReport> submitPlan(RecoveryCertificate certificate) throws IOException {
+    return callReplicas(
+        RecoverRequest.newBuilder().setCertificate(WireBytes.encodeField(certificate)).build());
+  }
+
+  private Map<Integer, RecoveryReport> callReplicas(RecoverRequest request) throws IOException {
+    Map<Integer, RecoveryReport> reports = new ConcurrentHashMap<>();
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (int member : epoch.getValidators().getMembers()) {
+      calls.add(
+          client
+              .recoverReplica(member, request, timeoutMs)
+              .thenApply(
+                  answer -> WireBytes.decodeField(answer.getReport(), RecoveryReport::decode))
+              .thenAccept(report -> reports.put(member, report)));
+    }
+    try {
+      CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      if (reports.isEmpty()) {
+        throw new IOException(
+            "no replica answered: " + ErrorReporter.findRootCause(e).getMessage(), e);
+      }
+    }
+    return reports;
+  }
+}

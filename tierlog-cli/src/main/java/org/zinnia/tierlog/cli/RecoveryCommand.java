@@ -1,0 +1,50 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanFile;
+import picocli.CommandLine.Command;
+
+/** {@code tierlog recovery}. */
+@Command(
+    name = "recovery",
+    description = "Resume, by a quorum's signatures, a log that has lost too many disks.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      RecoveryProposeCommand.class,
+      RecoveryShowCommand.class,
+      RecoverySignCommand.class,
+      RecoverySubmitCommand.class
+    })
+final class RecoveryCommand {
+
+  RecoveryCommand() {}
+
+  /** Reads a plan, and rejects one whose certificate is not of {@code epoch}. */
+  static RecoveryPlan readPlan(Path file, Epoch epoch) throws IOException {
+    RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
+    Checks.checkArgument(
+        content.clusterId().equals(epoch.getClusterId()),
+        "recovery plan file %s is of cluster %s, but the genesis is of cluster %s",
+        file,
+        content.clusterId(),
+        epoch.getClusterId());
+    RecoveryPlan plan;
+    try {
+      plan = Decoder.decodeAll(content.plan(), RecoveryPlan::decode);
+    } catch (DecodeException e) {
+      throw new IllegalArgumentException("recovery plan file " + file + ": " + e.getMessage(), e);
+    }
+    Checks.checkArgument(
+        epoch.getValidators().verifyCertificate(plan.certificate()),
+        "recovery plan file %s has no valid certificate of the current epoch, %d",
+        file,
+        epoch.getNumber());
+    return plan;
+  }
+}

@@ -1,0 +1,38 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tierlog recovery show}. */
+@Command(
+    name = "show",
+    sortOptions = false,
+    description =
+        "Check a plan against the replicas, and print what it assumes and what could be lost.")
+final class RecoveryShowCommand implements Callable<Integer> {
+  @Mixin ClientOptions client = new ClientOptions();
+  @Mixin Output output = new Output();
+
+  @Parameters(paramLabel = "PLAN", description = "The plan file.")
+  Path planFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    try (ClientContext context = client.createContext()) {
+      RecoveryClient replicas = new RecoveryClient(client, context);
+      Epoch epoch = replicas.getEpoch();
+      RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
+      plan.checkReports(epoch, replicas.fetchReports());
+      RecoverySummary summary = RecoverySummary.create(plan, epoch);
+      output.printResult(summary, summary::formatText);
+    }
+    return ExitCodes.SUCCESS;
+  }
+}

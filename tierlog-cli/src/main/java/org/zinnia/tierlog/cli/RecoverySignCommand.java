@@ -1,0 +1,33 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tierlog recovery sign}. */
+@Command(
+    name = "sign",
+    sortOptions = false,
+    description = "Approve a plan with a member's vote key.")
+final class RecoverySignCommand implements Callable<Integer> {
+  @Mixin SignerOptions signer = new SignerOptions();
+  @Mixin Output output = new Output();
+
+  @Parameters(paramLabel = "PLAN", description = "The plan file.")
+  Path planFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    Epoch epoch = signer.fetchLatestEpoch();
+    RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
+    RecoverySummary summary = RecoverySummary.create(plan, epoch);
+    signer.writeSignature(epoch, epoch.getValidators().createMessage(plan));
+    output.printResult(summary, () -> summary.formatText() + "signed as member " + signer.member);
+    return ExitCodes.SUCCESS;
+  }
+}

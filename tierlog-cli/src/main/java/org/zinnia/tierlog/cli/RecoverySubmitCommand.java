@@ -1,0 +1,111 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.governance.SignatureFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code tierlog recovery submit}. */
+@Command(
+    name = "submit",
+    sortOptions = false,
+    description =
+        "Hand the replicas a plan that a quorum has signed, and wait until the log resumes.")
+final class RecoverySubmitCommand implements Callable<Integer> {
+  record Result(int recoveredCount) {}
+
+  @Mixin ClientOptions client = new ClientOptions();
+  @Mixin Output output = new Output();
+
+  @Parameters(index = "0", paramLabel = "PLAN", description = "The plan file.")
+  Path planFile = Path.of("");
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "SIGNATURE",
+      description = "The signature files.")
+  List<Path> signatureFiles = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClientContext context = client.createContext()) {
+      RecoveryClient replicas = new RecoveryClient(client, context);
+      Epoch epoch = replicas.getEpoch();
+      RecoveryCertificate certificate =
+          assembleCertificate(epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch));
+      certificate.statement().checkReports(epoch, replicas.fetchReports());
+      Result result = new Result(submitUntilRecovered(replicas, certificate));
+      output.printResult(
+          result,
+          () ->
+              "the log has resumed: " + result.recoveredCount() + " replicas have a trusted disk");
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private int submitUntilRecovered(RecoveryClient replicas, RecoveryCertificate certificate)
+      throws IOException, InterruptedException {
+    Epoch epoch = replicas.getEpoch();
+    int quorum = epoch.getValidators().getQuorum();
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(client.timeoutS);
+    while (true) {
+      int trustedCount =
+          (int)
+              replicas.submitPlan(certificate).values().stream()
+                  .filter(RecoveryReport::isDiskTrusted)
+                  .count();
+      if (trustedCount >= quorum) {
+        return trustedCount;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(
+            "%d replicas have a trusted disk after %d s, expected %d. The log may still resume; a replica that has restarted since the proposal needs a new plan"
+                .formatted(trustedCount, client.timeoutS, quorum));
+      }
+      Thread.sleep(epoch.getParameters().blockTimeoutMs());
+    }
+  }
+
+  private RecoveryCertificate assembleCertificate(ValidatorSet validators, RecoveryPlan plan)
+      throws IOException {
+    Map<Integer, Bytes> signatures = new TreeMap<>();
+    for (Path file : signatureFiles) {
+      SignatureFile content = SignatureFile.FORMAT.read(file);
+      AggregateSignature share =
+          validators.contains(content.member())
+              ? validators.aggregate(Map.of(content.member(), content.signature()))
+              : null;
+      Checks.checkArgument(
+          share != null && validators.verifySignature(plan, share),
+          "signature file %s is not member %d's signature of this recovery plan",
+          file,
+          content.member());
+      signatures.put(content.member(), content.signature());
+    }
+    Checks.checkArgument(
+        signatures.size() >= validators.getQuorum(),
+        "the recovery plan has %d signatures, expected at least %d",
+        signatures.size(),
+        validators.getQuorum());
+    return new RecoveryCertificate(plan, Objects.requireNonNull(validators.aggregate(signatures)));
+  }
+}

@@ -1,0 +1,58 @@
+package org.zinnia.tierlog.cli;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+
+/**
+ * What a member reads before it signs a recovery plan.
+ *
+ * @param digest of the signed bytes, which members compare outside tierlog
+ * @param toleratedLiarCount how many intact members may lie without any loss; negative if saved
+ *     instructions can be lost although none does
+ */
+record RecoverySummary(
+    String digest,
+    long epoch,
+    long height,
+    List<Integer> intactMembers,
+    List<Integer> lostMembers,
+    List<Integer> absentMembers,
+    int toleratedLiarCount) {
+  static RecoverySummary create(RecoveryPlan plan, Epoch epoch) {
+    ValidatorSet validators = epoch.getValidators();
+    List<Integer> lostMembers =
+        plan.lostReplicas().stream().map(RecoveryPlan.LostReplica::member).toList();
+    return new RecoverySummary(
+        Hash.compute(validators.createMessage(plan)).toHex(),
+        epoch.getNumber(),
+        plan.certificate().getProposal().height(),
+        plan.intactMembers(),
+        lostMembers,
+        validators.getMembers().stream()
+            .filter(
+                member -> !plan.intactMembers().contains(member) && !lostMembers.contains(member))
+            .toList(),
+        plan.intactMembers().size() + validators.getQuorum() - validators.getSize() - 1);
+  }
+
+  String formatText() {
+    String evidence =
+        toleratedLiarCount >= 0
+            ? "That is certain if at most %d of the intact members lie or were rolled back with their marks."
+                .formatted(toleratedLiarCount)
+            : "Too few members are intact to show that. Check that no receipt of yours has a greater height.";
+    return """
+        recovery plan %s
+        intact disk: members %s
+        empty or old disk: members %s
+        no answer: members %s
+        It resumes epoch %d from block %d, and assumes that no later block was committed.
+        %s
+        If it is wrong, the later instructions are lost, their indexes are used again, and a replica that holds them stops.
+        """
+        .formatted(digest, intactMembers, lostMembers, absentMembers, epoch, height, evidence);
+  }
+}

@@ -1,0 +1,117 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+
+/** Does what docs/recovery.md asks of the members after a loss of disks, and only that. */
+final class SimulatedOperators {
+  /**
+   * Covers several rounds of the longest timeout, which grows while untrusted replicas complain.
+   */
+  private static final int TIMEOUT_IN_BASE_TIMEOUTS = 80;
+
+  private final Cluster cluster;
+
+  SimulatedOperators(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Runs until all replicas, which must be running, have recovered in tier 2. Returns whether that
+   * took a recovery plan.
+   */
+  boolean recoverTopLayer() {
+    List<Machine> machines = cluster.getHonestMachines();
+    boolean needsPlan =
+        machines.stream().filter(machine -> machine.createRecoveryReport().isDiskTrusted()).count()
+            < Quorums.getEndorsementThreshold(machines.size());
+    if (waitUntilAll(ReplicaStatus::isActive)) {
+      return false;
+    }
+    if (needsPlan) {
+      submitPlan(signPlan());
+    }
+    if (!needsPlan || !waitUntilAll(ReplicaStatus::isActive)) {
+      throw new ProgressResumes(cluster)
+          .createViolation(
+              "stuck: tier 2 has not recovered %s a recovery plan",
+              needsPlan ? "after" : "without");
+    }
+    return true;
+  }
+
+  RecoveryCertificate signPlan() {
+    Epoch epoch = cluster.getLatestEpoch();
+    RecoveryPlan plan =
+        RecoveryPlan.draft(
+            epoch,
+            cluster.getHonestMachines().stream()
+                .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport)));
+    return new RecoveryCertificate(
+        plan, signMessage(epoch, epoch.getValidators().createMessage(plan)));
+  }
+
+  void submitPlan(RecoveryCertificate certificate) {
+    cluster.getMachines().forEach(machine -> machine.submitRecoveryPlan(certificate));
+  }
+
+  /** Starts all lanes afresh, by a governance record that changes nothing. */
+  void endEpoch() {
+    Epoch epoch = cluster.getLatestEpoch();
+    Configuration current = epoch.getConfiguration();
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            current.number() + 1,
+            Limits.MAX_COUNTER,
+            List.of(),
+            List.of(),
+            current.committeeCount(),
+            current.parameters());
+    GovernanceRecord record =
+        new GovernanceRecord(
+            proposal, signMessage(epoch, proposal.createMessage(epoch.getClusterId())));
+    cluster.getMachines().forEach(machine -> machine.submitGovernance(record));
+    waitUntilAll(status -> status.epoch() > epoch.getNumber());
+  }
+
+  /** Returns whether all replicas met {@code condition} together before the timeout. */
+  boolean waitUntilAll(Predicate<ReplicaStatus> condition) {
+    for (int step = 0; step < TIMEOUT_IN_BASE_TIMEOUTS; step++) {
+      if (cluster.getHonestMachines().stream().map(Machine::getStatus).allMatch(condition)) {
+        return true;
+      }
+      cluster.getScheduler().runFor(cluster.getSpec().parameters().blockTimeoutMs());
+    }
+    return false;
+  }
+
+  private static AggregateSignature signMessage(Epoch epoch, Bytes message) {
+    ValidatorSet validators = epoch.getValidators();
+    Map<Integer, Bytes> signatures = new TreeMap<>();
+    for (int member : validators.getMembers().subList(0, validators.getQuorum())) {
+      signatures.put(
+          member, SimulatedKeys.findVoteSigner(member, epoch.getConfiguration()).sign(message));
+    }
+    return Objects.requireNonNull(validators.aggregate(signatures));
+  }
+}

@@ -1,0 +1,169 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+
+/** More than f data directories are emptied or restored, at once or over time. */
+class DiskLossTest {
+  private static final int STALL_MS = 20_000;
+
+  private Cluster cluster;
+  private SimulatedOperators operators;
+
+  @Test
+  void everyInvariantHoldsInASampleOfSeeds() throws InterruptedException {
+    Campaign campaign = new Campaign(new Scenario.Overrides(8, null, null, false, true), null);
+
+    assertThat(campaign.runSeeds(1, 6, 1).failures())
+        .as("replay with: tierlog simulate --disk-loss --members 8 --trace --seed SEED")
+        .isEmpty();
+  }
+
+  @Test
+  void twoRestoredDirectoriesAndALaggingReplicaCommitNothingWithoutAPlan() {
+    startCluster(4, 1);
+    getMachines(3).forEach(Machine::killProcess);
+    getMachines(1, 2).forEach(Machine::backUpDisk);
+    assertProgress();
+    getMachines(0).forEach(Machine::killProcess);
+    getMachines(1, 2).forEach(Machine::restoreDataDirectory);
+    getMachines(1, 2, 3).forEach(Machine::startProcess);
+
+    assertStall();
+    assertThat(getMachines(1, 2)).noneMatch(machine -> machine.getStatus().isActive());
+    getMachines(0).forEach(Machine::startProcess);
+    assertThat(operators.recoverTopLayer()).as("needs a plan").isTrue();
+waitUntilActive();
+    assertProgress();
+  }
+
+  @Test
+  void aPlanDoesNotApplyToALaterLoss() {
+    startCluster(4, 1);
+    restartMachines(getMachines(1, 2), Machine::wipeDisk);
+    assertStall();
+    RecoveryCertificate plan = operators.signPlan();
+    operators.submitPlan(plan);
+    waitUntilActive();
+
+    restartMachines(getMachines(1, 2), Machine::wipeDisk);
+    operators.submitPlan(plan);
+    assertStall();
+  }
+
+  @Test
+  void aPlanKeepsACommittedBlockOfWhichTheSurvivorHasOnlyTheLock() {
+    startCluster(4, 1);
+    int leader = getMachines(0).getFirst().getStatus().topLayerLeader();
+    Machine survivor = cluster.getMachines().get((leader + 1) % 4);
+    LogStore leaderLog = cluster.getMachines().get(leader).getLog();
+    long height = leaderLog.getCommittedHeight() + 1;
+    cluster.getScheduler().runUntil(() -> leaderLog.getCommittedHeight() >= height, STALL_MS);
+    Proposal block = leaderLog.readBlock(height).proposal();
+    survivor.killProcess();
+    cluster.getMachines().stream()
+        .filter(machine -> !machine.equals(survivor))
+        .forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().forEach(Machine::startProcess);
+    assertThat(survivor.getLog().getCommittedHeight()).isLessThan(height);
+
+    operators.recoverTopLayer();
+    assertThat(survivor.getLog().readBlock(height).proposal()).isEqualTo(block);
+  }
+
+  @Test
+  void fiveIntactReplicasOfEightEndorseTheOthersWithoutAPlan() {
+    startCluster(8, 2);
+    restartMachines(getMachines(1, 2, 3), Machine::wipeDisk);
+
+    waitUntilActive();
+    assertProgress();
+    restartMachines(getMachines(4, 5, 6, 7), Machine::wipeDisk);
+    assertStall();
+  }
+
+  @Test
+  void eachLaneResumesInItsEpochAfterHalfOfItsDisksAreEmptied() {
+    startCluster(8, 2);
+    for (ValidatorSet committee : cluster.getEpoch(0).getCommittees()) {
+      restartMachines(
+          getMachines(committee.getMembers().get(0), committee.getMembers().get(1)),
+          Machine::wipeDisk);
+      waitUntilActive();
+    }
+
+    assertProgress();
+    assertThat(cluster.getLatestEpoch().getNumber()).isZero();
+  }
+
+  /** With a paused peer, the lane shows the old disk only after tier 2 has recovered. */
+  @Test
+  void disksThatWereReplacedInTurnAreTrustedAfterAPowerCutOfAll() {
+    startCluster(8, 2);
+    for (ValidatorSet committee : cluster.getEpoch(0).getCommittees()) {
+      Machine peer = cluster.getMachines().get(committee.getMembers().getLast());
+      for (int member : committee.getMembers().subList(0, 3)) {
+        peer.setPaused(true);
+        cluster.getScheduler().runFor(1000);
+        restartMachines(getMachines(member), Machine::wipeDisk);
+        cluster.getScheduler().runFor(3000);
+        peer.setPaused(false);
+        waitUntilActive();
+      }
+    }
+    assertProgress();
+
+    restartMachines(cluster.getMachines(), Machine::cutPower);
+    assertThat(cluster.getMachines())
+        .allMatch(machine -> machine.createRecoveryReport().isDiskTrusted());
+    assertThat(new ProgressResumes(cluster).measureRecoveryMs())
+        .isLessThan(2L * cluster.getSpec().parameters().blockTimeoutMs());
+  }
+
+  private void startCluster(int memberCount, int committeeCount) {
+    ClusterSpec spec = ClusterSpec.create(memberCount, committeeCount, NetworkProfile.LOCAL);
+    cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants, 0, 1, 2);
+    operators = new SimulatedOperators(cluster);
+    assertProgress();
+  }
+
+  private List<Machine> getMachines(int... members) {
+    return Fixtures.getMachines(cluster, members);
+  }
+
+  private static void restartMachines(List<Machine> machines, Consumer<Machine> fault) {
+    machines.forEach(fault);
+    machines.forEach(Machine::startProcess);
+  }
+
+  private void waitUntilActive() {
+    assertThat(operators.waitUntilAll(status -> status.isActive() && status.isLaneActive()))
+        .isTrue();
+  }
+
+  private void assertProgress() {
+    new ProgressResumes(cluster).measureRecoveryMs();
+  }
+
+  /** Votes that were sent before the fault may still commit in its first second. */
+  private void assertStall() {
+    cluster.getScheduler().runFor(1000);
+    long height = cluster.getCommittedHeight();
+    cluster.getScheduler().runFor(STALL_MS);
+    assertThat(cluster.getCommittedHeight()).isEqualTo(height);
+  }
+}

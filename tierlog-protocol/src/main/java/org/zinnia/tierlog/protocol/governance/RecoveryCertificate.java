@@ -1,0 +1,21 @@
+package org.zinnia.tierlog.protocol.governance;
+
+import org.zinnia.tierlog.protocol.agreement.Certificate;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+
+/** A recovery plan with the sum of members' signatures, made with their vote keys. */
+public record RecoveryCertificate(RecoveryPlan statement, AggregateSignature signature)
+    implements Certificate {
+  public static RecoveryCertificate decode(Decoder decoder) {
+    return new RecoveryCertificate(
+        RecoveryPlan.decode(decoder), AggregateSignature.decode(decoder));
+  }
+
+  /** Returns whether quorums of {@code validators} signed the plan and the certificate in it. */
+  public boolean verify(ValidatorSet validators) {
+    return validators.verifyCertificate(this)
+        && validators.verifyCertificate(statement.certificate());
+  }
+}

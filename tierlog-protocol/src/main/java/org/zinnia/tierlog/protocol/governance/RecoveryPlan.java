@@ -1,0 +1,142 @@
+package org.zinnia.tierlog.protocol.governance;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Domain;
+
+/**
+ * Lets replicas that have lost their safety state vote again, on the assumption that no block is
+ * committed above {@code certificate}. See docs/recovery.md.
+ *
+ * @param intactMembers those that reported a trusted disk
+ * @param lostReplicas those that it lets vote
+ */
+public record RecoveryPlan(
+    QuorumCertificate certificate, List<Integer> intactMembers, List<LostReplica> lostReplicas)
+    implements Statement {
+  /** The nonce binds the plan to one process, so that it cannot be used after a later loss. */
+  public record LostReplica(int member, Nonce nonce) implements Encodable {
+    static LostReplica decode(Decoder decoder) {
+      return new LostReplica(decoder.readInt(), Nonce.decode(decoder));
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      encoder.writeInt(member).write(nonce);
+    }
+  }
+
+  public RecoveryPlan {
+    Checks.checkArgument(
+        Set.copyOf(intactMembers).size() == intactMembers.size(),
+        "the intact members %s repeat a member",
+        intactMembers);
+  }
+
+  /**
+   * Drafts the plan that resumes from the highest reported certificate. A report of another epoch,
+   * or with an invalid certificate, counts as missing.
+   *
+   * @throws IllegalArgumentException if the cluster needs no plan, or none can succeed
+   */
+  public static RecoveryPlan draft(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+    ValidatorSet validators = epoch.getValidators();
+    Map<Integer, RecoveryReport> reports = new TreeMap<>(reportsByMember);
+    reports.values().removeIf(report -> !validators.verifyCertificate(report.highest()));
+    List<Integer> intactMembers = new ArrayList<>();
+    List<LostReplica> lostReplicas = new ArrayList<>();
+    reports.forEach(
+        (member, report) -> {
+          if (report.isDiskTrusted()) {
+            intactMembers.add(member);
+          } else {
+            lostReplicas.add(new LostReplica(member, report.nonce()));
+          }
+        });
+    Checks.checkArgument(
+        reports.size() >= validators.getQuorum(),
+        "%d replicas answer in epoch %d, expected at least %d: start the others first",
+        reports.size(),
+        epoch.getNumber(),
+        validators.getQuorum());
+    Checks.checkArgument(
+        intactMembers.size() < validators.getQuorum(),
+        "%d replicas have a trusted disk, which is a quorum: the cluster needs no recovery plan",
+        intactMembers.size());
+    RecoveryReport best =
+        Collections.max(
+            reports.values(),
+            Comparator.comparing((RecoveryReport report) -> report.highest().getRank())
+                .thenComparing(RecoveryReport::holdsProposal));
+    Checks.checkArgument(
+        best.holdsProposal(),
+        "no replica that answers holds the certified block at height %d: start the others, or restore a later backup",
+        best.highest().getProposal().height());
+    return new RecoveryPlan(best.highest(), List.copyOf(intactMembers), List.copyOf(lostReplicas));
+  }
+
+  public static RecoveryPlan decode(Decoder decoder) {
+    return new RecoveryPlan(
+        QuorumCertificate.decode(decoder),
+        decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
+        decoder.readList(Limits.MAX_MEMBERS, LostReplica::decode));
+  }
+
+  /**
+   * Compares the plan with reports that did not come from its proposer.
+   *
+   * @throws IllegalArgumentException if they do not confirm it
+   */
+  public void checkReports(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+    reportsByMember.forEach(
+        (member, report) ->
+            Checks.checkArgument(
+                !report.highest().isAbove(certificate)
+                    || !epoch.getValidators().verifyCertificate(report.highest()),
+                "member %d has a higher certificate than the recovery plan, at height %d",
+                member,
+                report.highest().getProposal().height()));
+    for (int member : intactMembers) {
+      RecoveryReport report = reportsByMember.get(member);
+      Checks.checkArgument(
+          report != null && report.isDiskTrusted(),
+          "member %d does not confirm the trusted disk that the recovery plan relies on",
+          member);
+    }
+  }
+
+  public boolean containsNonce(Nonce nonce) {
+    return lostReplicas.stream().anyMatch(replica -> replica.nonce().equals(nonce));
+  }
+
+  @Override
+  public EngineId engine() {
+    return certificate.statement().engine();
+  }
+
+  @Override
+  public Domain getDomain() {
+    return Domain.RECOVERY_PLAN;
+  }
+
+  @Override
+  public void encode(Encoder encoder) {
+    encoder.write(certificate).writeList(intactMembers, Encoder::writeInt).writeList(lostReplicas);
+  }
+}

@@ -1,0 +1,77 @@
+package org.zinnia.tierlog.protocol.governance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
+class RecoveryPlanTest {
+  private final SigningCluster cluster = new SigningCluster(4, 1);
+  private final Epoch epoch = cluster.getEpoch();
+  private final ValidatorSet validators = epoch.getValidators();
+  private final RecoveryReport lost =
+      new RecoveryReport(new Nonce(1, 2), false, validators.getGenesisCertificate(), true);
+
+  @Test
+  void aPlanStartsFromTheHighestValidCertificateOfAQuorumOfReports() {
+    RecoveryReport highest = createReport(7, List.of(0, 1, 2));
+    RecoveryReport forged = createReport(9, List.of(3));
+
+    RecoveryPlan plan =
+        RecoveryPlan.draft(
+            epoch, Map.of(0, createReport(6, List.of(0, 1, 2)), 1, highest, 2, lost, 3, forged));
+
+    assertThat(plan.certificate()).isEqualTo(highest.highest());
+    assertThat(plan.intactMembers()).containsExactly(0, 1);
+    assertThatThrownBy(() -> RecoveryPlan.draft(epoch, Map.of(1, highest, 2, lost, 3, forged)))
+        .hasMessageContaining("2 replicas answer");
+  }
+
+  @Test
+  void reportsExposeAPlanThatOmitsACertificateOrInventsAnIntactMember() {
+    RecoveryReport intact = createReport(6, List.of(0, 1, 2));
+    RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, intact, 1, lost, 2, lost));
+
+    assertThatThrownBy(
+            () -> plan.checkReports(epoch, Map.of(0, intact, 3, createReport(7, List.of(1, 2, 3)))))
+        .hasMessageContaining("member 3 has a higher certificate");
+    assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, lost)))
+        .hasMessageContaining("member 0 does not confirm");
+  }
+
+  @Test
+  void aPlanNeedsTheSignaturesOfAQuorum() {
+    RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, lost, 1, lost, 2, lost));
+    RecoveryCertificate signed =
+        new RecoveryCertificate(plan, cluster.signAll(validators, plan, List.of(0, 1, 2)));
+    RecoveryCertificate partial =
+        new RecoveryCertificate(plan, cluster.signAll(validators, plan, List.of(0, 1)));
+
+    assertThat(signed.verify(validators)).isTrue();
+    assertThat(partial.verify(validators)).isFalse();
+    MutationFuzzer.assertDecoderIsTotal(List.of(signed), RecoveryCertificate::decode);
+  }
+
+  private RecoveryReport createReport(long height, List<Integer> signers) {
+    VoteStatement statement =
+        new VoteStatement(
+            validators.getEngine(), View.FIRST, new ProposalRef(height, Hash.ZERO), null);
+    return new RecoveryReport(
+        new Nonce(3, 4),
+        true,
+        new QuorumCertificate(statement, cluster.signAll(validators, statement, signers)),
+        true);
+  }
+}
