@@ -9,8 +9,9 @@
  * Bounds, set with -D:
  *   PROPOSALS  proposals besides the genesis, in a tree of any shape
  *   VIEWS      views, numbered in ascending order
- *   WIPES      restarts with a lost disk, each followed by a recovery by nonce
- *   BACKUP     if defined, one lost disk may be replaced by any earlier copy, not only an empty one
+ *   WIPES      times at which any number of validators lose their disks, and recover by nonce
+ *   BACKUP     if defined, a lost disk may be replaced by any earlier copy, not only an empty one
+ *   ENDORSE    if defined, there are five validators, a size at which endorsements matter
  *   CRASHES    if defined, validator 0 syncs in a separate step, and may lose power at any time
  *
  * Each BUG_ macro plants one defect. AGREEMENT_ONLY asserts only that commits do not conflict.
@@ -24,11 +25,22 @@
 #error "expected PROPOSALS from 1 to 7, VIEWS from 2 to 8, and WIPES up to 3"
 #endif
 
-#define CORRECT_COUNT 3
-#ifdef BUG_SMALL_QUORUM
-#define QUORUM 2
+#ifdef ENDORSE
+#define CORRECT_COUNT 4
 #else
-#define QUORUM 3
+#define CORRECT_COUNT 3
+#endif
+#ifdef BUG_SMALL_QUORUM
+#define QUORUM (CORRECT_COUNT - 1)
+#else
+#define QUORUM CORRECT_COUNT
+#endif
+
+/* Quorums.getEndorsementThreshold, at either size. */
+#ifdef BUG_FEW_ENDORSERS
+#define ENDORSEMENT_THRESHOLD 2
+#else
+#define ENDORSEMENT_THRESHOLD 3
 #endif
 
 #define GENESIS 0
@@ -49,8 +61,6 @@ byte certified;                /* bit p is set if p has a certificate */
 byte nonce_count[PROPOSALS + 1];
 byte wipe_count;
 
-bool is_backup_taken;
-
 /* Only the rank of the lock matters. */
 typedef EngineState { byte current_view; byte last_voted; byte lock };
 
@@ -64,7 +74,7 @@ typedef EngineState { byte current_view; byte last_voted; byte lock };
 typedef ValidatorState {
   EngineState state;
   EngineState backup;
-  byte awaited_nonce; /* 0 while Recovery.maySign */
+  byte awaited_nonce; /* 0 while Recovery.isRecovered */
   byte votes;         /* bit p is set if it has released a vote for the uncertified p */
   byte answered_lock[ANSWER_COUNT] = NONE
 };
@@ -80,6 +90,14 @@ ValidatorState validator[CORRECT_COUNT];
 /* The 1 is the Byzantine validator. */
 #define IS_QUORUM(correct_count) (1 + (correct_count) >= QUORUM)
 #define HAS_VOTED(i, p) (validator[i].votes >> (p) & 1)
+#define IS_RECOVERED(i) (validator[i].awaited_nonce == 0)
+#ifdef ENDORSE
+#define COUNT(TEST, p) (TEST(0, p) + TEST(1, p) + TEST(2, p) + TEST(3, p))
+#else
+#define COUNT(TEST, p) (TEST(0, p) + TEST(1, p) + TEST(2, p))
+#endif
+#define ENDORSES(i, p) (IS_RECOVERED(i) && HAS_VOTED(i, p))
+#define IS_ENDORSED(correct_count) (1 + (correct_count) >= ENDORSEMENT_THRESHOLD)
 
 /* Proposal.createVoteStatement: whether the certificate of p commits COMMITTED(p). */
 #if defined(BUG_COMMIT_ACROSS_VIEWS)
@@ -94,7 +112,7 @@ ValidatorState validator[CORRECT_COUNT];
 #endif
 
 /* Scratch values, used only within one d_step. */
-hidden byte x, y, signer_count, has_signed, vote_view;
+hidden byte x, y, signer_count, has_signed, vote_view, proposal, answer;
 
 inline copy_state(target, source) {
   target.current_view = source.current_view;
@@ -121,7 +139,7 @@ inline check_invariants() {
 inline release_vote(i, p) {
   validator[i].votes = (validator[i].votes | 1 << p) & ~certified;
   if
-  :: IS_QUORUM(HAS_VOTED(0, p) + HAS_VOTED(1, p) + HAS_VOTED(2, p)) ->
+  :: IS_QUORUM(COUNT(HAS_VOTED, p)) ->
      certified = certified | 1 << p;
      for (x : 0 .. CORRECT_COUNT - 1) {
        validator[x].votes = validator[x].votes & ~certified
@@ -220,8 +238,34 @@ inline recover(i, p) {
 #define COMMITS_NONCE(p, nonce) (IS_COMMIT(p) && nonce_count[COMMITTED(p)] >= nonce)
 #endif
 
+/*
+ * Endorsements. A validator that awaits its nonce repeats what enough recovered ones have signed.
+ * Its own rules could only hold it back, so they are left out.
+ */
+inline repeat_endorsed(i) {
+  for (proposal : 1 .. PROPOSALS) {
+    if
+    :: IS_ENDORSED(COUNT(ENDORSES, proposal)) -> release_vote(i, proposal)
+    :: else
+    fi
+  }
+  for (answer : ANSWER_INDEX(wipe_count, 1) .. ANSWER_INDEX(wipe_count, VIEWS - 1)) {
+    for (x : 0 .. CORRECT_COUNT - 1) {
+      signer_count = 0;
+      for (y : 0 .. CORRECT_COUNT - 1) {
+        signer_count = signer_count + (IS_RECOVERED(y) &&
+          validator[y].answered_lock[answer] <= validator[x].answered_lock[answer])
+      }
+      if
+      :: IS_ENDORSED(signer_count) -> release_answer(i, answer, validator[x].answered_lock[answer])
+      :: else
+      fi
+    }
+  }
+}
+
 proctype Validator(byte i) {
-  byte p, base;
+  byte p, base, lost_set;
 #ifdef BUG_VOTE_IN_OLD_VIEW
 #define VOTE_VIEW (view[p] < STATE(i).current_view -> view[p] : STATE(i).current_view)
 #else
@@ -265,25 +309,35 @@ end:
      }
 
 #if WIPES > 0
-  /* A restart with a lost disk. The others answer again, for bases that carry the new nonce. */
-  :: d_step {
-       wipe_count < WIPES ->
-       wipe_count++;
-       copy_state(STATE(i), validator[i].backup);
+  /* Any set of disks is lost. The others answer again, for bases that carry the new nonces. */
+  :: atomic {
+       i == 0 && wipe_count < WIPES ->
+       select (lost_set : 1 .. (1 << CORRECT_COUNT) - 1);
+       d_step {
+         wipe_count++;
+         for (x : 0 .. CORRECT_COUNT - 1) {
+           if
+           :: lost_set >> x & 1 ->
 #ifndef BUG_OLD_DISK_TRUSTED
-       validator[i].awaited_nonce = wipe_count;
+              validator[x].awaited_nonce = wipe_count;
 #endif
-       for (x : 0 .. CORRECT_COUNT - 1) {
-         answer_view(x)
+              copy_state(STATE(x), validator[x].backup)
+           :: else
+           fi;
+           answer_view(x)
+         }
+         lost_set = 0;
+         reduce_state()
        }
-       reduce_state()
      }
 
+#ifdef ENDORSE
+  :: d_step { !IS_RECOVERED(i) -> repeat_endorsed(i); reduce_state() }
+#endif
+
 #ifdef BACKUP
-  /* One copy of one disk. */
   :: d_step {
-       wipe_count < WIPES && !is_backup_taken ->
-       is_backup_taken = true;
+       wipe_count < WIPES ->
        copy_state(validator[i].backup, STATE(i));
        reduce_state()
      }

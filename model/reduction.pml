@@ -49,7 +49,6 @@ inline clear_dead_values(i) {
      validator[i].backup.current_view = 0;
      validator[i].backup.last_voted = GENESIS;
      validator[i].backup.lock = 0;
-     is_backup_taken = false;
      if
      :: STATE(i).current_view == VIEWS - 1 && validator[i].awaited_nonce == 0 -> STATE(i).lock = 0
      :: else
@@ -65,7 +64,12 @@ inline reduce_state() {
 #ifndef CRASHES
   sort_pair(0, 1);
   sort_pair(1, 2);
+  sort_pair(0, 1);
+#ifdef ENDORSE
+  sort_pair(2, 3);
+  sort_pair(1, 2);
   sort_pair(0, 1)
+#endif
 #else
   sort_pair(1, 2)
 #endif

@@ -75,12 +75,14 @@ final class Recovery {
   }
 
   /**
- * Returns false while no new round could get this validator's vote. Its complaints would only let
- * rounds fail, and their timeout grow, without a quorum of voters.
- */
-boolean mayComplain() { return host.isDiskTrusted() || needsEndorsements || firstAssumedRound < Long.MAX_VALUE; }
+   * Returns false while no new round could get this validator's vote. Its complaints would only let
+   * rounds fail, and their timeout grow, without a quorum of voters.
+   */
+  boolean mayComplain() {
+    return host.isDiskTrusted() || needsEndorsements || firstAssumedRound < Long.MAX_VALUE;
+  }
 
-boolean mayLead() {
+  boolean mayLead() {
     return isRecovered() || getRound() >= firstAssumedRound;
   }
 

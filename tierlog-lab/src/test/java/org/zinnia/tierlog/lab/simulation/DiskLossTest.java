@@ -46,7 +46,7 @@ class DiskLossTest {
     assertThat(getMachines(1, 2)).noneMatch(machine -> machine.getStatus().isActive());
     getMachines(0).forEach(Machine::startProcess);
     assertThat(operators.recoverTopLayer()).as("needs a plan").isTrue();
-waitUntilActive();
+    waitUntilActive();
     assertProgress();
   }
 

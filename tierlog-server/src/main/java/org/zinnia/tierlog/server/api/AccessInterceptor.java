@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.server.api;
 
-import java.util.stream.Stream;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -83,7 +83,9 @@ final class AccessInterceptor implements ServerInterceptor {
     }
     MemberQuota quota =
         quotas.computeIfAbsent(caller.member(), member -> MemberQuota.create(member, limits));
-    boolean isAboutRecovery = Stream.of(LogGrpc.getGetStatusMethod(), LogGrpc.getRecoverMethod()).anyMatch(other -> method.getFullMethodName().equals(other.getFullMethodName()));
+    boolean isAboutRecovery =
+        Stream.of(LogGrpc.getGetStatusMethod(), LogGrpc.getRecoverMethod())
+            .anyMatch(other -> method.getFullMethodName().equals(other.getFullMethodName()));
     if (!isAboutRecovery && !isPublic && !isActive.getAsBoolean()) {
       return refuseCall(call, Status.UNAVAILABLE, "replica " + ownMember + " is not active");
     }

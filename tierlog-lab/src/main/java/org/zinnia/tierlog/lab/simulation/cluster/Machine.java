@@ -206,8 +206,8 @@ public final class Machine {
   /** Restores the data directory from the last backup, or as it was formatted. */
   public void restoreDataDirectory() {
     // A mark that has not moved since the backup shows nothing, and nothing has been signed.
-boolean isMarkUnchanged = Objects.equals(mark.readMark(), backupMark);
-replaceDisk(backup.copy(), isMarkUnchanged ? DiskLoss.ROLLED_BACK : DiskLoss.RESTORED);
+    boolean isMarkUnchanged = Objects.equals(mark.readMark(), backupMark);
+    replaceDisk(backup.copy(), isMarkUnchanged ? DiskLoss.ROLLED_BACK : DiskLoss.RESTORED);
   }
 
   /**
