@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,10 +24,12 @@ final class RecoverySignCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Epoch epoch = signer.fetchLatestEpoch();
+    Epoch epoch =
+        signer.epochOptions.fetchLatestEpoch(
+            EpochOptions.createChain(signer.cluster.readGenesis()));
     RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
     RecoverySummary summary = RecoverySummary.create(plan, epoch);
-    signer.writeSignature(epoch, epoch.getValidators().createMessage(plan));
+    signer.writeSignature(epoch, Member::voteKey, epoch.getValidators().createMessage(plan));
     output.printResult(summary, () -> summary.formatText() + "signed as member " + signer.member);
     return ExitCodes.SUCCESS;
   }

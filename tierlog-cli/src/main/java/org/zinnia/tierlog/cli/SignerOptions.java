@@ -2,9 +2,12 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -12,7 +15,7 @@ import org.zinnia.tierlog.protocol.governance.SignatureFile;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A mixin for a command that writes a signature by a member's vote key. */
+/** A mixin for a command that writes a member's signature. */
 final class SignerOptions {
   @Mixin GenesisOptions cluster = new GenesisOptions();
   @Mixin EpochOptions epochOptions = new EpochOptions();
@@ -27,7 +30,7 @@ final class SignerOptions {
   @Option(
       names = "--key",
       paramLabel = "FILE",
-      description = "The member's current vote key. Optional with --lab.")
+      description = "The member's key file. Optional with --lab.")
   @Nullable Path keyFile;
 
   @Option(
@@ -37,18 +40,22 @@ final class SignerOptions {
       description = "The signature file to create.")
   Path signatureFile = Path.of("");
 
-  Epoch fetchLatestEpoch() throws IOException {
-    return epochOptions.fetchLatestEpoch(cluster.readGenesis());
-  }
-
-  void writeSignature(Epoch epoch, Bytes message) throws IOException {
+  /** Signs with the key that {@code keySelector} finds in the member's current description. */
+  void writeSignature(Epoch epoch, Function<Member, Bytes> keySelector, Bytes message)
+      throws IOException {
     epoch.getConfiguration().checkActive(member);
-    Path file = cluster.resolveKeyFile(keyFile, member, KeyFile.Kind.VOTE);
-    Signer signer = epoch.getCrypto().bls().createSigner(KeyFile.read(file, KeyFile.Kind.VOTE));
+    Bytes publicKey = keySelector.apply(epoch.getMember(member));
+    KeyFile.Kind kind =
+        publicKey.equals(epoch.getMember(member).voteKey())
+            ? KeyFile.Kind.VOTE
+            : KeyFile.Kind.GOVERNANCE;
+    Path file = cluster.resolveKeyFile(keyFile, member, kind);
+    Signer signer = epoch.getCrypto().bls().createSigner(KeyFile.read(file, kind));
     Checks.checkArgument(
-        signer.getPublicKey().equals(epoch.getMember(member).voteKey()),
-        "key file %s is not the current vote key of member %d",
+        signer.getPublicKey().equals(publicKey),
+        "key file %s is not the current %s key of member %d",
         file,
+        kind.name().toLowerCase(Locale.ROOT),
         member);
     SignatureFile.FORMAT.write(signatureFile, new SignatureFile(member, signer.sign(message)));
   }

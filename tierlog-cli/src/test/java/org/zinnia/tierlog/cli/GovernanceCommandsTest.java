@@ -33,8 +33,8 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
-import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.StagedBuild;
 
 /** Runs the procedures of docs/governance.md on replicas with real sockets, keys and disks. */
 @Timeout(180)
@@ -84,7 +84,7 @@ class GovernanceCommandsTest {
       files += " " + signature;
     }
     runRecovery("submit", 0, "client", files).assertSuccess();
-    cluster.applyChanges("--valid-hours 1");
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
 
     Receipt last = pay(client, 0, 1).join();
     assertThat(last.getIndex()).isEqualTo(first.getIndex() + 1);

@@ -75,7 +75,7 @@ final class SimulatedOperators {
     cluster.getMachines().forEach(machine -> machine.submitRecoveryPlan(certificate));
   }
 
-  /** Starts all lanes afresh, by a governance record that changes nothing. */
+  /** Starts all lanes afresh, by a governance record with a change that does not matter. */
   void endEpoch() {
     Epoch epoch = cluster.getLatestEpoch();
     Configuration current = epoch.getConfiguration();
@@ -86,7 +86,7 @@ final class SimulatedOperators {
             List.of(),
             List.of(),
             current.committeeCount(),
-            current.parameters());
+            current.parameters().withEpochDurationMs(current.parameters().epochDurationMs() + 1));
     GovernanceRecord record =
         new GovernanceRecord(
             proposal, signMessage(epoch, proposal.createMessage(epoch.getClusterId())));
