@@ -10,11 +10,32 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
 
       - alert: TierlogReplicaNotReady
-        expr: tierlog_ready == 0
+        expr: tierlog_serving == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is not ready; /readyz gives the cause"
+          summary: "{{ $labels.instance }} does not serve; /servingz gives the cause"
+
+      - alert: TierlogHistoryMissing
+        expr: tierlog_backfill_blocks > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} blocks; replace no other disk"
+
+      - alert: TierlogBackfillStalled
+        expr: tierlog_backfill_blocks > 0 and changes(tierlog_backfill_blocks[5m]) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "No peer supplies the {{ $value }} blocks that {{ $labels.instance }} lacks"
+
+      - alert: TierlogArchiveUnreadable
+        expr: tierlog_archive_unreadable == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its archived history"
 
       - alert: TierlogNoCommits
         expr: time() - tierlog_last_commit_timestamp_seconds > 60 and changes(tierlog_committed_height[1m]) == 0

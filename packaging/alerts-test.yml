@@ -7,7 +7,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="tierlog"}', values: 1x30}
-      - {series: tierlog_ready, values: 1x30}
+      - {series: tierlog_serving, values: 1x30}
+      - {series: tierlog_backfill_blocks, values: 0x30}
+      - {series: tierlog_archive_unreadable, values: 0x30}
       - {series: tierlog_last_commit_timestamp_seconds, values: 0+60x30}
       - {series: tierlog_committed_height, values: 600+600x30}
       - {series: tierlog_executed_height, values: 598+600x30}
@@ -22,11 +24,23 @@ tests:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
 
+  - name: a backfill that advances is only a warning
+    interval: 1m
+    input_series:
+      - {series: tierlog_backfill_blocks, values: 1000-10x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TierlogHistoryMissing"}', value: 1}
+
   - name: each alert fires for its condition
     interval: 30s
     input_series:
       - {series: 'up{job="tierlog"}', values: 0x60}
-      - {series: tierlog_ready, values: 0x60}
+      - {series: tierlog_serving, values: 0x60}
+      - {series: tierlog_backfill_blocks, values: 7x60}
+      - {series: tierlog_archive_unreadable, values: 1x60}
       - {series: tierlog_last_commit_timestamp_seconds, values: 0x60}
       - {series: tierlog_committed_height, values: 600x60}
       - {series: tierlog_executed_height, values: 500x60}
@@ -43,6 +57,9 @@ tests:
         exp_samples:
           - {labels: '{alertname="TierlogReplicaDown"}', value: 1}
           - {labels: '{alertname="TierlogReplicaNotReady"}', value: 1}
+          - {labels: '{alertname="TierlogHistoryMissing"}', value: 1}
+          - {labels: '{alertname="TierlogBackfillStalled"}', value: 1}
+          - {labels: '{alertname="TierlogArchiveUnreadable"}', value: 1}
           - {labels: '{alertname="TierlogNoCommits"}', value: 1}
           - {labels: '{alertname="TierlogLaneStalled"}', value: 1}
           - {labels: '{alertname="TierlogLaneSuspended"}', value: 1}

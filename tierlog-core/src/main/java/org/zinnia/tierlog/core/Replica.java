@@ -87,6 +87,7 @@ public final class Replica {
   private StreamCounters counters;
   private EpochRuntime runtime;
   private EntryRouter entry;
+  private long caughtUpAtMs;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
@@ -325,6 +326,7 @@ public final class Replica {
         entry.listStalledLanes(),
         entry.getLogCondition(),
         runtime.getTopLayer().getCheckpoint(),
+        caughtUpAtMs,
         executedStates.getExecutedHeight(),
         context.store().getMissingBlockCount() + getTipLag());
   }
@@ -421,6 +423,9 @@ public final class Replica {
         return;
       }
       boolean isCurrent = !runtime.getTopLayer().isCatchingUp();
+      if (isCurrent) {
+        caughtUpAtMs = context.clock().getWallClockMs();
+      }
       executedStates.onCommitted(block.getCheckpoint());
       context.listener().onCommitted(block);
       entry.onCommitted(block, isCurrent);

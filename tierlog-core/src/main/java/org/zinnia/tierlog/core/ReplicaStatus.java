@@ -14,7 +14,8 @@ import org.zinnia.tierlog.protocol.log.Checkpoint;
  * @param laneLeaders by lane; for other committees' lanes it follows the relayed batches
  * @param stalledLanes lanes that were given bundles, and whose ordered tip has not moved since
  * @param checkpoint the last committed one
- * @param missingBlockCount how many blocks below a snapshot it has yet to backfill
+ * @param caughtUpAtMs its own Unix time when it last committed a block without lagging, or 0
+ * @param missingBlockCount how many blocks, below a snapshot or damaged, it has yet to backfill
  */
 public record ReplicaStatus(
     long epoch,
@@ -30,5 +31,6 @@ public record ReplicaStatus(
     List<Integer> stalledLanes,
     LogCondition logCondition,
     Checkpoint checkpoint,
+    long caughtUpAtMs,
     long executedHeight,
     long missingBlockCount) {}

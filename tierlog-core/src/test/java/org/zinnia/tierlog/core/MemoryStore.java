@@ -10,7 +10,6 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.DamagedBatch;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -113,6 +112,11 @@ final class MemoryStore implements ReplicaStore {
   public Salvage getSalvage() {
     return new Salvage() {
       @Override
+      public List<Span> listLostRanges() {
+        return List.of();
+      }
+
+      @Override
       public long getTipLag() {
         return 0;
       }
@@ -140,17 +144,7 @@ final class MemoryStore implements ReplicaStore {
   }
 
   @Override
-  public @Nullable DamagedBatch getDamagedBatch() {
-    return null;
-  }
-
-  @Override
-  public void repairBatch(BatchRecord copy) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public LogTip readTip(long baseHeight) {
+  public LogTip readTip(long height) {
     throw new UnsupportedOperationException();
   }
 

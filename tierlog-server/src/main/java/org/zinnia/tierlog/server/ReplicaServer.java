@@ -64,6 +64,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private final ProtocolThread protocol;
   private final ReplicaWorkers workers;
   private final @Nullable Archiver archiver;
+  private final FileCheckThread fileCheck;
   private final Transport transport;
   private volatile boolean isUpgradeDue;
 
@@ -138,6 +139,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   wallClockMs));
 
       workers.requestExecution();
+      fileCheck = addResource(new FileCheckThread(store, disk, lifecycle));
       addResource(new ScrubThread(store, lifecycle));
       ArchiveConfig archive = config.archive();
       archiver =
@@ -199,6 +201,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   @Override
   public Optional<Archiver> getArchiver() {
     return Optional.ofNullable(archiver);
+  }
+
+  @Override
+  public Optional<String> findArchiveFailure() {
+    return fileCheck.findArchiveFailure();
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.execution.StateTransfer;
@@ -21,13 +22,14 @@ import org.zinnia.tierlog.storage.SegmentStore;
 
 /** Does what the replica asks of its shell, off the protocol thread: syncs, execution and reads. */
 final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
+  private static final Path CPU_STATISTICS_FILE = Path.of("/proc/stat");
   private static final int MAX_QUEUED_PEER_READS = 256;
 
   private final RateLimitedLog misbehaviorLog =
       new RateLimitedLog(System.getLogger(ReplicaServer.class.getName()), Level.WARNING);
   private final WorkerPool syncThread = new WorkerPool("sync", 1, 1);
   private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
-  private final CpuMeter cpuMeter = new CpuMeter(Path.of("/proc/stat"));
+  private final CpuMeter cpuMeter = new CpuMeter(CPU_STATISTICS_FILE);
   private final WorkerPool readPool;
   private final Lifecycle lifecycle;
   private final LogService service;
@@ -116,6 +118,11 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   @Override
+  public Supplier<OptionalInt> createCpuMeter() {
+    return new CpuMeter(CPU_STATISTICS_FILE)::measureLoadPercent;
+  }
+
+  @Override
   public void onMisbehavior(int member, String cause) {
     misbehaviorLog.logEvent("member " + member + " misbehaved: " + cause);
     misbehaviorPenalty.accept(member);
@@ -126,6 +133,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     readPool.close();
     executionThread.close();
     syncThread.close();
+    executor.storeCertifiedState();
   }
 
   private void executeBlocks() {

@@ -47,6 +47,8 @@ final class AppendRing {
   /** The file that is being appended to, and then the one before it. */
   private volatile List<Extent> extents = List.of();
 
+  private volatile @Nullable Extent truncatedExtent;
+
   AppendRing(long capacityBytes) {
     chunkBytes =
         (int) alignDown(Math.clamp(capacityBytes / MIN_CHUNK_COUNT, BLOCK_BYTES, MAX_CHUNK_BYTES));
@@ -97,12 +99,25 @@ final class AppendRing {
   @Nullable Bytes findRange(String name, long offset, int length) {
     for (Extent extent : extents) {
       if (extent.name().equals(name)
+          && !extent.equals(truncatedExtent)
           && offset >= extent.startOffset()
           && offset + length <= extent.endOffset()) {
         return copyRange(extent.baseAddress() + offset, length);
       }
     }
     return null;
+  }
+
+  /**
+   * Stops answering for the previous file if that is {@code name}, and is longer than {@code size}.
+   */
+  void forgetIfTruncated(String name, long size) {
+    List<Extent> current = extents;
+    if (current.size() > 1
+        && current.getLast().name().equals(name)
+        && size < current.getLast().endOffset()) {
+      truncatedExtent = current.getLast();
+    }
   }
 
   /** Forgets all content. No file may be open for appending. */

@@ -114,6 +114,7 @@ public final class Archiver {
 
   /** A segment is sealed and synced before the next one is created. */
   private boolean startTransfer() {
+    disk.writeLink();
     List<Long> starts = Positions.listSegmentStarts(local);
     List<Long> pending =
         starts.stream()

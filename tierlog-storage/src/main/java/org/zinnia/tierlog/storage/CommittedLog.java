@@ -45,14 +45,19 @@ final class CommittedLog implements LogStore {
   }
 
   void cacheBlock(CommittedBlock block) {
-    if (block.getHeight() > index.getHeight() && block.runs().size() <= MAX_CACHED_RUNS_PER_BLOCK) {
-      recentBlocks.set(getCacheSlot(block.getHeight()), block);
+    int slot = getCacheSlot(block.getHeight());
+    CommittedBlock cached = recentBlocks.get(slot);
+    boolean isRelocated = cached != null && cached.getHeight() == block.getHeight();
+    if (isRelocated
+        || (block.getHeight() > index.getHeight()
+            && block.runs().size() <= MAX_CACHED_RUNS_PER_BLOCK)) {
+      recentBlocks.set(slot, block);
     }
   }
 
   <T extends LogRecord> T readRecord(long position, Class<T> kind) {
     LogRecord record = findRecord(position);
-    if (record == null) {
+    if (record == null || !kind.isInstance(record)) {
       throw reportDamage(position);
     }
     return kind.cast(record);
@@ -76,15 +81,19 @@ final class CommittedLog implements LogStore {
     return readRecord(span.getBase().entry().position(), SnapshotEntry.class).snapshot();
   }
 
+  /** Returns the block of the snapshot that starts {@code span}, or null for the genesis. */
+  @Nullable CommittedBlock readBaseBlock(SpanIndex span) {
+    return span.getBase().height() == 0
+        ? null
+        : new CommittedBlock(readBaseSnapshot(span).block(), null, List.of(), List.of(), List.of());
+  }
+
   /** No block may be appended to {@code span} during the call. */
   LogTip readTip(SpanIndex span) {
-    CommittedBlock lastBlock = null;
-    if (span.getEndHeight() > span.getBase().height()) {
-      lastBlock = readRecord(span.getLastEntry().position(), CommitEntry.class).block();
-    } else if (span.getEndHeight() > 0) {
-      lastBlock =
-          new CommittedBlock(readBaseSnapshot(span).block(), null, List.of(), List.of(), List.of());
-    }
+    CommittedBlock lastBlock =
+        span.getEndHeight() > span.getBase().height()
+            ? readRecord(span.getLastEntry().position(), CommitEntry.class).block()
+            : readBaseBlock(span);
     return new LogTip(lastBlock, span.getNextSequences(), span.getNodes().getLatestAccumulator());
   }
 
@@ -95,12 +104,27 @@ final class CommittedLog implements LogStore {
 
   @Override
   public CommittedBlock readBlock(long height) {
+    CommittedBlock block = findBlock(height);
+    if (block == null) {
+      throw reportDamage(index.readPosition(height));
+    }
+    return block;
+  }
+
+  /** Returns null if the block's commit record is damaged. */
+  @Nullable CommittedBlock findBlock(long height) {
     Checks.checkRange("height", height, 1, index.getHeight());
     CommittedBlock cached = recentBlocks.get(getCacheSlot(height));
-    return cached != null && cached.getHeight() == height
-        ? cached
-        : readRecord(index.getSpanAt(height).readEntry(height).position(), CommitEntry.class)
-            .block();
+    if (cached != null && cached.getHeight() == height) {
+      return cached;
+    }
+    long position = index.readPosition(height);
+    return switch (findRecord(position)) {
+      case null -> null;
+      case CommitEntry(CommittedBlock block) when block.getHeight() == height -> block;
+      // The index or the segment is that of another log.
+      default -> throw reportDamage(position);
+    };
   }
 
   @Override

@@ -28,12 +28,29 @@ final class DamageMap implements Encodable {
   /** The proposals that were uncommitted at a hole, which may have held their commit. */
   private final Map<ProposalRef, StoredProposal> orphans = new LinkedHashMap<>();
 
+  /** Blocks that stay in their span although a hole has their commit record or a batch. */
+  private final HeightRanges lostBlocks = new HeightRanges();
+
+  /** Whether backfill may have appended blocks again that are far from their batches. */
+  private boolean hasDetachedAnyBlock;
+
   static DamageMap decode(Decoder in) {
     DamageMap map = new DamageMap();
     decodePairs(in, map.holes);
     decodePairs(in, map.detachedBlocks);
     map.addOrphans(in.readList(Integer.MAX_VALUE, StoredProposal::decode));
+    map.hasDetachedAnyBlock = !map.holes.isEmpty();
     return map;
+  }
+
+  /** Restores what {@link #encodeLostBlocks} wrote. */
+  void decodeLostBlocks(Decoder in) {
+    lostBlocks.decodeRanges(in);
+    hasDetachedAnyBlock = in.readBoolean();
+  }
+
+  void encodeLostBlocks(Encoder out) {
+    out.write(lostBlocks).writeBoolean(hasDetachedAnyBlock);
   }
 
   @Override
@@ -44,8 +61,18 @@ final class DamageMap implements Encodable {
   }
 
   void addHole(long start, long end, List<StoredProposal> uncommitted) {
-    holes.put(start, end);
+    long mergedEnd = skipHole(end);
+    holes.subMap(start, mergedEnd).clear();
+    holes.put(start, mergedEnd);
     addOrphans(uncommitted);
+  }
+
+  HeightRanges getLostBlocks() {
+    return lostBlocks;
+  }
+
+  boolean hasDetachedAnyBlock() {
+    return hasDetachedAnyBlock;
   }
 
   long getFirstHoleStart() {
@@ -67,6 +94,7 @@ final class DamageMap implements Encodable {
   }
 
   void addDetachedBlock(long position, CommittedBlock block) {
+    hasDetachedAnyBlock = true;
     if (hasAllBatches(block) || !detachedBlocks.containsKey(block.getHeight())) {
       detachedBlocks.put(block.getHeight(), position);
     }
@@ -75,7 +103,11 @@ final class DamageMap implements Encodable {
   /** Forgets what a block that is now in a span has made unnecessary. */
   void onBlockAttached(long height, LogIndex index) {
     detachedBlocks.remove(height);
-    if (!orphans.isEmpty() && detachedBlocks.isEmpty() && !index.hasGap()) {
+    lostBlocks.removeHeight(height);
+    if (!orphans.isEmpty()
+        && detachedBlocks.isEmpty()
+        && lostBlocks.listRanges().isEmpty()
+        && !index.hasGap()) {
       orphans.clear();
     }
   }

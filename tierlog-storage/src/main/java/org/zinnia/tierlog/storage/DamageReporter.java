@@ -23,6 +23,14 @@ record DamageReporter(Disk disk, boolean isReadOnly) {
     return exception;
   }
 
+  /** Reports a file that was deleted or truncated, which a write at its expected end would hide. */
+  void checkSize(String fileName, long expectedBytes) {
+    long size = disk.getSize(fileName);
+    if (size < expectedBytes) {
+      throw reportDamage(fileName, size);
+    }
+  }
+
   static String describeDamage(String fileName, long offset) {
     return "synced data is damaged or missing at offset " + offset + " of " + fileName;
   }

@@ -2,13 +2,16 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -48,11 +51,17 @@ final class DerivedState implements Encodable {
     uncommitted = UncommittedState.decode(in);
     damage = DamageMap.decode(in);
     safety = SafetyState.decode(in);
+    // A checkpoint of release 0.1.0 ends here.
+    if (in.hasRemaining()) {
+      index.decodeRelocations(in);
+      damage.decodeLostBlocks(in);
+    }
   }
 
   @Override
   public synchronized void encode(Encoder out) {
-    out.write(index).write(uncommitted).write(damage).write(safety);
+    out.write(index).write(uncommitted).write(damage).write(safety).write(index.getRelocations());
+    damage.encodeLostBlocks(out);
   }
 
   LogIndex getIndex() {
@@ -92,6 +101,31 @@ final class DerivedState implements Encodable {
     return isSafetyLost;
   }
 
+  /**
+   * Records a hole that the indexes outlive. Returns false, and changes nothing, if it may hold a
+   * record that the replica starts from, or a batch that {@code lostRanges} do not account for.
+   */
+  synchronized boolean isolateHole(
+      long start, long end, List<Span> lostRanges, List<StoredProposal> orphans) {
+    boolean holdsRequiredRecord =
+        Stream.concat(
+                index.getSpans().stream().skip(1).map(span -> span.getBase().entry().position()),
+                uncommitted.getCurrentProposals().stream().map(StoredProposal::position))
+            .anyMatch(position -> start <= position && position < end);
+    if (holdsRequiredRecord
+        || damage.getLastDetachedHeight() > 0
+        || (lostRanges.isEmpty() && damage.hasDetachedAnyBlock())) {
+      return false;
+    }
+    damage.addHole(start, end, orphans);
+    lostRanges.forEach(this::addLostRange);
+    return true;
+  }
+
+  synchronized void addLostRange(Span range) {
+    damage.getLostBlocks().addRange(range);
+  }
+
   synchronized <T> T queryDamage(Function<DamageMap, T> query) {
     return query.apply(damage);
   }
@@ -110,7 +144,9 @@ final class DerivedState implements Encodable {
     return uncommitted.getProposals().stream()
         .filter(proposal -> proposal.ref().equals(ref))
         .findFirst()
-        .orElse(damage.findOrphan(ref));
+        .or(() -> Optional.ofNullable(damage.findOrphan(ref)))
+        .filter(proposal -> damage.skipHole(proposal.position()) == proposal.position())
+        .orElse(null);
   }
 
   /** Returns whether the index files, and the records that a replica starts from, are all there. */
@@ -148,7 +184,7 @@ final class DerivedState implements Encodable {
         tip);
   }
 
-  /** After a repair the log has two records for some heights. The first that fits a span counts. */
+  /** After a repair the log has two records for some heights. The last intact one counts. */
   private void applyCommit(long position, CommittedBlock block) {
     long nextHeight = index.getSpanAt(block.getHeight()).getEndHeight() + 1;
     if (block.getHeight() == nextHeight && damage.hasAllBatches(block)) {
@@ -156,6 +192,9 @@ final class DerivedState implements Encodable {
       damage.onBlockAttached(nextHeight, index);
     } else if (block.getHeight() >= nextHeight) {
       damage.addDetachedBlock(position, block);
+    } else if (damage.hasAllBatches(block)) {
+      index.getRelocations().addPosition(block.getHeight(), position);
+      damage.onBlockAttached(block.getHeight(), index);
     }
     uncommitted.removeSuperseded(block.proposal());
   }

@@ -12,6 +12,11 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 public interface Disk {
   /** The exclusive right to change the directory. */
   interface Lock extends AutoCloseable {
+    /** Returns false if the lock has been removed, so that another process could take it. */
+    default boolean isHeld() {
+      return true;
+    }
+
     @Override
     void close();
   }

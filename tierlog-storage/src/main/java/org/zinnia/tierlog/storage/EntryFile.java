@@ -88,6 +88,10 @@ final class EntryFile {
     return disk.getSize(name) >= getWrittenBytes();
   }
 
+  void checkSize() {
+    reporter.checkSize(name, getWrittenBytes());
+  }
+
   /** Removes what a crash left after the last written entry. */
   void truncateFile() {
     try (DiskFile file = disk.openFile(name)) {
@@ -104,6 +108,7 @@ final class EntryFile {
       }
       entries = List.copyOf(buffer);
     }
+    checkSize();
     try (DiskFile file = disk.openFile(name)) {
       file.write(getWrittenBytes(), entries);
     }

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -22,8 +24,20 @@ final class FailStopDisk extends ForwardingDisk {
     return stopCause != null;
   }
 
+  /**
+   * Passes the unguarded disk to {@code action} if damage, and no failure of it, stopped changes.
+   */
+  void runIfDamaged(Consumer<Disk> action) {
+    if (stopCause instanceof DamagedStoreException) {
+      action.accept(disk);
+    }
+  }
+
   void checkNotStopped() {
     RuntimeException cause = stopCause;
+    if (cause instanceof DamagedStoreException) {
+      throw new DamagedStoreException(String.valueOf(cause.getMessage()));
+    }
     if (cause != null) {
       throw new IllegalStateException(
           "the store in " + disk + " has stopped: " + cause.getMessage(), cause);

@@ -82,11 +82,21 @@ public final class FileDisk implements Disk {
     }
     try {
       FileChannel channel = call("lock", directory, this::openLockedChannel);
-      return () -> {
-        if (channel.isOpen()) {
-          ring.clear();
-          run("unlock", directory, channel::close);
-          LOCKED_DIRECTORIES.remove(realPath);
+      Path lockFile = directory.resolve(LOCK_FILE);
+      Object fileKey = FileOperations.findFileKey(lockFile);
+      return new Lock() {
+        @Override
+        public boolean isHeld() {
+          return Objects.equals(fileKey, FileOperations.findFileKey(lockFile));
+        }
+
+        @Override
+        public void close() {
+          if (channel.isOpen()) {
+            ring.clear();
+            run("unlock", directory, channel::close);
+            LOCKED_DIRECTORIES.remove(realPath);
+          }
         }
       };
     } catch (RuntimeException e) {
@@ -117,7 +127,10 @@ public final class FileDisk implements Disk {
 
   @Override
   public long getSize(String name) {
-    return Math.max(0, findSize(name));
+    long size = Math.max(0, findSize(name));
+    // Otherwise reads would hide that another process has changed the file.
+    ring.forgetIfTruncated(name, size);
+    return size;
   }
 
   @Override
@@ -150,9 +163,11 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile openFile(String name, Access access) {
     Path path = directory.resolve(name);
-    return access == Access.APPEND && !IS_BUFFERED
-        ? DirectFile.open(this, path, ring)
-        : new BufferedFile(path);
+    if (access == Access.RANDOM) {
+      return new BufferedFile(path);
+    }
+    return new GuardedFile(
+        path, IS_BUFFERED ? new BufferedFile(path) : DirectFile.open(this, path, ring));
   }
 
   @Override

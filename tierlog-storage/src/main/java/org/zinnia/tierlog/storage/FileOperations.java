@@ -2,7 +2,11 @@ package org.zinnia.tierlog.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import org.jspecify.annotations.Nullable;
 
 /** Reports a failed file operation as an {@link UncheckedIOException} that names the path. */
 final class FileOperations {
@@ -34,5 +38,16 @@ final class FileOperations {
 
   static UncheckedIOException createFailure(String verb, Path path, IOException cause) {
     return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
+  }
+
+  /** Returns the device and inode of {@code path}, or null if it is missing. */
+  static @Nullable Object findFileKey(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException e) {
+      throw createFailure("read the attributes of", path, e);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -33,10 +35,12 @@ final class LogIndex implements Encodable {
   private volatile List<SpanIndex> spans;
 
   private volatile List<OrderCertificate> boundaries;
+  private Relocations relocations;
 
   /** Creates the indexes of an empty log. */
   LogIndex(DamageReporter reporter) {
     this.reporter = reporter;
+    relocations = new Relocations(reporter);
     spans = List.of(new SpanIndex(reporter, SpanBase.GENESIS));
     boundaries = List.of();
   }
@@ -44,6 +48,7 @@ final class LogIndex implements Encodable {
   /** Restores what {@link #encode} wrote. */
   LogIndex(DamageReporter reporter, Decoder in) {
     this.reporter = reporter;
+    relocations = new Relocations(reporter);
     spans = in.readList(Integer.MAX_VALUE, span -> new SpanIndex(reporter, span));
     boundaries = in.readList(Integer.MAX_VALUE, OrderCertificate::decode);
   }
@@ -53,12 +58,49 @@ final class LogIndex implements Encodable {
     out.writeList(spans).writeList(boundaries);
   }
 
+  /** Restores the encoding of {@link #getRelocations}, before the indexes are used. */
+  void decodeRelocations(Decoder in) {
+    relocations = new Relocations(reporter, in);
+  }
+
+  Relocations getRelocations() {
+    return relocations;
+  }
+
+  /** Returns the position of the current commit record of the block at {@code height}. */
+  long readPosition(long height) {
+    return relocations
+        .findPosition(height)
+        .orElseGet(() -> getSpanAt(height).readEntry(height).position());
+  }
+
+  /** Partitions the indexed heights into ranges within which {@link #readPosition} increases. */
+  List<Span> listAscendingRanges() {
+    List<Span> ranges = new ArrayList<>();
+    for (SpanIndex span : spans) {
+      long baseHeight = span.getBase().height();
+      long endHeight = span.getEndHeight();
+      List<Long> edges =
+          Stream.concat(Stream.of(baseHeight, endHeight), relocations.streamEdgeHeights())
+              .filter(height -> baseHeight <= height && height <= endHeight)
+              .distinct()
+              .sorted()
+              .toList();
+      for (int index = 1; index < edges.size(); index++) {
+        ranges.add(new Span(edges.get(index - 1), edges.get(index)));
+      }
+    }
+    return ranges;
+  }
+
   List<SpanIndex> getSpans() {
     return spans;
   }
 
   List<EntryFile> getFiles() {
-    return spans.stream().flatMap(span -> span.getFiles().stream()).toList();
+    return Stream.concat(
+            spans.stream().flatMap(span -> span.getFiles().stream()), relocations.streamFiles())
+        .toList();
   }
 
   void writeBuffers(int thresholdBytes) {

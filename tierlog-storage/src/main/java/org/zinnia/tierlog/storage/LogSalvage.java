@@ -3,9 +3,12 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Salvage;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -15,6 +18,9 @@ import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
 
 /** Reads the records that a {@link DamageMap} locates. */
 record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
+  /** A hole with more commit records than this has some of their proposals too. */
+  private static final int MAX_ANCESTORS = 32;
+
   @Override
   public long getTipLag() {
     return state.getTipLag();
@@ -22,8 +28,16 @@ record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
 
   @Override
   public @Nullable CommittedBlock findBlock(long height) {
+    if (isLost(height)) {
+      return log.findBlock(height);
+    }
     Map.Entry<Long, Long> next = state.queryDamage(damage -> damage.findDetachedBlock(height));
     return next == null || next.getKey() != height ? null : readBlock(next.getValue());
+  }
+
+  @Override
+  public List<Span> listLostRanges() {
+    return state.queryDamage(damage -> damage.getLostBlocks().listRanges());
   }
 
   @Override
@@ -33,18 +47,19 @@ record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
 
   @Override
   public List<Proposal> findAncestors(long height) {
-    Map.Entry<Long, Long> next = state.queryDamage(damage -> damage.findDetachedBlock(height));
+    CommittedBlock next = findNextIntactBlock(height);
     if (next == null) {
       return List.of();
     }
     List<Proposal> ancestors = new ArrayList<>();
-    for (Proposal child = readBlock(next.getValue()).proposal(); child.getHeight() > height; ) {
-      StoredProposal parent = state.findProposal(child.getParent());
-      if (parent == null) {
+    for (Proposal child = next.proposal(); child.getHeight() > height; ) {
+      StoredProposal stored = state.findProposal(child.getParent());
+      if (stored == null
+          || !(log.findRecord(stored.position()) instanceof BlockEntry(Proposal parent))) {
         return List.of();
       }
-      child = log.readRecord(parent.position(), BlockEntry.class).proposal();
-      ancestors.add(child);
+      ancestors.add(parent);
+      child = parent;
     }
     return ancestors.reversed();
   }
@@ -61,6 +76,23 @@ record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
     return proposal == null || proposal.engine().isTopLayer()
         ? null
         : new StoredBatch(proposal.engine().lane(), ref, proposal.position());
+  }
+
+  private boolean isLost(long height) {
+    return state.queryDamage(damage -> damage.getLostBlocks().containsHeight(height));
+  }
+
+  private @Nullable CommittedBlock findNextIntactBlock(long height) {
+    if (isLost(height)) {
+      long endHeight = state.getIndex().getSpanAt(height).getEndHeight();
+      return LongStream.rangeClosed(height, Math.min(endHeight, height + MAX_ANCESTORS))
+          .mapToObj(log::findBlock)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
+    }
+    Map.Entry<Long, Long> next = state.queryDamage(damage -> damage.findDetachedBlock(height));
+    return next == null ? null : readBlock(next.getValue());
   }
 
   private CommittedBlock readBlock(long position) {

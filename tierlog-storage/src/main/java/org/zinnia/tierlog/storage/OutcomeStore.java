@@ -43,6 +43,20 @@ final class OutcomeStore implements ExecutionStore {
   }
 
   @Override
+  public void recordExecutedHeight(long height) {
+    getOutcomesAt(height).setExecutedHeight(height);
+  }
+
+  /** Returns whether execution in this process no longer needs the block at {@code height}. */
+  boolean hasExecutedBeyond(long height) {
+    return getOutcomesAt(height).getExecutedHeight() > height;
+  }
+
+  void checkFileSizes() {
+    index.getSpans().forEach(span -> getOutcomes(span).checkFileSizes());
+  }
+
+  @Override
   public Bytes readOutcomes(long height) {
     return getReadableOutcomes(height).readOutcomes(height);
   }

@@ -26,7 +26,11 @@ final class Positions {
   }
 
   static String getFileName(long position) {
-    return HexFormat.of().toHexDigits((int) (position >>> 32)) + ".log";
+    return formatSegmentNumber(position) + ".log";
+  }
+
+  static String formatSegmentNumber(long position) {
+    return HexFormat.of().toHexDigits((int) (position >>> 32));
   }
 
   static boolean isSegmentName(String name) {

@@ -45,8 +45,7 @@ public final class Scrub {
     try {
       checkItems(maxBytes);
     } catch (HistoryUnavailableException _) {
-      // The replica is fetching a copy of this batch, or the archive is down. The next call
-      // retries.
+      // The archive cannot be read. The next call retries.
     }
     return !parts.isEmpty();
   }

@@ -9,7 +9,6 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.DamagedBatch;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -49,7 +48,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final List<String> findings;
   private final OutcomeStore outcomes;
   private final CommittedLog log;
-  private final BatchRepair batchRepair;
+  private final DamageIsolator isolator;
+  private final SegmentCheck segmentCheck;
   private final Salvage salvage;
   private volatile RecoveredState recoveredState;
 
@@ -83,7 +83,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       outcomes =
           new OutcomeStore(
               reporter, state.getIndex(), log, options.indexBufferBytes(), findings::add);
-      batchRepair = new BatchRepair(disk, scan.getEndStamp().secret(), state, log, outcomes);
+      isolator = new DamageIsolator(disk, state, log, outcomes, this::requestCheckpoint);
+      segmentCheck = new SegmentCheck(disk, state, isolator);
       salvage = new LogSalvage(state, log);
       if (tailSize.isCheckpointDue(options)) {
         writeCheckpoint();
@@ -174,10 +175,32 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   /** Syncs the log, and returns a pass over everything that has been written. */
   public Scrub startScrub() {
     List<Scrub.Part> parts = new ArrayList<>();
-    parts.add(batchRepair.createScrubPart(sync()));
+    parts.add(new Scrub.Part(sync(), isolator::checkRecord));
     state.getIndex().getFiles().forEach(file -> parts.add(file.createScrubPart()));
     parts.addAll(outcomes.createScrubParts());
     return new Scrub(parts);
+  }
+
+  /**
+   * Checks that the files are present and have their sizes, reading a bounded number of segments'
+   * ends. One thread at a time calls it.
+   *
+   * @param firstLocalPosition the position below which segments are archived
+   * @throws HistoryUnavailableException if the archive cannot be read
+   */
+  public void checkFiles(long firstLocalPosition) {
+    long syncedPosition = sync();
+    if (!directoryLock.isHeld()) {
+      disk.stopChanges(
+          new DamagedStoreException("the lock file in " + disk + " was deleted or replaced"));
+    }
+    disk.checkNotStopped();
+    synchronized (writeLock) {
+      writer.reopenWatermark();
+    }
+    state.getIndex().getFiles().forEach(EntryFile::checkSize);
+    outcomes.checkFileSizes();
+    segmentCheck.checkNextSegments(firstLocalPosition, syncedPosition);
   }
 
   /** Describes what {@link #open} had to repair, for the operator. */
@@ -210,7 +233,9 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public void appendCommit(CommittedBlock block) {
     long nextHeight = state.getIndex().getSpanAt(block.getHeight()).getEndHeight() + 1;
     Checks.checkArgument(
-        block.getHeight() == nextHeight,
+        block.getHeight() == nextHeight
+            || state.queryDamage(
+                damage -> damage.getLostBlocks().containsHeight(block.getHeight())),
         "committed height is %d, expected %d",
         block.getHeight(),
         nextHeight);
@@ -234,18 +259,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
-  public @Nullable DamagedBatch getDamagedBatch() {
-    return batchRepair.getDamagedBatch();
-  }
-
-  @Override
-  public void repairBatch(BatchRecord copy) {
-    batchRepair.repairBatch(copy);
-  }
-
-  @Override
-  public LogTip readTip(long baseHeight) {
-    return log.readTip(state.getIndex().getSpanFrom(baseHeight));
+  public LogTip readTip(long height) {
+    SpanIndex span = state.getIndex().getSpanAt(height + 1);
+    CommittedBlock block =
+        height == span.getBase().height() ? log.readBaseBlock(span) : readBlock(height);
+    return new LogTip(block, span.readNextSequences(height), readAccumulator(height));
   }
 
   @Override
@@ -289,17 +307,22 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public CommittedBlock readBlock(long height) {
-    return log.readBlock(height);
+    return isolator.readBlock(height);
   }
 
   @Override
   public BatchRecord readBatch(long position) {
-    return batchRepair.readBatch(position);
+    return isolator.readBatch(position);
   }
 
   @Override
   public List<Span> getSpans() {
     return log.getSpans();
+  }
+
+  @Override
+  public long getMissingBlockCount() {
+    return log.getMissingBlockCount() + Span.countBlocks(salvage.listLostRanges());
   }
 
   @Override
@@ -338,6 +361,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public void recordExecutedHeight(long height) {
+    outcomes.recordExecutedHeight(height);
+  }
+
+  @Override
   public Bytes readOutcomes(long height) {
     return outcomes.readOutcomes(height);
   }
@@ -352,6 +380,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public void writeSnapshot(long height, List<Bytes> chunks) {
     sync();
     outcomes.writeSnapshot(height, chunks);
+    // Opening must not replay the blocks below: damage there would cost the snapshot.
+    requestCheckpoint();
   }
 
   @Override
@@ -375,6 +405,9 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     synchronized (writeLock) {
       try (directoryLock;
           writer) {
+        // The watermark may be gone too, and a truncated log would then look intact.
+        disk.runIfDamaged(
+            unguarded -> SyncWatermark.writeStampDurably(unguarded, writer.getSyncedStamp()));
         if (!disk.isStopped()) {
           // With a second copy, no single damaged record sets the marker of a stopped replica.
           appendRecord(new SafetyEntry(state.getSafetyState()));
@@ -401,6 +434,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       }
     }
     return position;
+  }
+
+  private void requestCheckpoint() {
+    synchronized (appendLock) {
+      tailSize.requestCheckpoint();
+    }
   }
 
   private void writeCheckpoint() {

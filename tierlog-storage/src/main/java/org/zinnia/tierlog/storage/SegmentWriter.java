@@ -25,7 +25,7 @@ final class SegmentWriter implements AutoCloseable {
   private final Disk disk;
   private final SegmentHeader header;
   private final StoreOptions options;
-  private final DiskFile watermarkFile;
+
   private final long secret;
 
   /** A record leaves the queue only after it can be read from its file. */
@@ -36,7 +36,8 @@ final class SegmentWriter implements AutoCloseable {
   private long appendedVersion;
   private long writtenVersion;
   private long writtenPosition;
-  private long syncedPosition;
+  private RecordStamp syncedStamp;
+  private DiskFile watermarkFile;
   private @Nullable DiskFile segment;
 
   /** Continues a log that ends at the synced position of {@code end}. */
@@ -48,7 +49,7 @@ final class SegmentWriter implements AutoCloseable {
     this.secret = end.secret();
     this.appendedPosition = end.syncedPosition();
     this.writtenPosition = end.syncedPosition();
-    this.syncedPosition = end.syncedPosition();
+    this.syncedStamp = end;
     this.appendedVersion = end.safetyVersion();
     this.writtenVersion = end.safetyVersion();
   }
@@ -109,17 +110,30 @@ final class SegmentWriter implements AutoCloseable {
   /** Makes the records queued so far durable, and returns the position that follows them. */
   long sync() {
     writeQueue();
-    if (segment != null && syncedPosition < writtenPosition) {
+    if (segment != null && syncedStamp.syncedPosition() < writtenPosition) {
       segment.sync();
-      syncedPosition = writtenPosition;
-      SyncWatermark.writeStamp(watermarkFile, createStamp());
+      syncedStamp = new RecordStamp(secret, writtenPosition, writtenVersion);
+      SyncWatermark.writeStamp(watermarkFile, syncedStamp);
     }
-    return syncedPosition;
+    return syncedStamp.syncedPosition();
+  }
+
+  RecordStamp getSyncedStamp() {
+    return syncedStamp;
+  }
+
+  /** Restores a watermark file that has been deleted or replaced. It excludes {@link #sync}. */
+  void reopenWatermark() {
+    if (!syncedStamp.equals(SyncWatermark.readStamp(disk))) {
+      watermarkFile.close();
+      watermarkFile = disk.openFile(SyncWatermark.FILE_NAME);
+      SyncWatermark.writeStamp(watermarkFile, syncedStamp);
+    }
   }
 
   @Override
   public void close() {
-    try (watermarkFile) {
+    try (DiskFile _ = watermarkFile) {
       if (segment != null) {
         segment.close();
       }
@@ -127,7 +141,7 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   private RecordStamp createStamp() {
-    return new RecordStamp(secret, syncedPosition, writtenVersion);
+    return new RecordStamp(secret, syncedStamp.syncedPosition(), writtenVersion);
   }
 
   /** Returns the position that follows the record. */

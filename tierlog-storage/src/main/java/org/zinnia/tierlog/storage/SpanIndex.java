@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -92,6 +91,17 @@ final class SpanIndex implements Encodable {
     return nextSequences;
   }
 
+  /** Returns the next sequence of each stream after the block at {@code height}. */
+  Map<StreamId, Long> readNextSequences(long height) {
+    Map<StreamId, Long> nextSequences = getNextSequences();
+    nextSequences.replaceAll(
+        (stream, latest) -> {
+          StreamIndex.Head head = getHead(stream);
+          return head == null ? latest : streams.findNextSequence(head, height);
+        });
+    return nextSequences;
+  }
+
   long getNextSequence(StreamId stream) {
     StreamIndex.Head head = getHead(stream);
     return head == null ? base.getNextSequence(stream) : head.nextSequence();
@@ -126,24 +136,9 @@ final class SpanIndex implements Encodable {
     if (index < base.entry().logSize() || index >= getLastEntry().logSize()) {
       return OptionalLong.empty();
     }
-    return OptionalLong.of(findFirstHeight(entry -> entry.logSize() > index));
-  }
-
-  /**
-   * Returns the first height whose entry meets a condition that all later ones meet too, or the
-   * height after the span's end.
-   */
-  long findFirstHeight(Predicate<HeightEntry> condition) {
-    long low = base.height() + 1;
-    for (long high = getEndHeight() + 1; low < high; ) {
-      long middle = (low + high) >>> 1;
-      if (condition.test(readEntry(middle))) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    return OptionalLong.of(
+        new Span(base.height(), getEndHeight())
+            .findFirstHeight(height -> readEntry(height).logSize() > index));
   }
 
   /** Returns none unless a block of this span ordered the instruction. */

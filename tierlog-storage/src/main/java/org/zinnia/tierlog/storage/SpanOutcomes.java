@@ -52,6 +52,7 @@ final class SpanOutcomes {
   private final ChunkFile snapshotFile;
   private long dataBytes;
   private volatile long snapshotHeight;
+  private volatile long executedHeight;
 
   private SpanOutcomes(
       DamageReporter reporter, SpanIndex index, int indexBufferBytes, SnapshotHeader header) {
@@ -72,6 +73,7 @@ final class SpanOutcomes {
     this.snapshotFile = new ChunkFile(disk, base.getFileName(SNAPSHOT_FILE));
     this.dataBytes = header.dataBytes();
     this.snapshotHeight = header.height();
+    this.executedHeight = header.height();
   }
 
   /** Starts from the span's base, without reading or writing anything. */
@@ -118,6 +120,19 @@ final class SpanOutcomes {
     return snapshotHeight;
   }
 
+  long getExecutedHeight() {
+    return Math.max(executedHeight, snapshotHeight);
+  }
+
+  void setExecutedHeight(long height) {
+    executedHeight = height;
+  }
+
+  synchronized void checkFileSizes() {
+    reporter.checkSize(dataFileName, dataBytes);
+    getIndexFiles().forEach(EntryFile::checkSize);
+  }
+
   synchronized void writeOutcomes(long height, Bytes outcomes, Hash leaf) {
     long leafIndex = index.getLeafIndex(height);
     if (leafIndex < nodes.getLeafCount()) {
@@ -129,6 +144,7 @@ final class SpanOutcomes {
     }
     checkRecorded(height, leafIndex);
     long offset = dataBytes;
+    reporter.checkSize(dataFileName, offset);
     List<Bytes> parts = Frame.encode(offset, _ -> {}, List.of(outcomes));
     try (DiskFile file = disk.openFile(dataFileName)) {
       file.write(offset, parts);

@@ -106,6 +106,23 @@ final class StreamIndex implements Encodable {
     return entry.height();
   }
 
+  /** Returns the stream's next sequence after the block at {@code height}. */
+  long findNextSequence(Head head, long height) {
+    long nextSequence = head.nextSequence();
+    for (long entryIndex = head.newest().entryIndex(); entryIndex != NO_ENTRY; ) {
+      Entry entry = readEntry(entryIndex);
+      if (entry.height() <= height) {
+        break;
+      }
+      nextSequence = entry.firstSequence();
+      entryIndex =
+          entry.jumpIndex() != NO_ENTRY && readEntry(entry.jumpIndex()).height() > height
+              ? entry.jumpIndex()
+              : entry.previousIndex();
+    }
+    return nextSequence;
+  }
+
   @Override
   public void encode(Encoder out) {
     out.writeLong(file.getEntryCount()).writeInt(heads.size());

@@ -4,6 +4,7 @@ package org.zinnia.tierlog.storage;
 final class TailSize {
   private long byteCount;
   private long recordCount;
+  private boolean isCheckpointRequested;
 
   /** Counts a record that ends at {@code nextPosition}, or at the end of its segment. */
   void addRecord(long position, long nextPosition) {
@@ -11,13 +12,19 @@ final class TailSize {
     recordCount++;
   }
 
+  void requestCheckpoint() {
+    isCheckpointRequested = true;
+  }
+
   boolean isCheckpointDue(StoreOptions options) {
-    return byteCount >= options.checkpointIntervalBytes()
+    return isCheckpointRequested
+        || byteCount >= options.checkpointIntervalBytes()
         || recordCount >= options.checkpointIntervalRecords();
   }
 
   void resetCounts() {
     byteCount = 0;
     recordCount = 0;
+    isCheckpointRequested = false;
   }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -19,17 +21,24 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * ones, which are never read.
  *
  * <p>Positions mean nothing outside one log, so each log has an archive of its own, named by a
- * random id. An empty file in the data directory has that id in its name.
+ * random id. An empty file in the data directory, the <em>link</em>, has that id in its name. If
+ * the archive starts above the first segment, as after the loss of an earlier archive, the name
+ * ends with the number of its own first segment.
  */
 public final class TieredDisk extends ForwardingDisk {
-  private static final String LINK_PREFIX = "archive-";
+  private static final Pattern LINK_NAME =
+      Pattern.compile("archive-([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
 
   private final Disk local;
   private final @Nullable Function<String, Disk> archiveOpener;
   private volatile @Nullable Disk archive;
+  private volatile @Nullable String link;
 
   /** Only grows. The value of a process that does not archive may be stale. */
   private volatile long firstLocalPosition;
+
+  /** The segments below it were lost before the archive was created. */
+  private volatile long firstArchivedPosition;
 
   /**
    * Reads which segments are where.
@@ -42,7 +51,7 @@ public final class TieredDisk extends ForwardingDisk {
     super(local);
     this.local = local;
     this.archiveOpener = archiveOpener;
-    String link = refreshTiers();
+    refreshTiers();
     if (link != null) {
       Checks.checkArgument(
           isArchivePresent(),
@@ -122,6 +131,22 @@ public final class TieredDisk extends ForwardingDisk {
     return local.toString();
   }
 
+  /** Returns the position below which segments are not in the data directory. */
+  public long getFirstLocalPosition() {
+    return firstLocalPosition;
+  }
+
+  /** Writes the link if the log has an archive and the file is missing. */
+  void writeLink() {
+    String name = link;
+    if (name != null && !local.hasFile(name)) {
+      try (DiskFile file = local.openFile(name)) {
+        file.sync();
+      }
+      local.syncDirectory();
+    }
+  }
+
   Disk getLocal() {
     return local;
   }
@@ -132,11 +157,12 @@ public final class TieredDisk extends ForwardingDisk {
     if (current == null) {
       String id = HexFormat.of().toHexDigits(local.drawSecret());
       current = Objects.requireNonNull(archiveOpener).apply(id);
-      try (DiskFile link = local.openFile(LINK_PREFIX + id)) {
-        link.sync();
-      }
+      long start = Positions.listSegmentStarts(local).getFirst();
+      firstArchivedPosition = start;
+      link = "archive-" + id + (start == 0 ? "" : "-" + Positions.formatSegmentNumber(start));
       archive = current;
     }
+    writeLink();
     local.syncDirectory();
     Checks.checkState(isArchivePresent(), "%s has lost its segments, or is not mounted", current);
     // Taking the lock creates the directory.
@@ -184,18 +210,21 @@ public final class TieredDisk extends ForwardingDisk {
 
   private boolean isArchivePresent() {
     Disk current = archive;
-    return firstLocalPosition == 0
+    return firstLocalPosition <= firstArchivedPosition
         || (current != null && !Positions.listSegmentStarts(current).isEmpty());
   }
 
-  /** Catches up with another process that archives, and returns the name of the link, if any. */
-  private synchronized @Nullable String refreshTiers() {
+  /** Catches up with another process that archives. */
+  private synchronized void refreshTiers() {
     List<String> names = local.listFiles();
-    String link =
-        names.stream().filter(name -> name.startsWith(LINK_PREFIX)).findFirst().orElse(null);
-    if (link != null) {
+    Matcher match =
+        names.stream().map(LINK_NAME::matcher).filter(Matcher::matches).findFirst().orElse(null);
+    if (match != null) {
+      link = match.group();
+      firstArchivedPosition =
+          match.group(2) == null ? 0 : Positions.parseSegmentStart(match.group(2));
       if (archive == null && archiveOpener != null) {
-        archive = archiveOpener.apply(link.substring(LINK_PREFIX.length()));
+        archive = archiveOpener.apply(match.group(1));
       }
       long first =
           names.stream()
@@ -205,6 +234,5 @@ public final class TieredDisk extends ForwardingDisk {
               .orElse(0L);
       firstLocalPosition = Math.max(firstLocalPosition, first);
     }
-    return link;
   }
 }

@@ -12,9 +12,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -149,7 +149,7 @@ class ArchiveTest {
   }
 
   @Test
-  void repairsADamagedBatchInTheArchive() {
+  void restoresADamagedBatchOfTheArchive() {
     appendSegments();
     runUntilIdle(createArchiver(local, archive));
     SegmentStore store = openStore(new TieredDisk(local, _ -> archive));
@@ -159,15 +159,64 @@ class ArchiveTest {
             .findFirst()
             .orElseThrow()
             .position();
-    BatchRecord batch = store.readBatch(position);
+
     archive.flipByte(Positions.getFileName(position), Positions.getOffset(position) + 50);
     assertThatThrownBy(() -> store.readBatch(position))
         .isInstanceOf(HistoryUnavailableException.class);
 
-    store.repairBatch(batch);
+    model.restoreLostBlocks(store);
+    new StoreChecker(model).checkLog(store);
 
     assertThat(local.hasFile(Positions.getFileName(position))).isFalse();
     assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
+  void restoresALostArchiveIntoANewOneWhicheverStepLosesPower() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+    local.deleteFile(findLink());
+    local.syncDirectory();
+    MemoryDisk newArchive = new MemoryDisk();
+
+    for (int stepCount = 0; stepCount < 12; stepCount++) {
+      TieredDisk disk = new TieredDisk(local, _ -> newArchive);
+      SegmentStore store = openStore(disk);
+      Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
+      IntStream.range(0, stepCount).forEach(_ -> archiver.runStep());
+      store.checkFiles(disk.getFirstLocalPosition());
+      assertThat(store.getMissingBlockCount()).isPositive();
+      assertThat(store.getCommittedHeight()).isEqualTo(model.getBlocks().size());
+      local.cutPower(random);
+      newArchive.cutPower(random);
+    }
+
+    try (SegmentStore store = openStore(new TieredDisk(local, _ -> newArchive))) {
+      store.checkFiles(0);
+      model.restoreLostBlocks(store);
+    }
+    runUntilIdle(createArchiver(local, newArchive));
+    new StoreChecker(model).checkOpenedStore(openStore(new TieredDisk(local, _ -> newArchive)));
+  }
+
+  @Test
+  void restoresALinkThatIsDeletedWhileItRuns() {
+    appendSegments();
+    Archiver archiver = createArchiver(local, archive);
+    runUntilIdle(archiver);
+    String link = findLink();
+    local.deleteFile(link);
+
+    archiver.runStep();
+
+    assertThat(local.hasFile(link)).isTrue();
+  }
+
+  private String findLink() {
+    return local.listFiles().stream()
+        .filter(name -> name.startsWith("archive-"))
+        .findAny()
+        .orElseThrow();
   }
 
   private void appendSegments() {

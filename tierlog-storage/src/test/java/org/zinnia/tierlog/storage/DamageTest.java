@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -26,6 +25,7 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -234,7 +234,7 @@ class DamageTest {
         SegmentStore store = openStore(damaged);
         try {
           if (!store.getRepairReport().orElse("").contains("synced data is damaged")) {
-            checkWithBatchRepair(new StoreChecker(model), store, disk);
+            checkWithRestoration(store);
             continue;
           }
         } catch (DamagedStoreException e) {
@@ -251,7 +251,6 @@ class DamageTest {
     }
     assertThat(filesFoundByReads)
         .contains(
-            "00000000.log",
             "heights.index",
             "log-nodes.index",
             "streams.index",
@@ -294,20 +293,18 @@ class DamageTest {
   }
 
   @Test
-  void scrubFindsDamageInEveryFileThatOpeningDoesNotRead() {
+  void scrubFindsDamageInEveryIndexAndInTheOutcomes() {
     MemoryDisk disk = createClosedStore();
     assertThat(openStore(disk.copy()).startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
     List<String> names =
-        disk.listFiles().stream()
-            .filter(name -> name.matches("00000000.log|.*[.](index|data)"))
-            .toList();
-    assertThat(names).hasSize(7);
+        disk.listFiles().stream().filter(name -> name.matches(".*[.](index|data)")).toList();
+    assertThat(names).hasSize(6);
 
     for (String name : names) {
       MemoryDisk damaged = disk.copy();
       SegmentStore store = openStore(damaged);
-      // In the log, this is the header of the segment, which no peer can supply.
-      damaged.flipByte(name, name.endsWith(".log") ? 30 : damaged.getSize(name) / 2);
+
+      damaged.flipByte(name, damaged.getSize(name) / 2);
       Scrub scrub = store.startScrub();
 
       assertThatThrownBy(() -> scrub.checkNextBytes(Long.MAX_VALUE))
@@ -315,6 +312,36 @@ class DamageTest {
           .hasMessageContaining(name);
       store.close();
       assertThat(openStore(damaged).startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+    }
+  }
+
+  @Test
+  void scrubLosesExactlyTheBlockOfEachDamagedRecordInExecutedHistory() {
+    MemoryDisk disk = createClosedStore();
+    for (CommittedBlock block : model.getBlocks().subList(0, model.getBlocks().size() - 1)) {
+      List<Long> positions = new ArrayList<>(List.of(model.getEndPosition(block) - 1));
+      block.batches().forEach(batch -> positions.add(batch.position()));
+      for (long position : positions) {
+        MemoryDisk damaged = disk.copy();
+        damaged.flipByte(Positions.getFileName(position), Positions.getOffset(position));
+        // A segment's header belongs to no block.
+        damaged.flipByte(Positions.getFileName(0), 30);
+        try (SegmentStore store = openStore(damaged)) {
+          assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+        }
+
+        SegmentStore store = openStore(damaged);
+        assertThat(store.getSalvage().listLostRanges())
+            .containsExactly(new Span(block.getHeight() - 1, block.getHeight()));
+        ModelReplica expected = model.copy();
+        expected.restoreLostBlocks(store);
+        store.sync();
+        damaged.cutPower(random);
+
+        SegmentStore restored = openStore(damaged);
+        assertThat(restored.getMissingBlockCount()).isZero();
+        new StoreChecker(expected).checkOpenedStore(restored);
+      }
     }
   }
 
@@ -333,15 +360,14 @@ class DamageTest {
         .hasNoSuppressedExceptions();
   }
 
-  /** Supplies the copy of a damaged old batch from {@code intactDisk}, as a peer would. */
-  private static void checkWithBatchRepair(
-      StoreChecker checker, SegmentStore store, MemoryDisk intactDisk) {
+  /** Supplies the blocks that a read finds lost, as a peer would. */
+  private void checkWithRestoration(SegmentStore store) {
+    ModelReplica expected = model.copy();
     try {
-      checker.checkOpenedStore(store);
+      new StoreChecker(expected).checkOpenedStore(store);
     } catch (HistoryUnavailableException _) {
-      long position = Objects.requireNonNull(store.getDamagedBatch()).batch().position();
-      store.repairBatch(openStore(intactDisk.copy()).readBatch(position));
-      checker.checkOpenedStore(store);
+      expected.restoreLostBlocks(store);
+      new StoreChecker(expected).checkOpenedStore(store);
     }
   }
 

@@ -11,9 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,10 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockContents;
-import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
-import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -59,28 +55,6 @@ class FileStoreTest {
       assertThat(store.getRepairReport().orElseThrow()).startsWith("cut a torn tail of 100 bytes");
       assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
       assertThat(ModelReplica.readSnapshotHeight(store)).isEqualTo(store.getCommittedHeight());
-      checker.checkOpenedStore(store);
-    }
-  }
-
-  @Test
-  void repairAtTheEndOfATruncatedSegmentLeavesTheOpenSegmentIntact() throws IOException {
-    Disk disk = createFormattedFileDisk();
-    try (SegmentStore store = openStore(disk)) {
-      model.appendSyncedRecords(store, 60);
-      model.writeSnapshot(store);
-      long position = findBatchAtSegmentEnd(disk);
-      BatchRecord copy = store.readBatch(position);
-      Path segment = directory.resolve(Positions.getFileName(position));
-      Files.write(
-          segment, Arrays.copyOf(Files.readAllBytes(segment), (int) Positions.getOffset(position)));
-      assertThatThrownBy(() -> store.readBatch(position))
-          .isInstanceOf(HistoryUnavailableException.class);
-
-      store.repairBatch(copy);
-      model.appendSyncedRecords(store, 10);
-    }
-    try (SegmentStore store = openStore(new FileDisk(directory))) {
       checker.checkOpenedStore(store);
     }
   }
@@ -171,22 +145,6 @@ class FileStoreTest {
                 assertThat(store.findHeightBySequence(stream, sequence)).hasValue(height);
               });
     }
-  }
-
-  /** Returns the position of the first ordered batch that only its segment's end follows. */
-  private long findBatchAtSegmentEnd(Disk disk) {
-    SegmentReader reader = new SegmentReader(disk);
-    return model.getBlocks().stream()
-        .flatMap(block -> block.batches().stream())
-        .map(StoredBatch::position)
-        .filter(
-            position -> {
-              long next = Objects.requireNonNull(reader.readRecord(position)).nextPosition();
-              return Objects.requireNonNull(reader.readRecord(next)).record()
-                  instanceof LogRecord.SegmentEnd;
-            })
-        .findFirst()
-        .orElseThrow();
   }
 
   private Disk createFormattedFileDisk() {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -336,5 +337,47 @@ final class ModelReplica {
   private static QuorumCertificate createCertificate(EngineId engine, ProposalRef proposal) {
     return new QuorumCertificate(
         new VoteStatement(engine, View.FIRST, proposal, null), AggregateSignature.NONE);
+  }
+
+  /** Appends the store's lost blocks again with new copies of their batches, as backfill does. */
+  void restoreLostBlocks(SegmentStore store) {
+    // Nothing restores a batch that its epoch has left unordered.
+    List<AppendedBatch> abandoned = new ArrayList<>(getAppended(AppendedBatch.class));
+    abandoned.removeAll(getUnorderedBatches());
+    getBlocks()
+        .forEach(block -> abandoned.removeIf(batch -> block.batches().contains(batch.stored())));
+    history.removeIf(append -> abandoned.contains(append.value()));
+
+    for (Span range : store.getSalvage().listLostRanges()) {
+      for (CommittedBlock block :
+          getBlocks().subList((int) range.baseHeight(), (int) range.endHeight())) {
+        List<StoredBatch> batches =
+            block.batches().stream().map(stored -> restoreBatch(store, stored)).toList();
+        CommittedBlock copy =
+            new CommittedBlock(
+                block.proposal(), block.certificate(), block.descendants(), batches, block.runs());
+        store.appendCommit(copy);
+        replaceValue(block, copy);
+      }
+    }
+  }
+
+  private StoredBatch restoreBatch(SegmentStore store, StoredBatch stored) {
+    AppendedBatch batch =
+        getAppended(AppendedBatch.class).stream()
+            .filter(appended -> appended.stored().equals(stored))
+            .findAny()
+            .orElseThrow();
+    long position = store.appendBatch(batch.record().proposal(), batch.record().body());
+    StoredBatch copy = new StoredBatch(stored.lane(), stored.ref(), position);
+    replaceValue(batch, new AppendedBatch(batch.record(), copy, batch.bundle()));
+    return copy;
+  }
+
+  private void replaceValue(Object value, Object replacement) {
+    Append append = findAppend(value);
+    history.set(
+        history.indexOf(append),
+        new Append(replacement, append.startPosition(), append.endPosition()));
   }
 }

@@ -87,6 +87,7 @@ public final class BlockExecutor {
     CommittedBlock block = log.readBlock(executedHeight + 1);
     executeInstructions(block);
     executedHeight = block.getHeight();
+    store.recordExecutedHeight(executedHeight);
     if (executedHeight % StateSummary.INTERVAL_BLOCKS == 0) {
       storeIfSpanEnds(publishSnapshot(block.proposal().getRef()));
     }

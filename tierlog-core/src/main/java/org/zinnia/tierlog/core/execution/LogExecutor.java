@@ -72,6 +72,15 @@ public final class LogExecutor implements StateTransfer {
     return live.executeNextBlock() || executeBackfilledBlock(spans);
   }
 
+  /** Stores the latest certified state, so that a restart needs none of the blocks below it. */
+  public void storeCertifiedState() {
+    CertifiedState state = live.getCertifiedState();
+    if (state != null
+        && state.summary().block().height() > store.getSnapshotHeight(live.getBaseHeight())) {
+      store.writeSnapshot(state.summary().block().height(), state.serializer().get());
+    }
+  }
+
   @Override
   public @Nullable CertifiedState getCertifiedState() {
     return live.getCertifiedState();

@@ -55,7 +55,18 @@ public record BlockContents(LogStore store, CommittedBlock block) {
   }
 
   private Bytes readBody(int batchIndex) {
-    return store.readBatch(block.batches().get(batchIndex).position()).body();
+    StoredBatch batch = block.batches().get(batchIndex);
+    try {
+      return store.readBatch(batch.position()).body();
+    } catch (HistoryUnavailableException e) {
+      // A repair may have moved the batch since the block was cached.
+      StoredBatch moved =
+          store.readBlock(block.getHeight()).batches().stream()
+              .filter(other -> other.ref().equals(batch.ref()) && !other.equals(batch))
+              .findAny()
+              .orElseThrow(() -> e);
+      return store.readBatch(moved.position()).body();
+    }
   }
 
   private static Bundle decodeBundle(Bytes body, StoredRun run) {

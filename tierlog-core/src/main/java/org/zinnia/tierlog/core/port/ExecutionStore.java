@@ -22,6 +22,11 @@ public interface ExecutionStore {
    */
   void writeOutcomes(long height, Bytes outcomes, Hash leaf);
 
+  /**
+   * Reports that execution of its span has reached {@code height}, and reads no lower block again.
+   */
+  void recordExecutedHeight(long height);
+
   /** Reads the outcomes of an executed block. Those of an empty block are empty. */
   Bytes readOutcomes(long height);
 

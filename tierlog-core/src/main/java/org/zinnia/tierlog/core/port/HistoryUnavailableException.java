@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.core.port;
 
 /**
- * A read needs history that lies in a gap between two {@link Span}s, or is a {@link DamagedBatch},
- * or is in an archive that cannot be read. The data exists, and another replica can serve it.
+ * A read needs history that lies in a gap between two {@link Span}s, or is damaged, or is in an
+ * archive that cannot be read. The data exists, and another replica can serve it.
  */
 public final class HistoryUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1;

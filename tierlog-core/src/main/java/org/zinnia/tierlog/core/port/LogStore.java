@@ -37,11 +37,10 @@ public interface LogStore {
     return endHeight;
   }
 
-  /** Returns how many blocks lie in gaps. */
+  /** Returns how many blocks lie in gaps, or are known to be damaged. */
   default long getMissingBlockCount() {
     List<Span> spans = getSpans();
-    return spans.getLast().endHeight()
-        - spans.stream().mapToLong(span -> span.endHeight() - span.baseHeight()).sum();
+    return spans.getLast().endHeight() - Span.countBlocks(spans);
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
 /**
@@ -46,4 +47,9 @@ public interface ReplicaListener {
 
   /** Reports a message that no correct replica sends. It has been ignored. */
   void onMisbehavior(int member, String cause);
+
+  /** Returns a meter of the percentage of the CPUs' time that was busy since its own last call. */
+  default Supplier<OptionalInt> createCpuMeter() {
+    return OptionalInt::empty;
+  }
 }

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.core.port;
 
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -19,8 +18,8 @@ public interface ReplicaStore extends LogStore {
 
   Salvage getSalvage();
 
-  /** Returns the end of the span that starts at {@code baseHeight}. */
-  LogTip readTip(long baseHeight);
+  /** Returns the state that the block after {@code height} extends. */
+  LogTip readTip(long height);
 
   /** Appends a batch and returns its position, for {@link #readBatch}. */
   long appendBatch(Proposal proposal, Bytes body);
@@ -28,7 +27,7 @@ public interface ReplicaStore extends LogStore {
   /** Appends a valid block that is not known to be committed. */
   void appendBlock(Proposal proposal);
 
-  /** Appends the block that follows a span: the last one, or one that ends below a gap. */
+  /** Appends the block that follows a span, or a {@link Salvage#listLostRanges lost} one. */
   void appendCommit(CommittedBlock block);
 
   /**
@@ -36,14 +35,6 @@ public interface ReplicaStore extends LogStore {
    * spans, the recovery marker and the engine states of the snapshot's epoch stay.
    */
   void appendSnapshot(CertifiedSnapshot snapshot);
-
-  /** Returns a batch that a read has found damaged, and that a peer's copy can repair, or null. */
-  @Nullable DamagedBatch getDamagedBatch();
-
-  /**
-   * Durably overwrites that batch, if {@code copy} is still it. It blocks; any thread may call it.
-   */
-  void repairBatch(BatchRecord copy);
 
   void appendEngineState(EngineState state);
 

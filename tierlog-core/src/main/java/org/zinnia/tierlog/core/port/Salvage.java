@@ -8,7 +8,8 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 /**
  * The intact records around damage in a store. A committed block is <em>detached</em> while it is
  * in no {@link Span}, because one of its batches or an earlier block is lost. Appending it again
- * attaches it. Thread-safe; a call may wait for the disk.
+ * attaches it. An executed block stays in its span after damage, and is <em>lost</em> until it is
+ * appended again. Thread-safe; a call may wait for the disk.
  */
 public interface Salvage {
   /**
@@ -17,7 +18,10 @@ public interface Salvage {
    */
   long getTipLag();
 
-  /** Returns the detached block at {@code height}, or null. */
+  /** Returns the lost blocks, in ascending order. */
+  List<Span> listLostRanges();
+
+  /** Returns the detached or lost block at {@code height} if its commit record is intact. */
   @Nullable CommittedBlock findBlock(long height);
 
   /** Returns whether all batches of a detached block are intact. */

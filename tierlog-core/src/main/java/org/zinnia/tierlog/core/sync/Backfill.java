@@ -1,41 +1,67 @@
 package org.zinnia.tierlog.core.sync;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.BlocksRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
 
 /**
- * Restores the blocks that damage has cut off the end of the log, and then those in the store's
- * gaps, lowest first. It downloads what the store lacks from one peer at a time and at a limited
- * rate. A source keeps its turn for a limited time, so one that trickles wastes only its share. It
- * also replaces damaged batches.
+ * Restores missing blocks: first those that damage has cut off the end of the log, then the store's
+ * gaps and lost blocks, lowest first. It downloads what the store lacks from one peer at a time, at
+ * the rate of a {@link BackfillPacer}. A source keeps its turn for a limited time, and loses it at
+ * once if it is much slower than others.
  */
 public final class Backfill {
   private static final int TIMEOUTS_PER_TURN = 4;
 
+  /** A range gives way to the next after this many rounds of requests without progress. */
+  private static final int MAX_STALLED_ROUNDS = 2;
+
+  /** With each answer, the best rate so far loses this share, so that an outlier is forgotten. */
+  private static final double BEST_RATE_DECAY = 0.02;
+
   private final ReplicaContext context;
 
   private final SourceRotation sources;
-  private final ByteBudget budget;
-  private final DamageRefetch refetch;
+  private final BackfillPacer pacer;
+
+  private final Deadline retryDeadline;
   private @Nullable SpanExtender extender;
   private boolean isExtendingTip;
-  private boolean mayHaveGap = true;
+
+  /** By the height that they have reached. They keep the batches of their incomplete block. */
+  private final Map<Long, SpanExtender> stalledExtenders = new HashMap<>();
+
+  private int requestsSinceProgress;
+
+  /** The end of the last range that stalled. The search for a range continues above it. */
+  private long stalledHeight;
 
   /** Whether a batch has been stored since the last request. */
   private boolean hasProgressed;
 
+  private long nextSearchMs = Long.MIN_VALUE;
+  private long requestTimeMs;
+  private long answerBytes;
+  private double bestBytesPerMs;
+
   public Backfill(ReplicaContext context, SyncOptions options) {
     this.context = context;
-
     this.sources = new SourceRotation(context);
-    this.refetch = new DamageRefetch(context);
-    this.budget = new ByteBudget(options.backfillBytesPerSecond());
+    this.pacer =
+        new BackfillPacer(options.backfillBytesPerSecond(), context.listener().createCpuMeter());
+
+    this.retryDeadline = context.createDeadline();
   }
 
   /** The snapshot may end the last span below the height that it was being extended to. */
@@ -43,32 +69,45 @@ public final class Backfill {
     if (isExtendingTip) {
       extender = null;
     }
-    mayHaveGap = true;
+    nextSearchMs = Long.MIN_VALUE;
   }
 
   /**
    * Sends the next request when it is due. The caller skips this while newer blocks are missing.
    */
   public void poll() {
-    refetch.poll();
-    if (mayHaveGap && (extender == null || extender.isComplete())) {
-      extender = createExtender();
-      mayHaveGap = extender != null;
+    try {
+      if (context.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
+        selectRange();
+        if (extender != null) {
+          extendRange(extender);
+        }
+      }
+    } catch (HistoryUnavailableException _) {
+      // The store has found further damage, or cannot read its archive.
+      extender = null;
+      retryDeadline.restart(getTimeoutMs());
     }
-    if (extender == null) {
-      return;
+  }
+
+  private void extendRange(SpanExtender current) {
+    long height = current.getHeight();
+    while (current.isSalvageDue() && context.clock().isDue(pacer.getAvailableAtMs())) {
+      pacer.chargeBytes(current.salvageNextBlock(), context.getNowMs());
     }
-    while (extender.isSalvageDue() && context.clock().isDue(budget.getAvailableAtMs())) {
-      budget.chargeBytes(extender.salvageNextBlock(), context.getNowMs());
+    if (current.getHeight() > height) {
+      requestsSinceProgress = 0;
     }
     sources.replaceIfOverdue();
-    if (extender.isComplete()) {
+    if (current.isComplete()) {
       context.clock().requestPoll();
-    } else if (sources.isReady() && context.clock().isDue(budget.getAvailableAtMs())) {
-      sources.limitTurn(
-          (long) TIMEOUTS_PER_TURN * context.getLatestEpoch().getParameters().blockTimeoutMs());
-      sources.sendRequest(extender.createRequest());
+    } else if (sources.isReady() && context.clock().isDue(pacer.getAvailableAtMs())) {
+      sources.limitTurn(TIMEOUTS_PER_TURN * getTimeoutMs());
+      sources.sendRequest(current.createRequest());
       hasProgressed = false;
+      requestsSinceProgress++;
+      requestTimeMs = context.getNowMs();
+      answerBytes = 0;
     }
   }
 
@@ -83,7 +122,7 @@ public final class Backfill {
     } else if (answer.certificate() == null) {
       sources.skipSource();
     } else if (extender.addBlocks(answer.blocks(), answer.certificate())) {
-      budget.chargeBytes(
+      pacer.chargeBytes(
           (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES, context.getNowMs());
       sources.acceptAnswer();
     } else {
@@ -94,38 +133,90 @@ public final class Backfill {
 
   /** A batch proves itself, so a late one from an earlier source is taken too. */
   public void onBatch(int sender, HashedBatch batch) {
-    refetch.onBatch(batch.batch());
+
     if (extender != null && extender.addBatch(sender, batch)) {
-      budget.chargeBytes(batch.batch().body().getLength(), context.getNowMs());
+      pacer.chargeBytes(batch.batch().body().getLength(), context.getNowMs());
       hasProgressed = true;
+      answerBytes += batch.batch().body().getLength();
+      requestsSinceProgress = 0;
     }
   }
 
   public void onBatchesEnd(int sender, BatchesEnd end) {
-    refetch.onBatchesEnd(sender, end);
+
     if (!end.request().equals(sources.getRequestTo(sender))) {
       return;
     }
     if (hasProgressed) {
       sources.acceptAnswer();
+      replaceSlowSource();
     } else {
       sources.skipSource();
     }
   }
 
-  private @Nullable SpanExtender createExtender() {
-    List<Span> spans = context.store().getSpans();
-    long tipLag = context.store().getSalvage().getTipLag();
-    isExtendingTip = tipLag > 0;
-    if (isExtendingTip) {
-      return new SpanExtender(context, spans.getLast(), spans.getLast().endHeight() + tipLag);
+  /**
+   * One request is outstanding at a time, so a near source is several times as fast as a far one.
+   */
+  private void replaceSlowSource() {
+    double bytesPerMs = (double) answerBytes / Math.max(1, context.getNowMs() - requestTimeMs);
+    bestBytesPerMs = Math.max(bytesPerMs, bestBytesPerMs * (1 - BEST_RATE_DECAY));
+    if (bytesPerMs < bestBytesPerMs / 2) {
+      sources.limitTurn(0);
     }
-    for (int index = 0; index + 1 < spans.size(); index++) {
-      long targetHeight = spans.get(index + 1).baseHeight();
-      if (spans.get(index).endHeight() < targetHeight) {
-        return new SpanExtender(context, spans.get(index), targetHeight);
+  }
+
+  private void selectRange() {
+    if (extender != null && extender.isComplete()) {
+      extender = null;
+    }
+    if (extender != null && (isExtendingTip || !isStalled())) {
+      return;
+    }
+    long tipLag = context.store().getSalvage().getTipLag();
+    long height = context.store().getCommittedHeight();
+    isExtendingTip = tipLag > 0;
+    List<Span> ranges =
+        isExtendingTip ? List.of(new Span(height, height + tipLag)) : listMissingRanges();
+    if (ranges.isEmpty()) {
+      extender = null;
+      // An idle search sets no timer: the next block causes a poll.
+      nextSearchMs = context.getNowMs() + getTimeoutMs();
+      return;
+    }
+    if (extender != null) {
+      stalledHeight = extender.getTargetHeight();
+      stalledExtenders.put(extender.getHeight(), extender);
+    }
+    Span next =
+        ranges.stream()
+            .filter(range -> range.baseHeight() >= stalledHeight)
+            .findFirst()
+            .orElse(ranges.getFirst());
+    SpanExtender stalled = stalledExtenders.remove(next.baseHeight());
+    extender = stalled == null ? new SpanExtender(context, next) : stalled;
+    requestsSinceProgress = 0;
+  }
+
+  private List<Span> listMissingRanges() {
+    List<Span> ranges = new ArrayList<>(context.store().getSalvage().listLostRanges());
+    List<Span> spans = context.store().getSpans();
+    for (int index = 1; index < spans.size(); index++) {
+      long endHeight = spans.get(index - 1).endHeight();
+      if (endHeight < spans.get(index).baseHeight()) {
+        ranges.add(new Span(endHeight, spans.get(index).baseHeight()));
       }
     }
-    return null;
+    ranges.sort(Comparator.comparingLong(Span::baseHeight));
+    return ranges;
+  }
+
+  private boolean isStalled() {
+    return requestsSinceProgress
+        > MAX_STALLED_ROUNDS * context.getLatestEpoch().getConfiguration().memberships().size();
+  }
+
+  private long getTimeoutMs() {
+    return context.getLatestEpoch().getParameters().blockTimeoutMs();
   }
 }

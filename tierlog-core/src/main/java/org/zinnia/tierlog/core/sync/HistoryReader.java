@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -99,12 +101,21 @@ record HistoryReader(ReplicaStore store, Network network) {
   }
 
   long sendBackfillBatches(int peer, BatchesRequest request) {
+    try {
+      return sendOrderedBatches(peer, request);
+    } finally {
+      // After a damaged batch too, so that the peer asks elsewhere without a timeout.
+      network.send(peer, new PeerMessage.Sync(new BatchesEnd(request)));
+    }
+  }
+
+  private long sendOrderedBatches(int peer, BatchesRequest request) {
     long lastHeight =
         Math.min(request.lastHeight(), store.getContiguousHeight(request.firstHeight() - 1));
     long byteCount = 0;
     int batchCount = 0;
     StoredBatch salvaged =
-        lastHeight < request.firstHeight()
+        lastHeight < request.firstHeight() || findIntactBlock(request.firstHeight()) == null
             ? store.getSalvage().findBatch(request.firstHeight(), request.firstBatch())
             : null;
     if (salvaged != null) {
@@ -114,7 +125,11 @@ record HistoryReader(ReplicaStore store, Network network) {
     for (long height = request.firstHeight();
         height <= lastHeight && hasRoom(byteCount, batchCount);
         height++) {
-      List<StoredBatch> batches = store.readBlock(height).batches().reversed();
+      CommittedBlock block = findIntactBlock(height);
+      if (block == null) {
+        break;
+      }
+      List<StoredBatch> batches = block.batches().reversed();
       for (int index = height == request.firstHeight() ? request.skippedCount() : 0;
           index < batches.size() && hasRoom(byteCount, batchCount);
           index++) {
@@ -123,7 +138,7 @@ record HistoryReader(ReplicaStore store, Network network) {
       }
       byteCount += RECORD_COST_BYTES;
     }
-    network.send(peer, new PeerMessage.Sync(new BatchesEnd(request)));
+
     return byteCount + (long) batchCount * RECORD_COST_BYTES;
   }
 
@@ -139,6 +154,14 @@ record HistoryReader(ReplicaStore store, Network network) {
     BatchRecord batch = store.readBatch(stored.position());
     network.send(peer, new PeerMessage.Sync(new OrderedBatch(batch.proposal(), batch.body())));
     return batch.body().getLength();
+  }
+
+  private @Nullable CommittedBlock findIntactBlock(long height) {
+    try {
+      return store.readBlock(height);
+    } catch (HistoryUnavailableException _) {
+      return null;
+    }
   }
 
   private static boolean hasRoom(long byteCount, int batchCount) {
@@ -183,7 +206,7 @@ record HistoryReader(ReplicaStore store, Network network) {
     long lastHeight = store.getContiguousHeight(baseHeight);
     for (long height = baseHeight + 1; ; height++) {
       CommittedBlock block =
-          height <= lastHeight ? store.readBlock(height) : store.getSalvage().findBlock(height);
+          height <= lastHeight ? findIntactBlock(height) : store.getSalvage().findBlock(height);
       if (block == null) {
         break;
       }

@@ -38,10 +38,10 @@ import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
- * Appends blocks to the span below a gap or below damage, from the store's {@link Salvage} and from
- * answers that it verifies. A block is trusted through a commit certificate of its epoch and its
- * hash chain down to the span's end, and a batch through its hash chain from the block's cut. Runs
- * are recomputed, and must give the block's log root.
+ * Appends a range of missing blocks, from the store's {@link Salvage} and from answers that it
+ * verifies. A block is trusted through a commit certificate of its epoch and its hash chain down to
+ * the span's end, and a batch through its hash chain from the block's cut. Runs are recomputed, and
+ * must give the block's log root.
  *
  * <p>It keeps nothing that a restart needs: the span's end in the store is the whole progress.
  */
@@ -66,15 +66,19 @@ final class SpanExtender {
   /** Whether the next missing record has changed since the salvage was last searched for it. */
   private boolean isSalvageDue = true;
 
-  /** Resumes {@code span}, which must reach {@code targetHeight}. */
-  SpanExtender(ReplicaContext context, Span span, long targetHeight) {
+  /** Starts on the blocks of {@code range}. */
+  SpanExtender(ReplicaContext context, Span range) {
     this.context = context;
     this.store = context.store();
-    this.targetHeight = targetHeight;
-    LogTip tip = store.readTip(span.baseHeight());
+    this.targetHeight = range.endHeight();
+    LogTip tip = store.readTip(range.baseHeight());
     this.counters = new StreamCounters(tip.nextSequences());
     this.end =
-        EpochStart.createAtTip(context.epochs().getEpochAfter(span.endHeight()), tip, List.of());
+        EpochStart.createAtTip(context.epochs().getEpochAfter(range.baseHeight()), tip, List.of());
+  }
+
+  long getTargetHeight() {
+    return targetHeight;
   }
 
   boolean isComplete() {
@@ -217,7 +221,7 @@ final class SpanExtender {
         .addFirst(new HeldBatch(hashed.batch().proposal(), stored, slots, source, 0));
   }
 
-  private long getHeight() {
+  long getHeight() {
     return end.getCheckpoint().height();
   }
 

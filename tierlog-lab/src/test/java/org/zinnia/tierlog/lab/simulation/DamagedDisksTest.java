@@ -1,21 +1,29 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 
@@ -31,6 +39,8 @@ class DamagedDisksTest {
   /** The commit records and batches that one replica keeps. */
   private record Share(Set<Long> heights, Set<Long> lostBatchPositions) {}
 
+  private final Map<Integer, MemoryDisk> disksByMember = new HashMap<>();
+
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 3));
   }
@@ -44,7 +54,8 @@ class DamagedDisksTest {
 
     for (int index = 0; index < shares.size(); index++) {
       Share share = shares.get(index);
-      run.getMachine(index).damageDisk(disk -> damageAllBut(share, disk, random));
+      run.getMachine(index)
+          .damageDisk(disk -> damageAllBut(share, disk, listRecords(disk), random));
     }
 
     checkRecovery(run);
@@ -68,6 +79,28 @@ class DamagedDisksTest {
     }
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void recoversWithoutARestartWhenEachBlockAndBatchSurvivesOnOneReplicaOnly(int seed) {
+    SnapshotCluster run = createCluster(seed);
+    List<Machine> machines = run.cluster.getMachines();
+    List<LogStore> stores = machines.stream().map(Machine::getLog).toList();
+    RandomGenerator random = new SplittableRandom(seed);
+    List<Share> shares = drawShares(machines, random);
+    List<List<StoredRecord>> records =
+        machines.stream()
+            .map(machine -> listRecords(disksByMember.get(machine.getMember())))
+            .toList();
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    for (int member = 0; member < shares.size(); member++) {
+      damageAllBut(shares.get(member), disksByMember.get(member), records.get(member), random);
+    }
+
+    checkRecovery(run);
+
+    assertThat(machines).map(Machine::getLog).isEqualTo(stores);
+  }
+
   @Test
   void restoresACommitRecordThatEveryReplicaHasLostFromItsOwnProposal() {
     SnapshotCluster run = createCluster(1);
@@ -81,16 +114,78 @@ class DamagedDisksTest {
     checkRecovery(run);
   }
 
-  private static SnapshotCluster createCluster(int seed) {
+  @Test
+  void keepsTheLaterLogWhenEveryReplicaLosesTheSameSegment() {
+    SnapshotCluster run = createCluster(0);
+    List<Machine> machines = run.cluster.getMachines();
+    run.waitUntil(
+        () -> machines.stream().allMatch(machine -> getStore(machine).getSnapshotHeight(0) > 0),
+        "execution has stored a snapshot");
+    long lostHeight =
+        filterKind(listRecords(disksByMember.get(0)), COMMIT_KIND).stream()
+            .filter(record -> record.position() >>> 32 <= 2)
+            .count();
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    for (Machine machine : machines) {
+      machine.damageDisk(
+          disk -> {
+            disk.deleteFile("00000001.log");
+            // Peers can supply this one, which the lower range must not hold up.
+            disk.deleteFile("%08x.log".formatted(5 + 2 * machine.getMember()));
+          });
+    }
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      machines.forEach(Machine::killProcess);
+      machines.forEach(Machine::startProcess);
+      machines.forEach(machine -> getStore(machine).checkFiles(0));
+      run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    }
+
+    for (Machine machine : machines) {
+      SegmentStore store = getStore(machine);
+      run.waitUntil(
+          () -> store.getSalvage().listLostRanges().getLast().endHeight() < lostHeight,
+          "only the blocks that nobody has are missing");
+      List<Long> indexes = new ArrayList<>();
+      for (long height = lostHeight + 2; height <= store.getCommittedHeight(); height++) {
+        new BlockContents(store, store.readBlock(height))
+            .forEachInstruction((index, _, _, _) -> indexes.add(index));
+      }
+      assertThat(indexes)
+          .isEqualTo(
+              LongStream.range(
+                      store.readBlock(lostHeight + 1).getCheckpoint().logSize(),
+                      store.readBlock(store.getCommittedHeight()).getCheckpoint().logSize())
+                  .boxed()
+                  .toList());
+    }
+  }
+
+  private static SegmentStore getStore(Machine machine) {
+    return (SegmentStore) machine.getLog();
+  }
+
+  private SnapshotCluster createCluster(int seed) {
     ClusterSpec spec = SnapshotCluster.createSpec(seed % 2 == 0 ? 4 : 8, 1 + seed % 2, 1 << 20);
     for (int member = 0; member < spec.memberCount(); member++) {
       // Hooks of their own exempt the replicas from the cluster's filter of replay.
       spec =
-          spec.withMachine(member, new ClusterSpec.MachineSpec(member, new ServerHooks() {}, true));
+          spec.withMachine(member, new ClusterSpec.MachineSpec(member, recordDisk(member), true));
     }
     SnapshotCluster run = new SnapshotCluster(spec.withEpochDurationMs(3000), seed);
     run.commitBlocks(70 + seed % 30);
     return run;
+  }
+
+  private ServerHooks recordDisk(int member) {
+    return new ServerHooks() {
+      @Override
+      public Disk decorateDisk(Disk disk) {
+        disksByMember.put(member, (MemoryDisk) disk);
+        return disk;
+      }
+    };
   }
 
   /** Restarts all replicas, scrubs as the server does, and compares every read across replicas. */
@@ -110,7 +205,7 @@ class DamagedDisksTest {
 
   private static boolean scrubStore(Machine machine) {
     try {
-      return !((SegmentStore) machine.getLog()).startScrub().checkNextBytes(Long.MAX_VALUE);
+      return !getStore(machine).startScrub().checkNextBytes(Long.MAX_VALUE);
     } catch (DamagedStoreException _) {
       machine.killProcess();
       machine.startProcess();
@@ -150,8 +245,8 @@ class DamagedDisksTest {
   }
 
   /** Of the other kinds of record, it keeps half, and the latest safety state. */
-  private static void damageAllBut(Share share, MemoryDisk disk, RandomGenerator random) {
-    List<StoredRecord> records = listRecords(disk);
+  private static void damageAllBut(
+      Share share, MemoryDisk disk, List<StoredRecord> records, RandomGenerator random) {
     long lastCommit = filterKind(records, COMMIT_KIND).getLast().position();
     long lastSafety = filterKind(records, SAFETY_KIND).getLast().position();
     long oldEnd =

@@ -5,7 +5,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 
-/** Decides liveness and readiness. Each check returns the cause of its failure, if it fails. */
+/**
+ * Decides liveness, service and readiness. Each check returns the cause of its failure, if it
+ * fails.
+ */
 public final class HealthChecks {
   /** Twice the longest commit gap that the protocol promises. An idle log commits too. */
   public static final long MAX_COMMIT_AGE_MS = 10_000;
@@ -29,7 +32,23 @@ public final class HealthChecks {
         .join();
   }
 
+  /** A ready replica serves and is a whole copy of the log, so that another one may be wiped. */
   static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long wallClockMs) {
+    Optional<String> failure = checkService(replica, wallClockMs);
+    if (replica == null || failure.isPresent()) {
+      return failure;
+    }
+    return checkHistory(replica.getStatus().missingBlockCount()).or(replica::findArchiveFailure);
+  }
+
+  private static Optional<String> checkHistory(long missingCount) {
+    return missingCount > 0
+        ? Optional.of("backfilling: " + missingCount + " blocks of the history are missing")
+        : Optional.empty();
+  }
+
+  /** A serving replica votes and answers clients, although it may lack old history. */
+  static Optional<String> checkService(@Nullable MonitoredReplica replica, long wallClockMs) {
     if (replica == null) {
       return Optional.of("the store is not open");
     }
@@ -40,11 +59,12 @@ public final class HealthChecks {
     if (!status.isLaneActive()) {
       return Optional.of("recovering in lane " + status.lane());
     }
-    long ageMs = wallClockMs - status.checkpoint().timestampMs();
+    // The block's own timestamp is from the leader's clock, which may be minutes off.
+    long ageMs = wallClockMs - status.caughtUpAtMs();
     return ageMs <= MAX_COMMIT_AGE_MS
         ? Optional.empty()
         : Optional.of(
-            "the last committed block is %d ms old by this host's clock, expected at most %d"
-                .formatted(ageMs, MAX_COMMIT_AGE_MS));
+            "no recent block has been committed for over %d ms, at height %d"
+                .formatted(MAX_COMMIT_AGE_MS, status.checkpoint().height()));
   }
 }

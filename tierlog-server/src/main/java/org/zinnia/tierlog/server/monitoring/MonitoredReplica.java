@@ -16,6 +16,9 @@ public interface MonitoredReplica {
   /** Returns none unless an archive is configured. */
   Optional<Archiver> getArchiver();
 
+  /** Returns why archived history cannot be read, if that is so. */
+  Optional<String> findArchiveFailure();
+
   /** Returns the bytes of all messages that wait to be sent to peers. */
   long getQueuedBytes();
 

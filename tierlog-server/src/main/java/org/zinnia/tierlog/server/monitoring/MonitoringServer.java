@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Address;
 
 /**
- * Serves {@code /metrics}, {@code /livez} and {@code /readyz}. It outlives each replica of its
- * process, so it answers while the store is being opened or repaired. Thread-safe.
+ * Serves {@code /metrics}, {@code /livez}, {@code /servingz} and {@code /readyz}. It outlives each
+ * replica of its process, so it answers while the store is being opened or repaired. Thread-safe.
  */
 public final class MonitoringServer implements AutoCloseable {
   private static final String MAX_CONNECTIONS = "64";
@@ -60,9 +60,11 @@ public final class MonitoringServer implements AutoCloseable {
     try (exchange) {
       switch (exchange.getRequestURI().getPath()) {
         case "/livez" -> sendCheck(exchange, HealthChecks.checkLiveness(replica));
+        case "/servingz" ->
+            sendCheck(exchange, HealthChecks.checkService(replica, System.currentTimeMillis()));
         case "/readyz" ->
             sendCheck(exchange, HealthChecks.checkReadiness(replica, System.currentTimeMillis()));
-        default -> sendText(exchange, 404, "expected /metrics, /livez or /readyz");
+        default -> sendText(exchange, 404, "expected /metrics, /livez, /servingz or /readyz");
       }
     }
   }

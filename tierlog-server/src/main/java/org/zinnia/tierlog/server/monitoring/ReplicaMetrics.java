@@ -82,6 +82,14 @@ final class ReplicaMetrics {
                     HealthChecks.checkReadiness(replica.get(), System.currentTimeMillis())
                         .isEmpty())));
     addMetric(
+        "serving",
+        "1 if /servingz succeeds.",
+        sink ->
+            sink.addSample(
+                toNumber(
+                    HealthChecks.checkService(replica.get(), System.currentTimeMillis())
+                        .isEmpty())));
+    addMetric(
         "disk_available_bytes",
         "Free space on the data directory's file system.",
         sink -> sink.addSample((double) dataDirectory.getUsableSpace()));
@@ -105,7 +113,7 @@ final class ReplicaMetrics {
         status -> status.checkpoint().logSize());
     addStatusMetric(
         "backfill_blocks",
-        "Blocks below a snapshot that have yet to be fetched.",
+        "Blocks of the history that are missing: skipped by a snapshot, or damaged.",
         ReplicaStatus::missingBlockCount);
     addStatusMetric(
         "top_layer_round",
@@ -121,6 +129,10 @@ final class ReplicaMetrics {
   }
 
   private void addArchiveMetrics() {
+    addReplicaMetric(
+        "archive_unreadable",
+        "1 if archived history cannot be read.",
+        (source, sink) -> sink.addSample(toNumber(source.findArchiveFailure().isPresent())));
     addArchiveMetric(
         "archive_pending_segments",
         "Sealed segments that have no verified copy in the archive.",

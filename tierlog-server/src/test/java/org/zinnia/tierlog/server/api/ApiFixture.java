@@ -246,6 +246,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         LogCondition.NORMAL,
         Checkpoint.GENESIS,
         0,
+        0,
         0);
   }
 

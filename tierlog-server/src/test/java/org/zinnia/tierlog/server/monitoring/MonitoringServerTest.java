@@ -9,7 +9,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -17,6 +19,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.Conditions;
 import org.zinnia.tierlog.server.ReplicaServer;
@@ -31,6 +36,7 @@ class MonitoringServerTest {
 
   @TempDir Path directory;
   private Address address;
+  private int monitoredMember;
   private MonitoringServer monitoring;
 
   @BeforeEach
@@ -57,13 +63,15 @@ class MonitoringServerTest {
   @Test
   void checksAndMetricsFollowAReplica() throws Exception {
     TestCluster cluster = new TestCluster(directory);
-    try (ReplicaServer replica = startReplica(cluster, 2)) {
+    int leader = cluster.getEpoch().getValidators().getLeader(View.FIRST);
+    monitoredMember = (leader + 1) % TestCluster.MEMBER_COUNT;
+    try (ReplicaServer replica = startReplica(cluster, monitoredMember)) {
       monitoring.setReplica(replica);
       assertThat(fetchPage("/livez")).startsWith("200");
       assertThat(fetchPage("/readyz")).startsWith("503 recovering in tier 2");
 
-      try (ReplicaServer _ = startReplica(cluster, 0);
-          ReplicaServer _ = startReplica(cluster, 1)) {
+      try (ReplicaServer _ = startReplica(cluster, leader);
+          ReplicaServer _ = startReplica(cluster, (leader + 2) % TestCluster.MEMBER_COUNT)) {
         Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
         String metrics = fetchPage("/metrics");
         assertThat(metrics)
@@ -79,9 +87,42 @@ class MonitoringServerTest {
                   replica, System.currentTimeMillis() + 2 * HealthChecks.MAX_COMMIT_AGE_MS))
           .get()
           .asString()
-          .contains("the last committed block is");
+          .contains("no recent block has been committed");
     }
     assertThat(fetchPage("/livez")).startsWith("503 the protocol thread has not responded");
+  }
+
+  @Test
+  void aReplicaThatLacksHistoryServesButIsNotReady() throws Exception {
+    TestCluster cluster = new TestCluster(directory);
+    AtomicBoolean isBackfillBlocked = new AtomicBoolean(true);
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(isBackfillBlocked.get() && message.getMessage() instanceof PeerMessage.Sync);
+          }
+        };
+    ReplicaConfig config = cluster.getConfig(2);
+    try (ReplicaServer _ = startReplica(cluster, 0);
+        ReplicaServer _ = startReplica(cluster, 1)) {
+      try (ReplicaServer replica = startReplica(cluster, 2)) {
+        Conditions.waitUntil(
+            "execution", () -> replica.getStatus().checkpoint().executedHeight() >= 12);
+      }
+      Files.write(
+          config.dataDirectory().resolve("00000000.log"), new byte[8192], StandardOpenOption.WRITE);
+
+      try (ReplicaServer replica = ReplicaServer.start(config, hooks)) {
+        monitoring.setReplica(replica);
+        Conditions.waitUntil("backfill", () -> fetchPage("/readyz").startsWith("503 backfilling"));
+        assertThat(fetchPage("/servingz")).startsWith("200");
+        assertThat(fetchPage("/metrics")).contains("tierlog_ready 0.0", "tierlog_serving 1.0");
+
+        isBackfillBlocked.set(false);
+        Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
+      }
+    }
   }
 
   private ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
@@ -89,7 +130,16 @@ class MonitoringServerTest {
     ReplicaConfig config =
         cluster.getConfig(member).withArchive(new ArchiveConfig(archiveDirectory, 2));
     DataDirectory.format(config.dataDirectory(), cluster.getEpoch().getGenesis(), member);
-    return ReplicaServer.start(config, ServerHooks.NONE);
+    // Every clock but that of the monitored replica is slow, and so is that of the leader.
+    long skewMs = member == monitoredMember ? 0 : -3 * HealthChecks.MAX_COMMIT_AGE_MS;
+    return ReplicaServer.start(
+        config,
+        new ServerHooks() {
+          @Override
+          public long getWallClockMs() {
+            return System.currentTimeMillis() + skewMs;
+          }
+        });
   }
 
   private static Set<String> readMetricNames(String file) throws IOException {

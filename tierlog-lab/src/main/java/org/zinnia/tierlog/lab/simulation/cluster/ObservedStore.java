@@ -7,7 +7,6 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.DamagedBatch;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -96,6 +95,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
+  public long getMissingBlockCount() {
+    return store.getMissingBlockCount();
+  }
+
+  @Override
   public List<OrderCertificate> getBoundaries() {
     return store.getBoundaries();
   }
@@ -106,18 +110,8 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
-  public @Nullable DamagedBatch getDamagedBatch() {
-    return store.getDamagedBatch();
-  }
-
-  @Override
-  public void repairBatch(BatchRecord copy) {
-    store.repairBatch(copy);
-  }
-
-  @Override
-  public LogTip readTip(long baseHeight) {
-    return store.readTip(baseHeight);
+  public LogTip readTip(long height) {
+    return store.readTip(height);
   }
 
   @Override

@@ -1,0 +1,54 @@
+package org.zinnia.tierlog.core.sync;
+
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+
+/**
+ * The rate of backfill, which follows the machine's spare CPU time. Without a measurement of that,
+ * the rate stays at its initial value.
+ */
+final class BackfillPacer {
+  private static final int PERIOD_MS = 500;
+  private static final int IDLE_CPU_PERCENT = 65;
+  private static final int BUSY_CPU_PERCENT = 80;
+
+  /** Backfill must end even on a machine that is always busy. */
+  private static final int MAX_SLOWDOWN = 4;
+
+  private static final int MAX_SPEEDUP = 16;
+
+  private final long initialBytesPerSecond;
+  private final Supplier<OptionalInt> cpuMeter;
+  private final ByteBudget budget;
+  private long bytesPerSecond;
+  private long nextUpdateMs = Long.MIN_VALUE;
+
+  BackfillPacer(long initialBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
+    this.initialBytesPerSecond = initialBytesPerSecond;
+    this.cpuMeter = cpuMeter;
+    this.budget = new ByteBudget(initialBytesPerSecond);
+    this.bytesPerSecond = initialBytesPerSecond;
+  }
+
+  void chargeBytes(long byteCount, long nowMs) {
+    if (nowMs >= nextUpdateMs) {
+      nextUpdateMs = nowMs + PERIOD_MS;
+      cpuMeter.get().ifPresent(this::updateRate);
+    }
+    budget.chargeBytes(byteCount * initialBytesPerSecond / bytesPerSecond, nowMs);
+  }
+
+  /** Returns the time from which the next request may be sent. */
+  long getAvailableAtMs() {
+    return budget.getAvailableAtMs();
+  }
+
+  private void updateRate(int cpuPercent) {
+    if (cpuPercent >= BUSY_CPU_PERCENT) {
+      bytesPerSecond =
+          Math.max(bytesPerSecond / 2, Math.ceilDiv(initialBytesPerSecond, MAX_SLOWDOWN));
+    } else if (cpuPercent < IDLE_CPU_PERCENT) {
+      bytesPerSecond = Math.min(bytesPerSecond * 5 / 4, initialBytesPerSecond * MAX_SPEEDUP);
+    }
+  }
+}

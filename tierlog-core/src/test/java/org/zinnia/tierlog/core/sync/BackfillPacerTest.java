@@ -1,0 +1,36 @@
+package org.zinnia.tierlog.core.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+class BackfillPacerTest {
+  private static final int MIB = 1 << 20;
+
+  private int cpuPercent;
+  private long nowMs;
+  private final BackfillPacer pacer = new BackfillPacer(32 * MIB, () -> OptionalInt.of(cpuPercent));
+
+  @Test
+  void followsTheSpareCpuTimeWithinItsBounds() {
+    assertThat(measureMebibytesPerSecond(70)).isBetween(31L, 33L);
+    assertThat(measureMebibytesPerSecond(30)).isBetween(500L, 520L);
+    assertThat(measureMebibytesPerSecond(95)).isBetween(7L, 9L);
+  }
+
+  private long measureMebibytesPerSecond(int loadPercent) {
+    cpuPercent = loadPercent;
+    countMebibytes(10_000);
+    return countMebibytes(10_000) / 10;
+  }
+
+  private long countMebibytes(long durationMs) {
+    long count = 0;
+    for (long endMs = nowMs + durationMs; nowMs < endMs; count++) {
+      pacer.chargeBytes(MIB, nowMs);
+      nowMs = Math.max(nowMs, pacer.getAvailableAtMs());
+    }
+    return count;
+  }
+}

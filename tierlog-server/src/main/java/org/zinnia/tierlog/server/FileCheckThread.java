@@ -1,0 +1,45 @@
+package org.zinnia.tierlog.server;
+
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.TieredDisk;
+
+/** Looks every second for files of the store that another process has deleted or changed. */
+final class FileCheckThread implements AutoCloseable {
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("file-check").daemon().factory());
+  private volatile Optional<String> archiveFailure = Optional.empty();
+
+  FileCheckThread(SegmentStore store, TieredDisk disk, Lifecycle lifecycle) {
+    var _ =
+        thread.scheduleWithFixedDelay(
+            lifecycle.guardTask("the check of the files", () -> checkFiles(store, disk)),
+            0,
+            1,
+            TimeUnit.SECONDS);
+  }
+
+  Optional<String> findArchiveFailure() {
+    return archiveFailure;
+  }
+
+  /** Waits for the current check, since an interrupt would close a file channel. */
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void checkFiles(SegmentStore store, TieredDisk disk) {
+    try {
+      store.checkFiles(disk.getFirstLocalPosition());
+      archiveFailure = Optional.empty();
+    } catch (HistoryUnavailableException e) {
+      archiveFailure = Optional.ofNullable(e.getMessage());
+    }
+  }
+}
