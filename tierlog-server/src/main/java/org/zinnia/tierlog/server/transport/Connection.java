@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.EOFException;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
@@ -124,9 +125,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
    */
   void close(@Nullable Throwable cause) {
     if (state != State.CLOSED) {
+      // A timeout, or a handshake that the peer has abandoned, may only mean that it is busy.
+      boolean suggestsCrash =
+          state == State.CONFIRMED
+              ? cause != null && !(cause instanceof SocketTimeoutException)
+              : cause instanceof ConnectException;
       state = State.CLOSED;
       chargeBytes(0);
-      link.onClosed(this, cause);
+      link.onClosed(this, cause, suggestsCrash);
       PeerTls.closeChannel(channel);
     }
   }

@@ -14,7 +14,11 @@ public interface MessageReceiver {
     return true;
   }
 
-  /** Called on the control loop when a control connection to {@code peer} has failed. */
+  /**
+   * Called on the control loop when {@code peer} has closed or refused a control connection. The
+   * transport's own timeouts are not reported: they are fixed, and would cap the protocol's
+   * backoff.
+   */
   default void onConnectionLost(int peer) {}
 
   /**

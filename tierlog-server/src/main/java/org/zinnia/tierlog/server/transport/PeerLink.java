@@ -178,7 +178,7 @@ final class PeerLink {
     }
   }
 
-  void onClosed(Connection connection, @Nullable Throwable cause) {
+  void onClosed(Connection connection, @Nullable Throwable cause, boolean suggestsCrash) {
     if (connection.equals(dialed)) {
       dialed = null;
     } else {
@@ -190,6 +190,12 @@ final class PeerLink {
     }
     if (cause != null) {
       onFailure(cause);
+    }
+    if (suggestsCrash
+        && trafficClass == TrafficClass.CONTROL
+        && sending == null
+        && !getLoop().isShuttingDown()) {
+      group.getReceiver().onConnectionLost(peer);
     }
   }
 
@@ -267,9 +273,7 @@ final class PeerLink {
     String name =
         trafficClass + " connection to member " + peer + " (" + currentAddress.get() + ")";
     context.log().reportClosed(name, cause, redialDelayMs > MIN_REDIAL_DELAY_MS);
-    if (trafficClass == TrafficClass.CONTROL && sending == null) {
-      group.getReceiver().onConnectionLost(peer);
-    }
+
     if (!isDialDeferred) {
       isDialDeferred = true;
       int delayMs = ThreadLocalRandom.current().nextInt(redialDelayMs / 2, redialDelayMs);

@@ -195,7 +195,7 @@ class BoundsTest extends TransportFixture {
   }
 
   @Test
-  void dialsAgainAfterTheHandshakeTimeout() throws Exception {
+  void dialsAgainAfterTheHandshakeTimeoutAndReportsOnlyARefusal() throws Exception {
     TestNode node = startNode(0, createSettings(100, NEVER_MS, NEVER_MS));
     listenAs(1);
 
@@ -203,6 +203,9 @@ class BoundsTest extends TransportFixture {
 
     waitUntil("a second dial has started", () -> node.dialedChannels.size() > 1);
     assertThat(node.dialedChannels.getFirst().isOpen()).isFalse();
+    node.transport.send(2, createControlMessage(1));
+    waitUntil("the refusal is reported", () -> !node.lostPeers.isEmpty());
+    assertThat(node.lostPeers).containsOnly(2);
   }
 
   private Socket openSocket() throws Exception {

@@ -35,6 +35,7 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
   final EventLoops loops = new EventLoops(4);
   final Transport transport;
   final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
+  final List<Integer> lostPeers = new CopyOnWriteArrayList<>();
   final List<Channel> dialedChannels = new CopyOnWriteArrayList<>();
   final List<Channel> acceptedChannels = new CopyOnWriteArrayList<>();
   volatile Consumer<Received> handler = _ -> {};
@@ -95,6 +96,11 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
   @Override
   public InetSocketAddress resolveAddress(Address address) {
     return resolver.apply(address);
+  }
+
+  @Override
+  public void onConnectionLost(int peer) {
+    lostPeers.add(peer);
   }
 
   @Override
