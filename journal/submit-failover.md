@@ -1,0 +1,51 @@
+# Submit failover
+
+## Problem
+
+On 300 machines, with a third paused, the busiest member's generator sent 1.2 of its 14.5 MB/s for 8 s. Reading the SDK
+gave three causes, each added earlier for a good reason:
+
+| Rule | Added against | Effect with a paused entry replica |
+|---|---|---|
+| A stall starts after 1.5 resend timeouts | Hedging before the entry replica has tried another lane | 3.2 s pass before anything happens |
+| No hedge while candidates report a stalled log | Duplicates after a split | The paused third had also stalled tier 2, for 6 s |
+| A hedge sends 64 KiB plus twice the recent results, after a slow start, and is replaced each round | Duplicates in overload | It needs several commits to reach the member's rate, and restarts meanwhile |
+
+The common root is that lateness was the only signal, and it cannot tell a dead replica from a slow log.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Heartbeats on the Submit call | Not built. They change the API: a gRPC client that expects a result in each response would break |
+| HTTP/2 keepalive | Not built. The server permits one ping a second |
+| `GetStatus` as a ping, while bundles wait | Chosen. It costs 10 calls a second for an active client and needs no server change |
+| A canary bundle through a second replica, and a move if that wins | Not built. A censor still reports the receipt, and is nearer, so the winner says nothing |
+| Move the whole window if a candidate calls the log normal | Chosen |
+
+Hedges, their rounds and their window, slow start, the choice of a winner and forgiveness are gone. What remains is one
+call, three reasons to leave it (silent, no result, late results), a backoff for the last, and the return.
+
+## Results
+
+`simulate load --members 60 --committees 6 --load-mb-s 36`, seed 1, with the protocol of release 0.1.0:
+
+| Fault | Worst second's p99 | Bytes submitted in the worst second |
+|---|---|---|
+| The busiest member's replica paused | 0.93 s; about 0.7 s in other seconds | 45 MB of 36 |
+| A third paused, with every leader and that replica | 2.8 s | 61 MB of 36 |
+
+The simulator's copy of the old client had given 4.1 s and 191 MB of 48 for the second row at 120 members. The sizes
+differ, and connections were not yet opened in advance, so that is not this change's gain alone.
+
+The first version returned to the member's own replica after one healthy probe. When 18 paused replicas resumed, clients
+moved 56 times in 2 s, while those replicas were saturated by catching up. A client now waits for 6 healthy probes, or 30
+if it is busy. That change was not measured by itself.
+
+## Limits
+
+- A lying candidate can report a normal log during an overload, and so attract a late client. The backoff bounds that to
+  one window in eight timeouts, while bundles get results.
+- Each censoring entry replica in a row costs one resend timeout.
+- The lab's censor spares the clients of liars, so `censor third:busiest` censors member 1, whose own replica is usually honest.
+  Only `SubmitFailoverTest` has a busy client behind censoring entry replicas.

@@ -1,0 +1,57 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.lab.json.Json;
+
+class LoadSimulationTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "crash:even",
+        "pause:even",
+        "throttle_upload:leaders",
+        "slow_disk:leaders",
+        "split",
+        "cut_power"
+      })
+  void faultDelaysInstructionsAndLosesNone(String fault) {
+    LoadResult result = runLoad(fault);
+
+    assertThat(result.worstP99Ms()).isGreaterThan(result.seconds().getLast().latencies().p99Ms());
+    assertThat(result.unsavedCount()).isZero();
+  }
+
+  @Test
+  void clientLeavesItsPausedReplicaWithinASecond() {
+    LoadResult result = runLoad("pause:busiest");
+
+    assertThat(result.seconds().get(0).busiestEntryReplica()).isZero();
+    assertThat(result.seconds().get(1).busiestEntryReplica()).isNotZero();
+  }
+
+  @Test
+  void seedFixesTheResult() {
+    assertThat(Json.formatDocument(runLoad("crash:even")))
+        .isEqualTo(Json.formatDocument(runLoad("crash:even")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "crash", "lie:even", "end_epoch:even", "pause:nobody"})
+  void invalidFaultNameIsRejected(String name) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LoadFault.parse(name))
+        .withMessageContaining("pause:even");
+  }
+
+  private static LoadResult runLoad(String fault) {
+    LoadScenario scenario =
+        new LoadScenario(
+            14, 2, LoadScenario.CONTINENTAL, 2, 480, 33, LoadFault.parse(fault), 2, 3, 6);
+    return new LoadSimulation(scenario, Fixtures.SEED).runLoad();
+  }
+}
