@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,6 +189,14 @@ class HttpApiTest {
     socket.getOutputStream().write(body);
 
     assertThat(readStatusAndClose(socket)).isEqualTo("HTTP/1.1 413");
+  }
+
+  @Test
+  void keepsNoExtractedNativeLibraryThatAKillWouldLeaveBehind() throws IOException {
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(mapping -> mapping.matches(".*(blst|rocksdb|netty)[^/]*\\.so.*"))
+        .isNotEmpty()
+        .allMatch(mapping -> mapping.endsWith("(deleted)"));
   }
 
   @Test

@@ -41,6 +41,10 @@ public final class BlstScheme implements BlsScheme {
   /** A batch that contains a false claim passes with probability at most 2^-WEIGHT_BITS. */
   private static final int WEIGHT_BITS = 64;
 
+  static {
+    BlstLibrary.loadAndUnlink();
+  }
+
   private final SecureRandom random = new SecureRandom();
 
   @Override
