@@ -5,14 +5,18 @@ import java.lang.System.Logger;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.runtime.Logging;
@@ -85,6 +89,18 @@ final class GatewayCommand implements Callable<Integer> {
   int retentionHours = 24;
 
   @Option(
+      names = "--participants",
+      paramLabel = "FILE",
+      description = "The currency, and each bank's account by BIC, for ISO 20022 messages.")
+  @Nullable Path participantsFile;
+
+  @Option(
+      names = "--previous-key",
+      paramLabel = "FILE",
+      description = "An earlier client key, to decrypt the messages of its time. Repeatable.")
+  List<Path> previousKeyFiles = new ArrayList<>();
+
+  @Option(
       names = "--instance",
       paramLabel = "N",
       description =
@@ -106,11 +122,7 @@ final class GatewayCommand implements Callable<Integer> {
     Logging.startServerLog(logFormat, client.member);
     try (ClientContext context = client.createContext();
         Gateway gateway =
-            new Gateway(
-                settings,
-                context,
-                client.newClient(context),
-                KeyFile.read(client.resolveKeyFile(), KeyFile.Kind.CLIENT))) {
+            new Gateway(settings, context, client.newClient(context), readClientSecrets())) {
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
@@ -126,7 +138,16 @@ final class GatewayCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private GatewaySettings createSettings() {
+  private List<Bytes> readClientSecrets() throws IOException {
+    List<Bytes> secrets = new ArrayList<>();
+    secrets.add(KeyFile.read(client.resolveKeyFile(), KeyFile.Kind.CLIENT));
+    for (Path file : previousKeyFiles) {
+      secrets.add(KeyFile.read(file, KeyFile.Kind.CLIENT));
+    }
+    return secrets;
+  }
+
+  private GatewaySettings createSettings() throws IOException {
     Checks.checkRange("--retention-h", retentionHours, 1, MAX_RETENTION_HOURS);
     return new GatewaySettings(
         client.member,
@@ -141,7 +162,8 @@ final class GatewayCommand implements Callable<Integer> {
             : resolveAddress(peerAddress),
         tls == null
             ? null
-            : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority));
+            : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority),
+        participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
   }
 
   private static InetSocketAddress resolveAddress(Address address) {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.grpc.GrpcListener;
 import org.zinnia.tierlog.gateway.http.HttpListener;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.RocksKeyTable;
 import org.zinnia.tierlog.gateway.writer.LogProbe;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
@@ -37,13 +39,13 @@ public final class Gateway implements AutoCloseable {
    * Starts a gateway, and blocks until it is the writer or has reached it. The listeners refuse
    * requests meanwhile.
    *
-   * @param clientSecret of the key with which {@code clientBuilder} signs
+   * @param clientSecrets first that of {@code clientBuilder}, then any that only decrypt
    */
   public Gateway(
       GatewaySettings settings,
       ClientContext context,
       ClientBuilder clientBuilder,
-      Bytes clientSecret)
+      List<Bytes> clientSecrets)
       throws IOException {
     try {
       RocksKeyTable table =
@@ -69,11 +71,13 @@ public final class Gateway implements AutoCloseable {
           new MemberIdentity(
               context.getEpochs(),
               settings.member(),
-              new NativeEd25519Scheme().createSigner(clientSecret));
+              new NativeEd25519Scheme().createSigner(clientSecrets.getFirst()));
+      MessageCipher cipher = new MessageCipher(clientSecrets, identity::getConfiguration);
       LogProbe probe = new LogProbe(log::refreshFloor, identity::isRevoked);
       closeSteps.push(probe::close);
       KeyIndex keys =
-          new KeyIndex(log, settings.member(), table, settings.retention().plus(RETENTION_MARGIN));
+          new KeyIndex(
+              log, settings.member(), table, cipher, settings.retention().plus(RETENTION_MARGIN));
       WriterElection election =
           new WriterElection(
               log, probe, identity, keys, settings.peerAddress(), settings.instance());
@@ -93,6 +97,8 @@ public final class Gateway implements AutoCloseable {
               election,
               probe,
               admission.getMetrics(),
+              cipher,
+              settings.participants(),
               settings.requestTimeout()));
     } catch (IOException | RuntimeException e) {
       close();

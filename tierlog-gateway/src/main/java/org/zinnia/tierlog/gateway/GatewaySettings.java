@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
@@ -16,6 +17,7 @@ import org.zinnia.tierlog.protocol.Checks;
  * @param requestTimeout how long a request waits for the log
  * @param peerAddress where the member's other gateways reach this one
  * @param tls null for plain text, which only loopback addresses allow
+ * @param participants null if the gateway takes no ISO 20022 messages
  */
 public record GatewaySettings(
     int member,
@@ -26,7 +28,8 @@ public record GatewaySettings(
     InetSocketAddress httpAddress,
     InetSocketAddress grpcAddress,
     InetSocketAddress peerAddress,
-    @Nullable TlsFiles tls) {
+    @Nullable TlsFiles tls,
+    @Nullable Participants participants) {
   public GatewaySettings {
     for (InetSocketAddress address : List.of(httpAddress, grpcAddress, peerAddress)) {
       Checks.checkArgument(

@@ -6,15 +6,20 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 
 /** Member 0's gateway on free loopback ports, in front of a cluster whose transfers all settle. */
 final class GatewayFixture implements AutoCloseable {
   private static final Crypto CRYPTO = Crypto.createNative();
+  private static final Participants PARTICIPANTS =
+      new Participants("EUR", Map.of("AAAADEFF", "0:0", "BBBBFRPPXXX", "1:0", "123456", "1:0"));
 
   final FakeCluster cluster = new FakeCluster();
   final ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
@@ -44,10 +49,11 @@ final class GatewayFixture implements AutoCloseable {
             address,
             address,
             address,
-            tls),
+            tls,
+            PARTICIPANTS),
         context,
         context.newClient(member, CRYPTO.ed25519().createSigner(secret)),
-        secret);
+        List.of(secret));
   }
 
   @Override

@@ -32,6 +32,10 @@ record HttpCaller(Gateway gateway) {
         body.getBytes(UTF_8));
   }
 
+  HttpResponse<String> postXml(byte[] body) {
+    return sendPost(createRequest("/v1/iso20022"), "application/xml", body).join();
+  }
+
   private static CompletableFuture<HttpResponse<String>> sendPost(
       HttpRequest.Builder request, String contentType, byte[] body) {
     return CLIENT.sendAsync(

@@ -79,6 +79,7 @@ class TlsTest {
                       addresses.getFirst(),
                       addresses.getLast(),
                       loopback,
+                      null,
                       null))
           .hasMessageContaining("is not a loopback address");
     }

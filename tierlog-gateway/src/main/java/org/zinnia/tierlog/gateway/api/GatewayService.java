@@ -5,10 +5,13 @@ import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Balance;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -28,7 +31,7 @@ public final class GatewayService {
   private final WriterElection election;
   private final WriterRouter router;
   private final LogProbe probe;
-  private final GatewayMetrics metrics;
+  private final @Nullable FileSettlement files;
   private final Duration timeout;
   private final LogFeeds feeds;
 
@@ -39,15 +42,20 @@ public final class GatewayService {
       WriterElection election,
       LogProbe probe,
       GatewayMetrics metrics,
+      MessageCipher cipher,
+      @Nullable Participants participants,
       Duration timeout) {
     this.member = identity.member();
     this.client = client;
     this.election = election;
-    this.router = new WriterRouter(election);
+    this.router = new WriterRouter(election, metrics);
     this.probe = probe;
-    this.metrics = metrics;
+    this.files =
+        participants == null
+            ? null
+            : new FileSettlement(participants, member, cipher, router, client, timeout);
     this.timeout = timeout;
-    this.feeds = new LogFeeds(identity, client, timeout);
+    this.feeds = new LogFeeds(identity, cipher, client, timeout);
   }
 
   /** Returns why a payment could not be saved now, or empty if it could. */
@@ -69,6 +77,14 @@ public final class GatewayService {
     return feeds;
   }
 
+  public FileSettlement getFileSettlement() {
+    if (files == null) {
+      throw new IllegalArgumentException(
+          "the gateway takes ISO 20022 messages only if it is started with --participants");
+    }
+    return files;
+  }
+
   /** Returns one result for each payment. If any is invalid, or on overload, none is submitted. */
   public List<SubmitResult> submitPayments(List<Payment> payments) {
     Checks.checkRange("number of payments", payments.size(), 1, MAX_PAYMENTS_PER_REQUEST);
@@ -80,9 +96,7 @@ public final class GatewayService {
           payment.idempotencyKey(),
           member);
     }
-    List<SubmitResult> results = router.submitPayments(payments, createDeadlineNs());
-    metrics.recordResults(results);
-    return results;
+    return router.submitPayments(payments, createDeadlineNs());
   }
 
   public PaymentState getPayment(String key) {

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -13,7 +14,8 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * A settled transfer.
  *
  * @param idempotencyKey the payer's, or null if the payer used no gateway
- * @param attachment without the envelope of the payer's gateway
+ * @param attachment without the envelope of the payer's gateway; empty if it is encrypted for other
+ *     keys
  */
 public record IncomingPayment(
     long index,
@@ -23,7 +25,7 @@ public record IncomingPayment(
     AccountId to,
     long amount,
     Bytes attachment) {
-  static IncomingPayment fromEntry(LogEntry entry) {
+  static IncomingPayment fromEntry(LogEntry entry, MessageCipher cipher) {
     Payment payment =
         GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
     Transfer transfer = payment == null ? Transfer.parse(entry.instruction()) : payment.transfer();
@@ -34,6 +36,8 @@ public record IncomingPayment(
         transfer.payer(),
         transfer.payee(),
         transfer.amount(),
-        transfer.attachment());
+        payment == null
+            ? transfer.attachment()
+            : cipher.readAttachment(payment).orElse(Bytes.EMPTY));
   }
 }

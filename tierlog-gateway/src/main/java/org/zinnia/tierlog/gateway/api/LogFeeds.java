@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -34,12 +35,14 @@ public final class LogFeeds {
   public record PaymentPage(List<IncomingPayment> payments, long nextIndex) {}
 
   private final MemberIdentity identity;
+  private final MessageCipher cipher;
   private final TierlogClient client;
   private final Duration timeout;
   private final Quota feeds = new Quota(MAX_FEEDS, "followers");
 
-  LogFeeds(MemberIdentity identity, TierlogClient client, Duration timeout) {
+  LogFeeds(MemberIdentity identity, MessageCipher cipher, TierlogClient client, Duration timeout) {
     this.identity = identity;
+    this.cipher = cipher;
     this.client = client;
     this.timeout = timeout;
   }
@@ -93,7 +96,7 @@ public final class LogFeeds {
           outcomes = awaitRead(client.getBlockOutcomes(entry.index()));
         }
         if (outcomes.getOutcome(entry.index()) == Outcome.SETTLED) {
-          payments.add(IncomingPayment.fromEntry(entry));
+          payments.add(IncomingPayment.fromEntry(entry, cipher));
         }
       }
     }

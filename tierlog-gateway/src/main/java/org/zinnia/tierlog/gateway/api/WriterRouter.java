@@ -2,6 +2,8 @@ package org.zinnia.tierlog.gateway.api;
 
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
+import com.google.common.collect.Lists;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +12,7 @@ import java.util.function.Function;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.gateway.writer.WriterElection.Term;
 
@@ -18,22 +21,43 @@ final class WriterRouter {
   private static final long RETRY_DELAY_MS = 100;
 
   private final WriterElection election;
+  private final GatewayMetrics metrics;
 
-  WriterRouter(WriterElection election) {
+  WriterRouter(WriterElection election, GatewayMetrics metrics) {
     this.election = election;
+    this.metrics = metrics;
   }
 
   List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
-    return callWriter(
-        term -> awaitResult(term.store().submitPayments(payments), deadlineNs), deadlineNs);
+    List<SubmitResult> results =
+        callWriter(
+            term -> awaitResult(term.store().submitPayments(payments), deadlineNs), deadlineNs);
+    metrics.recordResults(results);
+    return results;
+  }
+
+  /** Like {@link #submitPayments}, but waits while the writer is overloaded. */
+  List<SubmitResult> submitUntilAccepted(List<Payment> payments, long deadlineNs) {
+    while (true) {
+      try {
+        return submitPayments(payments, deadlineNs);
+      } catch (ApiException e) {
+        if (e.getKind() != ApiException.Kind.OVERLOADED) {
+          throw e;
+        }
+        waitBeforeRetry(deadlineNs);
+      }
+    }
   }
 
   /** Omits a key only if no gateway had saved it before this call. */
   Map<String, SavedPayment> findPayments(List<String> keys, long deadlineNs) {
     return callWriter(
         term -> {
-          Map<String, SavedPayment> payments =
-              awaitResult(term.store().findPayments(keys), deadlineNs);
+          Map<String, SavedPayment> payments = new HashMap<>();
+          for (List<String> part : Lists.partition(keys, PaymentStore.MAX_PAYMENTS_PER_CALL)) {
+            payments.putAll(awaitResult(term.store().findPayments(part), deadlineNs));
+          }
           if (!payments.keySet().containsAll(keys)
               && !awaitResult(election.confirmTerm(term), deadlineNs)) {
             throw new ApiException(ApiException.Kind.UNAVAILABLE, "the writer has been replaced");
@@ -60,7 +84,7 @@ final class WriterRouter {
     }
   }
 
-  static void waitBeforeRetry(long deadlineNs) {
+  private static void waitBeforeRetry(long deadlineNs) {
     awaitResult(
         new CompletableFuture<Boolean>()
             .completeOnTimeout(true, RETRY_DELAY_MS, TimeUnit.MILLISECONDS),

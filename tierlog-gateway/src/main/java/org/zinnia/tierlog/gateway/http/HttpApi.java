@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +17,13 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
+import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
+import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.Checks;
@@ -55,6 +59,7 @@ record HttpApi(
 
   record BatchBody(@Nullable List<@Nullable PaymentFields> payments) {}
 
+  private static final String XML_TYPE = "application/xml";
   private static final String FIRST_INDEX = "first_index";
   private static final String END_INDEX = "end_index";
 
@@ -63,6 +68,7 @@ record HttpApi(
       List.of(
           new Route("POST", "/v1/payments", HttpApi::submitPayment),
           new Route("POST", "/v1/payment-batches", HttpApi::submitBatch),
+          new Route("POST", "/v1/iso20022", HttpApi::settleFile),
           new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt),
           new Route("GET", "/v1/payments/{key}", HttpApi::getPayment),
           new Route("GET", "/v1/accounts/{account}/balance", HttpApi::getBalance),
@@ -106,6 +112,24 @@ record HttpApi(
     List<Payment> payments =
         IntStream.range(0, fields.size()).mapToObj(i -> fields.get(i).toPaymentAt(i)).toList();
     exchange.sendJson(HttpStatus.OK_200, Map.of("results", service.submitPayments(payments)));
+  }
+
+  private void settleFile() {
+    InputStream body = exchange.openBody(List.of(XML_TYPE, "text/xml"), PaymentFile.MAX_FILE_BYTES);
+    service.getFileSettlement().settleFile(body, this::sendReport);
+  }
+
+  private void sendReport(StatusReport report) {
+    exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, XML_TYPE);
+    try {
+      // The stream is closed only on success, because closing marks the response complete.
+      OutputStream output =
+          Response.asBufferedOutputStream(exchange.request(), exchange.response());
+      report.writeXml(output);
+      output.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void getPayment() {

@@ -19,7 +19,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * </pre>
  *
  * @param timestampMs not before the time at which the gateway created the record
- * @param payment present exactly if {@code kind} is {@link Kind#PAYMENT}
+ * @param payment present exactly if {@code kind} is {@link Kind#PAYMENT} or {@link Kind#MESSAGE}
  */
 public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payment) {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
@@ -30,6 +30,8 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
   /** What a record means to {@link StreamFence} and {@link KeyRecovery}. */
   public enum Kind {
     PAYMENT('P'),
+    /** A payment whose attachment is an encrypted pacs.008. */
+    MESSAGE('M'),
     /** A process starts to write the stream. */
     CLAIM('C'),
     /** Occupies a sequence for which a predecessor may have signed a payment. */
@@ -49,7 +51,7 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
           return kind;
         }
       }
-      throw new IllegalArgumentException("record kind is " + code + ", expected P, C, F or R");
+      throw new IllegalArgumentException("record kind is " + code + ", expected P, M, C, F or R");
     }
   }
 
@@ -57,11 +59,11 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
     Transfer transfer = payment.transfer();
     Encoder encoder = new Encoder(MAX_ENVELOPE_AND_KEY_BYTES + transfer.attachment().getLength());
     Bytes attachment =
-        writeEnvelope(encoder, Kind.PAYMENT, timestampMs)
+        writeEnvelope(encoder, payment.isEncrypted() ? Kind.MESSAGE : Kind.PAYMENT, timestampMs)
             .writeString(payment.idempotencyKey())
             .writeFixedBytes(transfer.attachment())
             .toBytes();
-    return replaceAttachment(transfer, attachment).toBytes();
+    return Payment.replaceAttachment(transfer, attachment).toBytes();
   }
 
   /** The nonce keeps two processes from both taking one claim for their own. */
@@ -106,14 +108,20 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
     Kind kind = Kind.fromCode(decoder.readByte());
     long timestampMs = decoder.readLong();
     Checks.checkArgument(
-        (kind == Kind.PAYMENT) == (transfer != null), "only a transfer can be of kind PAYMENT");
+        (kind == Kind.PAYMENT || kind == Kind.MESSAGE) == (transfer != null),
+        "only a transfer can be of kind PAYMENT or MESSAGE");
     if (transfer == null) {
       return new GatewayRecord(kind, timestampMs, null);
     }
     String key = decoder.readString(Payment.MAX_KEY_LENGTH);
     Bytes attachment = decoder.readFixedBytes(bytes.getLength() - decoder.getOffset());
     return new GatewayRecord(
-        kind, timestampMs, new Payment(key, replaceAttachment(transfer, attachment)));
+        kind,
+        timestampMs,
+        new Payment(
+            key,
+            Payment.replaceAttachment(transfer, attachment),
+            kind == Kind.MESSAGE ? Bytes.EMPTY : null));
   }
 
   private static boolean hasMagicAt(Bytes bytes, int offset) {
@@ -123,9 +131,5 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
 
   private static Encoder writeEnvelope(Encoder encoder, Kind kind, long timestampMs) {
     return encoder.writeFixedBytes(MAGIC).writeByte(kind.code).writeLong(timestampMs);
-  }
-
-  private static Transfer replaceAttachment(Transfer transfer, Bytes attachment) {
-    return new Transfer(transfer.payer(), transfer.payee(), transfer.amount(), attachment);
   }
 }

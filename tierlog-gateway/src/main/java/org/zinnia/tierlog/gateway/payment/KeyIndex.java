@@ -11,13 +11,16 @@ public final class KeyIndex {
   private final LogAccess log;
   private final int member;
   private final KeyTable table;
+  private final MessageCipher cipher;
   private final Duration retention;
   private boolean hasReadRetiredStreams;
 
-  public KeyIndex(LogAccess log, int member, KeyTable table, Duration retention) {
+  public KeyIndex(
+      LogAccess log, int member, KeyTable table, MessageCipher cipher, Duration retention) {
     this.log = log;
     this.member = member;
     this.table = table;
+    this.cipher = cipher;
     this.retention = retention;
   }
 
@@ -27,7 +30,7 @@ public final class KeyIndex {
     Map<Integer, Long> endSequences = fetchNextSequences(streams);
     endSequences.entrySet().removeIf(end -> end.getValue() <= table.getNextSequence(end.getKey()));
     long cutoffMs = log.getCertifiedTimeMs() - retention.toMillis();
-    new KeyRecovery(log, streams, table, endSequences).recoverKeys(cutoffMs);
+    new KeyRecovery(log, streams, table, cipher, endSequences).recoverKeys(cutoffMs);
     table.removeExpiredRows(cutoffMs);
     hasReadRetiredStreams = true;
   }
@@ -49,7 +52,8 @@ public final class KeyIndex {
     if (!hasReadRetiredStreams) {
       updateTable();
     }
-    return PaymentWriter.start(log, StreamSet.createWritable(member), table, retention, executor);
+    return PaymentWriter.start(
+        log, StreamSet.createWritable(member), table, cipher, retention, executor);
   }
 
   private Map<Integer, Long> fetchNextSequences(StreamSet streams) {

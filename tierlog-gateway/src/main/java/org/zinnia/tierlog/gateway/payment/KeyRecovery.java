@@ -23,6 +23,7 @@ final class KeyRecovery {
   private final LogAccess log;
   private final StreamSet streams;
   private final KeyTable table;
+  private final MessageCipher cipher;
   private final Map<Integer, Long> endSequences;
   private final Map<Integer, Long> nextSequences = new HashMap<>();
 
@@ -32,10 +33,16 @@ final class KeyRecovery {
   private long lastProgressNs = System.nanoTime();
 
   /** All sequences below {@code endSequences} must be ordered. */
-  KeyRecovery(LogAccess log, StreamSet streams, KeyTable table, Map<Integer, Long> endSequences) {
+  KeyRecovery(
+      LogAccess log,
+      StreamSet streams,
+      KeyTable table,
+      MessageCipher cipher,
+      Map<Integer, Long> endSequences) {
     this.log = log;
     this.streams = streams;
     this.table = table;
+    this.cipher = cipher;
     this.endSequences = endSequences;
   }
 
@@ -120,10 +127,12 @@ final class KeyRecovery {
     table.addRows(rows, nextSequences);
   }
 
-  private static void addRow(List<KeyTable.Row> rows, LogEntry entry, GatewayRecord parsed) {
+  private void addRow(List<KeyTable.Row> rows, LogEntry entry, GatewayRecord parsed) {
     Payment payment = parsed.payment();
     if (payment != null) {
-      SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.computeDigest());
+      SavedPayment saved =
+          new SavedPayment(
+              entry.id(), entry.index(), cipher.restoreDigest(payment).computeDigest());
       rows.add(new KeyTable.Row(payment.idempotencyKey(), parsed.timestampMs(), saved));
     }
   }

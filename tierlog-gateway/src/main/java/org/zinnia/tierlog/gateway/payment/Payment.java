@@ -1,12 +1,19 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
-/** A caller's transfer, and the key under which it is saved at most once. */
-public record Payment(String idempotencyKey, Transfer transfer) {
+/**
+ * A caller's transfer, and the key under which it is saved at most once.
+ *
+ * @param messageDigest null unless the attachment is an encrypted pacs.008. Then it is the digest
+ *     of the transaction, or empty if the message has not been decrypted.
+ */
+public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes messageDigest) {
   public static final int MAX_KEY_LENGTH = 128;
 
   /** Leaves room in an instruction for the transfer's header and the gateway's envelope. */
@@ -18,6 +25,14 @@ public record Payment(String idempotencyKey, Transfer transfer) {
     checkKey(idempotencyKey);
     Checks.checkRange(
         "attachment size in bytes", transfer.attachment().getLength(), 0, MAX_ATTACHMENT_BYTES);
+  }
+
+  public Payment(String idempotencyKey, Transfer transfer) {
+    this(idempotencyKey, transfer, null);
+  }
+
+  public boolean isEncrypted() {
+    return messageDigest != null;
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code key} is a valid idempotency key. */
@@ -37,6 +52,29 @@ public record Payment(String idempotencyKey, Transfer transfer) {
 
   /** Returns the digest that distinguishes a retry from another payment under the same key. */
   Bytes computeDigest() {
-    return Hash.compute(transfer.toBytes()).toBytes().slice(0, DIGEST_BYTES);
+    if (messageDigest == null) {
+      return digestBytes(transfer.toBytes());
+    }
+    // Each retry has another ciphertext. No transfer starts with the zero byte.
+    Bytes header =
+        new Encoder().writeByte(0).write(replaceAttachment(transfer, Bytes.EMPTY)).toBytes();
+    return new Encoder(2 * DIGEST_BYTES)
+        .writeFixedBytes(digestBytes(header))
+        .writeFixedBytes(messageDigest)
+        .toBytes();
+  }
+
+  /** A saved message that the gateway's keys cannot decrypt is compared by its transfer alone. */
+  static boolean matchesDigest(Bytes digest, Bytes savedDigest) {
+    return digest.getLength() >= savedDigest.getLength()
+        && digest.slice(0, savedDigest.getLength()).equals(savedDigest);
+  }
+
+  static Bytes digestBytes(Bytes bytes) {
+    return Hash.compute(bytes).toBytes().slice(0, DIGEST_BYTES);
+  }
+
+  static Transfer replaceAttachment(Transfer transfer, Bytes attachment) {
+    return new Transfer(transfer.payer(), transfer.payee(), transfer.amount(), attachment);
   }
 }

@@ -102,10 +102,15 @@ public final class PaymentWriter {
    * thread.
    */
   public static PaymentWriter start(
-      LogAccess log, StreamSet streams, KeyTable table, Duration retention, Executor executor) {
+      LogAccess log,
+      StreamSet streams,
+      KeyTable table,
+      MessageCipher cipher,
+      Duration retention,
+      Executor executor) {
     Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams);
     PaymentWriter writer = new PaymentWriter(log, streams, table, retention, executor);
-    new KeyRecovery(log, streams, table, firstSequences).recoverKeys(writer.getCutoffMs());
+    new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(writer.getCutoffMs());
     firstSequences.forEach(
         (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
     return writer;
@@ -223,7 +228,7 @@ public final class PaymentWriter {
             saved ->
                 new SubmitResult(
                     key,
-                    saved.digest().equals(digest) ? statusIfEqual : Status.CONFLICT,
+                    Payment.matchesDigest(digest, saved.digest()) ? statusIfEqual : Status.CONFLICT,
                     saved.id(),
                     saved.index()));
   }

@@ -6,6 +6,7 @@ import io.grpc.Metadata;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.InstructionId;
@@ -45,10 +46,14 @@ final class PeerMessages {
 
   static void encodePayment(Encoder encoder, Payment payment) {
     encoder.writeString(payment.idempotencyKey()).writeBytes(payment.transfer().toBytes());
+    encoder.writeBytes(Objects.requireNonNullElse(payment.messageDigest(), Bytes.EMPTY));
   }
 
   static Payment decodePayment(Decoder decoder) {
-    return new Payment(decodeKey(decoder), Transfer.parse(decoder.readBytes(MAX_MESSAGE_BYTES)));
+    String key = decodeKey(decoder);
+    Transfer transfer = Transfer.parse(decoder.readBytes(MAX_MESSAGE_BYTES));
+    Bytes messageDigest = decoder.readBytes(MAX_MESSAGE_BYTES);
+    return new Payment(key, transfer, messageDigest.isEmpty() ? null : messageDigest);
   }
 
   static void encodeResult(Encoder encoder, SubmitResult result) {

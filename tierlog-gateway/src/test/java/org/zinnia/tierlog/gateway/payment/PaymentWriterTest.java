@@ -161,7 +161,8 @@ class PaymentWriterTest {
         .isPresent();
     ModelProcess successor = new ModelProcess(log, new MemoryKeyTable(), random);
     successor.hasExactSequences = true;
-    KeyIndex keys = new KeyIndex(successor, ModelLog.MEMBER, successor.table, RETENTION);
+    KeyIndex keys =
+        new KeyIndex(successor, ModelLog.MEMBER, successor.table, Payments.CIPHER, RETENTION);
 
     keys.retireStreams();
 

@@ -1,0 +1,169 @@
+package org.zinnia.tierlog.client.attachment;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import javax.crypto.Cipher;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/**
+ * Compresses a transfer's attachment, and encrypts it for every client key of the payer's and the
+ * payee's members. Each attachment carries its wrapped content key, which is reused for an hour
+ * between the same keys, so that few attachments need public-key operations. Thread-safe.
+ */
+public final class AttachmentCipher {
+  private static final int VERSION = 1;
+  private static final int KEY_ID_BYTES = 4;
+  private static final int RECIPIENT_BYTES = KEY_ID_BYTES + KeyWrapping.WRAPPED_KEY_BYTES;
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BYTES = 16;
+  private static final int MAX_CACHED_KEYS = 4096;
+  private static final Duration CONTENT_KEY_LIFETIME = Duration.ofHours(1);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** {@code recipients} holds {@code key}, wrapped once for each client key. */
+  private record ContentKey(SecretKey key, Bytes recipients) {}
+
+  private final Map<Bytes, Bytes> secretsByKeyId = new HashMap<>();
+  private final LoadingCache<List<Bytes>, ContentKey> contentKeysByClientKeys =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_KEYS)
+          .expireAfterWrite(CONTENT_KEY_LIFETIME)
+          .build(CacheLoader.from(AttachmentCipher::createContentKey));
+  private final LoadingCache<Bytes, Optional<SecretKey>> keysByRecipient =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_KEYS)
+          .build(CacheLoader.from(this::unwrapKey));
+
+  /** {@code clientSecrets}, current or retired, are needed only to decrypt. */
+  public AttachmentCipher(List<Bytes> clientSecrets) {
+    for (Bytes secret : clientSecrets) {
+      secretsByKeyId.put(
+          new NativeEd25519Scheme().createSigner(secret).getPublicKey().slice(0, KEY_ID_BYTES),
+          secret);
+    }
+  }
+
+  /**
+   * Returns the attachment of {@code transfer}, encrypted for the keys in {@code configuration}.
+   */
+  public Bytes encryptAttachment(Transfer transfer, Configuration configuration) {
+    List<Bytes> clientKeys =
+        Stream.of(transfer.payer().member(), transfer.payee().member())
+            .distinct()
+            .filter(configuration::isActive)
+            .flatMap(member -> configuration.getMember(member).clientKeys().stream())
+            .toList();
+    ContentKey content = contentKeysByClientKeys.getUnchecked(clientKeys);
+    Bytes nonce = Bytes.wrap(generateBytes(NONCE_BYTES));
+    byte[] compressed = AttachmentCompression.compressBytes(transfer.attachment());
+    try {
+      byte[] ciphertext =
+          createCipher(Cipher.ENCRYPT_MODE, content.key(), nonce, transfer).doFinal(compressed);
+      return new Encoder()
+          .writeByte(VERSION)
+          .writeByte(content.recipients().getLength() / RECIPIENT_BYTES)
+          .writeFixedBytes(content.recipients())
+          .writeFixedBytes(nonce)
+          .writeFixedBytes(Bytes.wrap(ciphertext))
+          .toBytes();
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every Java platform provides AES-GCM", e);
+    }
+  }
+
+  /** Returns empty if the attachment is invalid, or is not encrypted for one of the secrets. */
+  public Optional<Bytes> decryptAttachment(Transfer transfer) {
+    Decoder decoder = new Decoder(transfer.attachment());
+    try {
+      Optional<SecretKey> key =
+          decoder.readByte() == VERSION ? readContentKey(decoder) : Optional.empty();
+      if (key.isEmpty()) {
+        return Optional.empty();
+      }
+      Cipher cipher =
+          createCipher(
+              Cipher.DECRYPT_MODE, key.get(), decoder.readFixedBytes(NONCE_BYTES), transfer);
+      Bytes ciphertext =
+          decoder.readFixedBytes(transfer.attachment().getLength() - decoder.getOffset());
+      return Optional.of(
+          AttachmentCompression.decompressBytes(cipher.doFinal(ciphertext.toArray())));
+    } catch (DecodeException | GeneralSecurityException | DataFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<SecretKey> readContentKey(Decoder decoder) {
+    Bytes ownRecipient = null;
+    for (int count = decoder.readByte(); count > 0; count--) {
+      Bytes recipient = decoder.readFixedBytes(RECIPIENT_BYTES);
+      if (secretsByKeyId.containsKey(recipient.slice(0, KEY_ID_BYTES))) {
+        ownRecipient = recipient;
+      }
+    }
+    return ownRecipient == null
+        ? Optional.empty()
+        : keysByRecipient.getUnchecked(ownRecipient.copy());
+  }
+
+  private Optional<SecretKey> unwrapKey(Bytes recipient) {
+    Bytes secret = Objects.requireNonNull(secretsByKeyId.get(recipient.slice(0, KEY_ID_BYTES)));
+    return KeyWrapping.unwrapKey(
+            recipient.slice(KEY_ID_BYTES, KeyWrapping.WRAPPED_KEY_BYTES), secret)
+        .map(key -> new SecretKeySpec(key, "AES"));
+  }
+
+  private static ContentKey createContentKey(List<Bytes> clientKeys) {
+    byte[] key = generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
+    Encoder recipients = new Encoder();
+    for (Bytes clientKey : clientKeys) {
+      KeyWrapping.wrapKey(key, clientKey)
+          .ifPresent(
+              wrapped ->
+                  recipients
+                      .writeFixedBytes(clientKey.slice(0, KEY_ID_BYTES))
+                      .writeFixedBytes(wrapped));
+    }
+    return new ContentKey(new SecretKeySpec(key, "AES"), recipients.toBytes());
+  }
+
+  /** Binds the accounts and the amount, so that a copy in another transfer does not decrypt. */
+  private static Cipher createCipher(int mode, SecretKey key, Bytes nonce, Transfer transfer)
+      throws GeneralSecurityException {
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.toArray()));
+    cipher.updateAAD(
+        new Encoder()
+            .write(transfer.payer())
+            .write(transfer.payee())
+            .writeLong(transfer.amount())
+            .toBytes()
+            .toArray());
+    return cipher;
+  }
+
+  private static byte[] generateBytes(int count) {
+    byte[] bytes = new byte[count];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * Attachments that only the payer's and the payee's members can read; see {@code docs/formats.md}.
+ */
+package org.zinnia.tierlog.client.attachment;

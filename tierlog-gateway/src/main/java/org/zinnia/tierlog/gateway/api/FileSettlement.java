@@ -1,0 +1,121 @@
+package org.zinnia.tierlog.gateway.api;
+
+import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
+
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
+import org.zinnia.tierlog.gateway.iso20022.StatusReport;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+
+/** Settles the transactions of a pacs.008. It blocks. Thread-safe. */
+public final class FileSettlement {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** Leaves the writer room for other callers' payments. */
+  private static final int MAX_BATCHES_IN_FLIGHT = 32;
+
+  private final Quota memory =
+      new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");
+  private final Participants participants;
+  private final int member;
+  private final MessageCipher cipher;
+  private final WriterRouter router;
+  private final TierlogClient client;
+  private final Duration timeout;
+
+  FileSettlement(
+      Participants participants,
+      int member,
+      MessageCipher cipher,
+      WriterRouter router,
+      TierlogClient client,
+      Duration timeout) {
+    this.participants = participants;
+    this.member = member;
+    this.cipher = cipher;
+    this.router = router;
+    this.client = client;
+    this.timeout = timeout;
+  }
+
+  /** Submits nothing unless all of {@code input} is a pacs.008. The timeout starts at its end. */
+  public void settleFile(InputStream input, Consumer<StatusReport> sink) {
+    try (Quota.Lease lease = memory.acquireLease(0)) {
+      PaymentFile file = PaymentFile.read(input, participants, member, cipher, lease::acquireMore);
+      long deadlineNs = System.nanoTime() + timeout.toNanos();
+      Map<String, SubmitResult> results = findConflicts(file.listRejectedKeys(), deadlineNs);
+      splitBatches(file.listPayments()).stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  MAX_BATCHES_IN_FLIGHT, batch -> router.submitUntilAccepted(batch, deadlineNs)))
+          .flatMap(List::stream)
+          .forEach(result -> results.put(result.idempotencyKey(), result));
+      sink.accept(new StatusReport(file, results, fetchOutcomes(results.values(), deadlineNs)));
+    }
+  }
+
+  /**
+   * A plain rejection would hide that a gateway with another participants file has paid the key.
+   */
+  private Map<String, SubmitResult> findConflicts(List<String> keys, long deadlineNs) {
+    Map<String, SubmitResult> conflicts = new HashMap<>();
+    router
+        .findPayments(keys, deadlineNs)
+        .forEach(
+            (key, saved) ->
+                conflicts.put(
+                    key,
+                    new SubmitResult(
+                        key, SubmitResult.Status.CONFLICT, saved.id(), saved.index())));
+    return conflicts;
+  }
+
+  private Map<Long, Outcome> fetchOutcomes(Collection<SubmitResult> results, long deadlineNs) {
+    List<Long> indexes =
+        results.stream()
+            .filter(result -> result.status() != SubmitResult.Status.CONFLICT)
+            .map(SubmitResult::index)
+            .sorted()
+            .toList();
+    Map<Long, Outcome> outcomes = new HashMap<>();
+    BlockOutcomes block = null;
+    for (long index : indexes) {
+      if (block == null || !block.containsIndex(index)) {
+        block = awaitResult(client.getBlockOutcomes(index), deadlineNs);
+      }
+      outcomes.put(index, block.getOutcome(index));
+    }
+    return outcomes;
+  }
+
+  private static List<List<Payment>> splitBatches(List<Payment> payments) {
+    List<List<Payment>> batches = new ArrayList<>();
+    int batchBytes = 0;
+    for (Payment payment : payments) {
+      if (batches.isEmpty()
+          || batchBytes >= MAX_BATCH_BYTES
+          || batches.getLast().size() == PaymentStore.MAX_PAYMENTS_PER_CALL) {
+        batches.add(new ArrayList<>());
+        batchBytes = 0;
+      }
+      batches.getLast().add(payment);
+      batchBytes += payment.transfer().attachment().getLength();
+    }
+    return batches;
+  }
+}

@@ -1,0 +1,37 @@
+package org.zinnia.tierlog.gateway.iso20022;
+
+/** Why one transaction is not settled. */
+final class Rejection extends Exception {
+  private static final long serialVersionUID = 1;
+
+  /** Values of ISO 20022's {@code ExternalStatusReason1Code}. */
+  enum Reason {
+    INVALID_FORMAT("FF01"),
+    UNKNOWN_BANK("RC01"),
+    FORBIDDEN("AG01"),
+    WRONG_CURRENCY("AM03"),
+    INVALID_AMOUNT("AM12"),
+    INVALID_DATE("DT01"),
+    DUPLICATE("AM05"),
+    UNKNOWN_ACCOUNT("AC01"),
+    INSUFFICIENT_FUNDS("AM04"),
+    NARRATIVE("NARR");
+
+    final String code;
+
+    Reason(String code) {
+      this.code = code;
+    }
+  }
+
+  private final Reason reason;
+
+  Rejection(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  Reason getReason() {
+    return reason;
+  }
+}

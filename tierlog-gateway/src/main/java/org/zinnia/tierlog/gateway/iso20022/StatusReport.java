@@ -1,0 +1,129 @@
+package org.zinnia.tierlog.gateway.iso20022;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
+import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
+import com.prowidesoftware.swift.model.mx.dic.NumberOfTransactionsPerStatus5;
+import com.prowidesoftware.swift.model.mx.dic.OriginalGroupHeader17;
+import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
+import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
+import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
+import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+
+/** The pacs.002 that answers a {@link PaymentFile}, with each transaction's final status. */
+public final class StatusReport {
+  private static final String DOCUMENT_START =
+      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\">";
+  private static final String SETTLED = "ACSC";
+  private static final String REJECTED = "RJCT";
+  private static final String PARTLY_SETTLED = "PART";
+  private static final int MAX_INFORMATION_LENGTH = 105;
+
+  private final FIToFIPaymentStatusReportV10 report = new FIToFIPaymentStatusReportV10();
+
+  /**
+   * Creates the report.
+   *
+   * @param results by key: of every payment, and a conflict for each rejected key that is in use
+   * @param outcomes by index, of every result but the conflicts
+   */
+  public StatusReport(
+      PaymentFile file, Map<String, SubmitResult> results, Map<Long, Outcome> outcomes) {
+    for (FileTransaction transaction : file.transactions()) {
+      report.addTxInfAndSts(createStatus(transaction, results.get(transaction.key()), outcomes));
+    }
+    int totalCount = file.transactions().size();
+    long settledCount =
+        report.getTxInfAndSts().stream()
+            .filter(status -> status.getTxSts().equals(SETTLED))
+            .count();
+    report.setGrpHdr(
+        new GroupHeader91()
+            .setMsgId(UUID.randomUUID().toString().replace("-", ""))
+            .setCreDtTm(OffsetDateTime.now(ZoneOffset.UTC).withNano(0)));
+    report.addOrgnlGrpInfAndSts(
+        new OriginalGroupHeader17()
+            .setOrgnlMsgId(file.messageId())
+            .setOrgnlMsgNmId(Pacs008Reader.MESSAGE_NAME)
+            .setOrgnlNbOfTxs(Integer.toString(totalCount))
+            .setGrpSts(
+                settledCount == totalCount
+                    ? SETTLED
+                    : settledCount == 0 ? REJECTED : PARTLY_SETTLED)
+            .addNbOfTxsPerSts(createCount(SETTLED, settledCount))
+            .addNbOfTxsPerSts(createCount(REJECTED, totalCount - settledCount)));
+  }
+
+  public void writeXml(OutputStream output) throws IOException {
+    output.write(DOCUMENT_START.getBytes(UTF_8));
+    IsoXml.writeElement("FIToFIPmtStsRpt", FIToFIPaymentStatusReportV10.class, report, output);
+    output.write("</Document>\n".getBytes(UTF_8));
+  }
+
+  private static PaymentTransaction110 createStatus(
+      FileTransaction transaction, @Nullable SubmitResult result, Map<Long, Outcome> outcomes) {
+    PaymentIdentification7 original = transaction.identification();
+    PaymentTransaction110 status =
+        new PaymentTransaction110()
+            .setStsId(Integer.toString(transaction.position()))
+            .setOrgnlInstrId(original.getInstrId())
+            .setOrgnlEndToEndId(original.getEndToEndId())
+            .setOrgnlTxId(original.getTxId())
+            .setOrgnlUETR(original.getUETR());
+    Rejection rejection = transaction.rejection();
+    if (result != null && (rejection != null || result.status() == SubmitResult.Status.CONFLICT)) {
+      addReason(
+          status, Reason.DUPLICATE, "the key belongs to the payment at index " + result.index());
+    } else if (result != null) {
+      status.setClrSysRef(Long.toString(result.index()));
+      addOutcome(status, Objects.requireNonNull(outcomes.get(result.index())));
+    }
+    if (rejection != null) {
+      addReason(status, rejection.getReason(), String.valueOf(rejection.getMessage()));
+    }
+    return status;
+  }
+
+  private static void addOutcome(PaymentTransaction110 status, Outcome outcome) {
+    if (outcome == Outcome.SETTLED) {
+      status.setTxSts(SETTLED);
+      return;
+    }
+    Reason reason =
+        switch (outcome) {
+          case INSUFFICIENT_FUNDS -> Reason.INSUFFICIENT_FUNDS;
+          case UNKNOWN_ACCOUNT -> Reason.UNKNOWN_ACCOUNT;
+          default -> Reason.NARRATIVE;
+        };
+    addReason(status, reason, "the outcome is " + outcome.name().toLowerCase(Locale.ROOT));
+  }
+
+  private static void addReason(PaymentTransaction110 status, Reason reason, String message) {
+    int[] codePoints = message.codePoints().limit(MAX_INFORMATION_LENGTH).toArray();
+    status
+        .setTxSts(REJECTED)
+        .addStsRsnInf(
+            new StatusReasonInformation12()
+                .setRsn(new StatusReason6Choice().setCd(reason.code))
+                .addAddtlInf(new String(codePoints, 0, codePoints.length)));
+  }
+
+  private static NumberOfTransactionsPerStatus5 createCount(String status, long count) {
+    return new NumberOfTransactionsPerStatus5()
+        .setDtldNbOfTxs(Long.toString(count))
+        .setDtldSts(status);
+  }
+}

@@ -1,0 +1,57 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/** Creates and reads payments whose attachment is an encrypted pacs.008. Thread-safe. */
+public final class MessageCipher {
+  private static final String TRANSACTION_TAG = "<CdtTrfTxInf>";
+
+  private final AttachmentCipher cipher;
+  private final Supplier<Configuration> configuration;
+
+  public MessageCipher(List<Bytes> clientSecrets, Supplier<Configuration> configuration) {
+    this.cipher = new AttachmentCipher(clientSecrets);
+    this.configuration = configuration;
+  }
+
+  /** The attachment of {@code transfer} is the message. */
+  public Payment encryptPayment(String key, Transfer transfer) {
+    Bytes ciphertext = cipher.encryptAttachment(transfer, configuration.get());
+    return new Payment(
+        key,
+        Payment.replaceAttachment(transfer, ciphertext),
+        digestTransaction(transfer.attachment()));
+  }
+
+  /** Returns the attachment as the payer's caller sent it, or empty if it cannot be decrypted. */
+  public Optional<Bytes> readAttachment(Payment payment) {
+    return payment.isEncrypted()
+        ? cipher.decryptAttachment(payment.transfer())
+        : Optional.of(payment.transfer().attachment());
+  }
+
+  /**
+   * The log omits the message's digest, with which any member could test guesses of the message.
+   */
+  public Payment restoreDigest(Payment logged) {
+    if (!logged.isEncrypted()) {
+      return logged;
+    }
+    Bytes digest = readAttachment(logged).map(MessageCipher::digestTransaction).orElse(Bytes.EMPTY);
+    return new Payment(logged.idempotencyKey(), logged.transfer(), digest);
+  }
+
+  /** Skips the group header, because a transaction may be sent again in another file. */
+  private static Bytes digestTransaction(Bytes message) {
+    int offset = Math.max(0, new String(message.toArray(), ISO_8859_1).indexOf(TRANSACTION_TAG));
+    return Payment.digestBytes(message.slice(offset, message.getLength() - offset));
+  }
+}
