@@ -89,6 +89,22 @@ paths:
                     items: { $ref: "#/components/schemas/SubmitResult" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/iso20022:
+    post:
+      operationId: settleFile
+      summary: Settle the transactions of a pacs.008.001.08
+      description: See docs/iso20022.md. After a 400 no transaction was submitted.
+      requestBody:
+        required: true
+        content:
+          application/xml: {}
+      responses:
+        "200":
+          description: A pacs.002.001.10 with the final status of each transaction.
+          content:
+            application/xml: {}
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/payments/{key}:
     get:
       operationId: getPayment
@@ -283,7 +299,9 @@ components:
     Attachment:
       type: string
       format: byte
-      description: Up to 1,000,000 bytes, such as an ISO 20022 message. It is never interpreted.
+      description: |
+        Up to 1,000,000 bytes, which every member can read. In a feed, the attachment of an ISO 20022
+        payment is its decrypted pacs.008, or empty if the gateway has no key for it.
     Index:
       type: integer
       format: int64

@@ -70,6 +70,11 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Integer payloadBytes;
 
   @Option(
+      names = "--pacs008",
+      description = "At --rate, attach a new pacs.008 to each transfer, compressed and encrypted.")
+  boolean isPacs008;
+
+  @Option(
       names = "--zipf",
       paramLabel = "Z",
       description = "Skew of members and payees; 0 is uniform (default: ${DEFAULT-VALUE}).")
@@ -146,15 +151,20 @@ final class BenchCommand implements Callable<Integer> {
   private Load createLoad() {
     if (traceFile != null) {
       Checks.checkArgument(
-          ratePerS == null && durationS == null && payloadBytes == null,
-          "--trace cannot be combined with --rate, --duration-s or --payload-bytes");
+          ratePerS == null && durationS == null && payloadBytes == null && !isPacs008,
+          "--trace cannot be combined with --rate, --duration-s, --payload-bytes or --pacs008");
       return new Load.Trace(traceFile);
     }
     if (ratePerS == null || durationS == null) {
       throw new IllegalArgumentException("give either --rate and --duration-s, or --trace");
     }
+    Checks.checkArgument(
+        payloadBytes == null || !isPacs008, "give --payload-bytes or --pacs008, not both");
     return new Load.Rate(
-        ratePerS, durationS, Objects.requireNonNullElse(payloadBytes, Load.DEFAULT_PAYLOAD_BYTES));
+        ratePerS,
+        durationS,
+        Objects.requireNonNullElse(payloadBytes, Load.DEFAULT_PAYLOAD_BYTES),
+        isPacs008);
   }
 
   private static Instant parseStartTime(double unixS) {

@@ -60,7 +60,9 @@ class ClientGuideTest {
     String guide =
         Files.readString(ROOT.resolve("docs/client-guide.md"))
             .replace(":7480", ":" + findFreePort())
-            .replace(":7481", ":" + findFreePort());
+            .replace(":7481", ":" + findFreePort())
+            .replace(":7482", ":" + findFreePort())
+            .replace(":7483", ":" + findFreePort());
     if (System.getenv("CI") == null) {
       guide = guide.replaceFirst("(?s)## The Java SDK.*(?=## Stop)", "");
     }

@@ -2,8 +2,9 @@ package org.zinnia.tierlog.lab.bench;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
-/** One trace row on its way to a receipt. It keeps no payload, since that can be derived again. */
+/** One trace row on its way to a receipt. */
 final class Attempt {
   static final long NO_RECEIPT = -1;
 
@@ -19,10 +20,24 @@ final class Attempt {
   /** Owned by the recorder, on the first attempt: the index in the instruction's first receipt. */
   long receiptIndex = NO_RECEIPT;
 
+  /** Null if the payload can be derived again. */
+  private @Nullable Bytes retainedPayload;
+
   Attempt(TraceRow row, long sentUs, @Nullable Attempt original) {
     this.row = row;
     this.sentUs = sentUs;
     this.original = original;
+  }
+
+  /** Returns the same bytes for every attempt of the instruction. */
+  Bytes getPayload(PayloadSource payloads) {
+    Attempt first = getFirstAttempt();
+    if (first.retainedPayload == null && !payloads.isDeterministic()) {
+      first.retainedPayload = payloads.createPayload(first.row);
+    }
+    return first.retainedPayload != null
+        ? first.retainedPayload
+        : payloads.createPayload(first.row);
   }
 
   boolean isRetry() {

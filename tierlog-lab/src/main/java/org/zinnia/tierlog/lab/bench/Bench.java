@@ -21,6 +21,7 @@ import org.zinnia.tierlog.lab.fault.FaultRunner;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
 import org.zinnia.tierlog.lab.stage.TraceFile;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 
 /**
@@ -34,7 +35,7 @@ public final class Bench {
   private final LabDirectory lab;
   private final BenchOptions options;
   private final Shard shard;
-  private final PayloadFactory payloads;
+  private final PayloadSource payloads;
   private final Consumer<String> progress;
 
   private Bench(LabDirectory lab, BenchOptions options, Consumer<String> progress) {
@@ -42,11 +43,15 @@ public final class Bench {
     this.options = options;
     this.progress = progress;
     shard = Objects.requireNonNullElse(options.shard(), Shard.WHOLE);
-    payloads =
+    PayloadFactory transfers =
         new PayloadFactory(
             lab.getGenesis().members().stream().map(Member::accountCount).toList(),
             options.zipfExponent(),
             options.seed());
+    payloads =
+        options.load() instanceof Load.Rate rate && rate.isPacs008()
+            ? new Pacs008Payloads(transfers, Configuration.createFirst(lab.getGenesis()))
+            : transfers;
   }
 
   /**
@@ -137,7 +142,7 @@ public final class Bench {
 
   private Workload openWorkload() throws IOException {
     return switch (options.load()) {
-      case Load.Rate(double ratePerS, double durationS, int payloadBytes) ->
+      case Load.Rate(double ratePerS, double durationS, int payloadBytes, _) ->
           new PoissonWorkload(
               lab.getMemberCount(),
               ratePerS,

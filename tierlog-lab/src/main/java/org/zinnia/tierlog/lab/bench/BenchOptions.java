@@ -48,7 +48,7 @@ public record BenchOptions(
   public static BenchOptions createForRate(
       double ratePerS, double durationS, FaultSchedule faults) {
     return new BenchOptions(
-        new Load.Rate(ratePerS, durationS, Load.DEFAULT_PAYLOAD_BYTES),
+        new Load.Rate(ratePerS, durationS, Load.DEFAULT_PAYLOAD_BYTES, false),
         0,
         DEFAULT_ZIPF_EXPONENT,
         DEFAULT_SEED,

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 public sealed interface Load {
   int DEFAULT_PAYLOAD_BYTES = 400;
 
-  record Rate(double ratePerS, double durationS, int payloadBytes) implements Load {}
+  /** If {@code isPacs008}, each payload has the size of its message, not {@code payloadBytes}. */
+  record Rate(double ratePerS, double durationS, int payloadBytes, boolean isPacs008)
+      implements Load {}
 
   record Trace(Path file) implements Load {}
 }

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * of the member, the payee's member and account are Zipf-distributed, and the attachment is random.
  * Thread-safe.
  */
-public final class PayloadFactory {
+public final class PayloadFactory implements PayloadSource {
   private static final int MAX_AMOUNT = 100;
 
   private final long seed;
@@ -37,6 +37,7 @@ public final class PayloadFactory {
     payeeAccounts = accountCounts.stream().map(distributionsByCount::get).toList();
   }
 
+  @Override
   public Bytes createPayload(TraceRow row) {
     SplittableRandom random =
         new SplittableRandom(mixSeed(mixSeed(mixSeed(0, seed), row.member()), row.key()));

@@ -39,7 +39,7 @@ final class Recorder implements AutoCloseable {
   private record End(long endUs) implements Event {}
 
   private final RunClock clock;
-  private final PayloadFactory payloads;
+  private final PayloadSource payloads;
   private final @Nullable HistoryWriter history;
   private final TraceFile stageTrace;
   private final long startWallClockMs;
@@ -58,7 +58,7 @@ final class Recorder implements AutoCloseable {
   Recorder(
       RunClock clock,
       int warmUpS,
-      PayloadFactory payloads,
+      PayloadSource payloads,
       @Nullable HistoryWriter history,
       TraceFile stageTrace,
       Consumer<String> progress) {
@@ -185,7 +185,7 @@ final class Recorder implements AutoCloseable {
     }
     if (history != null) {
       TraceRow row = attempt.row;
-      Hash payloadHash = Hash.compute(payloads.createPayload(attempt.getFirstAttempt().row));
+      Hash payloadHash = Hash.compute(attempt.getPayload(payloads));
       history.writeEvent(
           new HistoryEvent.Submit(
               row.member(),

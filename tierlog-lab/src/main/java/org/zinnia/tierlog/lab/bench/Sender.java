@@ -25,15 +25,15 @@ final class Sender {
   private static final int MAX_BACKLOG_ROWS_PER_PASS = 1024;
 
   private static final int HEAP_BYTES_PER_OUTSTANDING_ROW = 400;
+  private static final int HEAP_BYTES_PER_RETAINED_PAYLOAD = 1100;
 
   private record MemberKey(int member, long key) {}
 
   private final LoadTarget target;
-  private final PayloadFactory payloads;
+  private final PayloadSource payloads;
   private final RunClock clock;
   private final Recorder recorder;
-  private final long maxOutstandingRows =
-      Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OUTSTANDING_ROW;
+  private final long maxOutstandingRows;
 
   /** The first attempts of the instructions that have a retry still to come. */
   private final Map<MemberKey, Attempt> awaitingRetry = new HashMap<>();
@@ -41,11 +41,14 @@ final class Sender {
   private final Map<Integer, Queue<Attempt>> backlogsByMember = new HashMap<>();
   private long nextBacklogPassUs;
 
-  Sender(LoadTarget target, PayloadFactory payloads, RunClock clock, Recorder recorder) {
+  Sender(LoadTarget target, PayloadSource payloads, RunClock clock, Recorder recorder) {
     this.target = target;
     this.payloads = payloads;
     this.clock = clock;
     this.recorder = recorder;
+    int payloadBytes = payloads.isDeterministic() ? 0 : HEAP_BYTES_PER_RETAINED_PAYLOAD;
+    this.maxOutstandingRows =
+        Runtime.getRuntime().maxMemory() / (HEAP_BYTES_PER_OUTSTANDING_ROW + payloadBytes);
   }
 
   /** Returns once every row has a result, or {@code drainUs} after the last row. */
@@ -109,7 +112,7 @@ final class Sender {
 
   private boolean submitAttempt(Attempt attempt) {
     Attempt first = attempt.getFirstAttempt();
-    Bytes payload = payloads.createPayload(first.row);
+    Bytes payload = attempt.getPayload(payloads);
     // A backlog is FIFO, so the first attempt has its identifier before a retry is submitted.
     LoadTarget.Accepted accepted =
         attempt.isRetry()

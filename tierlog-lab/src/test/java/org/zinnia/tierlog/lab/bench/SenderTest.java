@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,9 +25,9 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 @Isolated
 class SenderTest {
   private static final long LONG_DRAIN_US = 60_000_000;
-  private static final PayloadFactory PAYLOADS = new PayloadFactory(List.of(9, 9, 9, 9), 1.2, 1);
 
   private final InMemoryLog log = new InMemoryLog();
+  private PayloadSource payloads = new PayloadFactory(List.of(9, 9, 9, 9), 1.2, 1);
 
   @TempDir Path directory;
 
@@ -39,6 +40,25 @@ class SenderTest {
     assertThat(result.retryCount()).isEqualTo(2);
     assertThat(result.isSuccessful()).isTrue();
     assertThat(Files.readAllLines(getHistoryFile())).hasSize(4);
+    assertThat(checkHistory().violationCounts()).containsEntry(Promise.P1, 0L);
+  }
+
+  @Test
+  void aRandomizedPayloadIsTheSameInItsRetryAndInTheHistory() throws Exception {
+    payloads =
+        new PayloadSource() {
+          @Override
+          public Bytes createPayload(TraceRow row) {
+            return Bytes.encodeUtf8(UUID.randomUUID().toString());
+          }
+
+          @Override
+          public boolean isDeterministic() {
+            return false;
+          }
+        };
+
+    assertThat(sendTrace(LONG_DRAIN_US, "0,1,200,7", "2,1,200,7").isSuccessful()).isTrue();
     assertThat(checkHistory().violationCounts()).containsEntry(Promise.P1, 0L);
   }
 
@@ -104,8 +124,8 @@ class SenderTest {
         HistoryWriter history = new HistoryWriter(getHistoryFile());
         Recorder recorder =
             new Recorder(
-                clock, 0, PAYLOADS, history, TraceFile.createForBench(directory, 0), _ -> {})) {
-      new Sender(log, PAYLOADS, clock, recorder).sendRows(workload, shard, drainUs);
+                clock, 0, payloads, history, TraceFile.createForBench(directory, 0), _ -> {})) {
+      new Sender(log, payloads, clock, recorder).sendRows(workload, shard, drainUs);
       return recorder.finishRun().createResult(List.of(), List.of(), null);
     }
   }
