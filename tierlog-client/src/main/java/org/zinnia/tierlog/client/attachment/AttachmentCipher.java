@@ -39,6 +39,8 @@ public final class AttachmentCipher {
   private static final int MAX_CACHED_KEYS = 4096;
   private static final Duration CONTENT_KEY_LIFETIME = Duration.ofHours(1);
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final ThreadLocal<Cipher> AES_GCM =
+      ThreadLocal.withInitial(AttachmentCipher::createCipher);
 
   /** {@code recipients} holds {@code key}, wrapped once for each client key. */
   private record ContentKey(SecretKey key, Bytes recipients) {}
@@ -78,7 +80,7 @@ public final class AttachmentCipher {
     byte[] compressed = AttachmentCompression.compressBytes(transfer.attachment());
     try {
       byte[] ciphertext =
-          createCipher(Cipher.ENCRYPT_MODE, content.key(), nonce, transfer).doFinal(compressed);
+          initializeCipher(Cipher.ENCRYPT_MODE, content.key(), nonce, transfer).doFinal(compressed);
       return new Encoder()
           .writeByte(VERSION)
           .writeByte(content.recipients().getLength() / RECIPIENT_BYTES)
@@ -87,7 +89,7 @@ public final class AttachmentCipher {
           .writeFixedBytes(Bytes.wrap(ciphertext))
           .toBytes();
     } catch (GeneralSecurityException e) {
-      throw new AssertionError("every Java platform provides AES-GCM", e);
+      throw new IllegalStateException("cannot encrypt " + compressed.length + " bytes", e);
     }
   }
 
@@ -101,7 +103,7 @@ public final class AttachmentCipher {
         return Optional.empty();
       }
       Cipher cipher =
-          createCipher(
+          initializeCipher(
               Cipher.DECRYPT_MODE, key.get(), decoder.readFixedBytes(NONCE_BYTES), transfer);
       Bytes ciphertext =
           decoder.readFixedBytes(transfer.attachment().getLength() - decoder.getOffset());
@@ -147,9 +149,9 @@ public final class AttachmentCipher {
   }
 
   /** Binds the accounts and the amount, so that a copy in another transfer does not decrypt. */
-  private static Cipher createCipher(int mode, SecretKey key, Bytes nonce, Transfer transfer)
+  private static Cipher initializeCipher(int mode, SecretKey key, Bytes nonce, Transfer transfer)
       throws GeneralSecurityException {
-    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    Cipher cipher = AES_GCM.get();
     cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.toArray()));
     cipher.updateAAD(
         new Encoder()
@@ -165,5 +167,13 @@ public final class AttachmentCipher {
     byte[] bytes = new byte[count];
     RANDOM.nextBytes(bytes);
     return bytes;
+  }
+
+  private static Cipher createCipher() {
+    try {
+      return Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every Java platform provides AES-GCM", e);
+    }
   }
 }

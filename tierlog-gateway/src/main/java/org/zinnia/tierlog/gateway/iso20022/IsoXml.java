@@ -30,6 +30,10 @@ final class IsoXml {
   private static final XMLInputFactory INPUT_FACTORY = createInputFactory();
   private static final JAXBContext CONTEXT = createContext();
 
+  /** An unmarshaller has a finalizer, so one for each transaction would burden the collector. */
+  private static final ThreadLocal<Unmarshaller> UNMARSHALLER =
+      ThreadLocal.withInitial(IsoXml::createUnmarshaller);
+
   /** {@code error} names the first element that {@code value} lacks because it was invalid. */
   record Parsed<T>(T value, Optional<String> error) {}
 
@@ -44,7 +48,7 @@ final class IsoXml {
     try {
       XMLStreamReader reader = INPUT_FACTORY.createXMLStreamReader(new StringReader(xml));
       List<String> errors = new ArrayList<>();
-      Unmarshaller unmarshaller = CONTEXT.createUnmarshaller();
+      Unmarshaller unmarshaller = UNMARSHALLER.get();
       unmarshaller.setEventHandler(
           _ ->
               errors.add(
@@ -89,6 +93,14 @@ final class IsoXml {
           FIToFIPaymentStatusReportV10.class);
     } catch (JAXBException e) {
       throw new IllegalStateException("cannot load the ISO 20022 model", e);
+    }
+  }
+
+  private static Unmarshaller createUnmarshaller() {
+    try {
+      return CONTEXT.createUnmarshaller();
+    } catch (JAXBException e) {
+      throw new IllegalStateException("cannot create an unmarshaller", e);
     }
   }
 }
