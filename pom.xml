@@ -29,6 +29,7 @@
     <module>tierlog-gateway</module>
     <module>tierlog-lab</module>
     <module>tierlog-cli</module>
+    <module>tierlog-lab-cli</module>
   </modules>
 
   <properties>
@@ -110,6 +111,12 @@
         <groupId>org.zinnia.tierlog</groupId>
         <artifactId>tierlog-storage</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-storage</artifactId>
+        <version>${project.version}</version>
+        <classifier>memory</classifier>
       </dependency>
       <dependency>
         <groupId>org.zinnia.tierlog</groupId>

@@ -20,27 +20,20 @@
   <dependencies>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-gateway</artifactId>
-      <exclusions>
-        <!-- The server's Logback is this program's SLF4J provider. -->
-        <exclusion>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-jdk14</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-lab</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
@@ -57,6 +50,25 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <!-- tierlog-lab-cli resolves this jar even under maven.test.skip, when it is empty. -->
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <profile>
       <id>quick</id>
@@ -66,7 +78,7 @@
             <artifactId>maven-dependency-plugin</artifactId>
             <executions>
               <execution>
-                <!-- The launcher moves these jars, and this module's, to target/lib. -->
+                <!-- These jars, and this module's, make up the production package. -->
                 <id>stage-runtime-jars</id>
                 <phase>package</phase>
                 <goals>

@@ -45,6 +45,11 @@
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-storage</artifactId>
+      <classifier>memory</classifier>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-protocol</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

@@ -88,6 +88,12 @@
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-storage</artifactId>
+      <classifier>memory</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-protocol</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

@@ -30,4 +30,35 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>**/memory/**</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- The simulated disk stays off the class path of production. -->
+            <id>memory-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>memory</classifier>
+              <includes>
+                <include>**/memory/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -32,8 +31,7 @@ final class GenesisOptions {
               + kind.name().toLowerCase(Locale.ROOT)
               + " key file");
     }
-    LabDirectory.checkLab(labDirectory);
-    return kind.resolveFile(LabDirectory.resolveReplica(labDirectory, member).getKeyDirectory());
+    return kind.resolveFile(getLab().resolveKeyDirectory(labDirectory, member));
   }
 
   Genesis readGenesis() throws IOException {
@@ -41,8 +39,16 @@ final class GenesisOptions {
       return GenesisFile.read(genesisFile);
     }
     if (labDirectory != null && genesisFile == null) {
-      return LabDirectory.open(labDirectory).getGenesis();
+      return getLab().readGenesis(labDirectory);
     }
     throw new IllegalArgumentException("expected exactly one of --genesis and --lab");
+  }
+
+  private static LabExtension getLab() {
+    return LabExtension.findInstalled()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--lab is not available in the production package: pass --genesis and --key"));
   }
 }

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.cli;
 import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.json.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Spec;
  * A mixin ({@code @Mixin Output output}) that adds {@code --json} to a command. Standard output
  * carries only the result, so that it is one JSON document; progress goes to standard error.
  */
-final class Output {
+public final class Output {
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   private long lastProgressNs = System.nanoTime();
@@ -21,23 +21,23 @@ final class Output {
   CommandSpec command;
 
   @Option(names = "--json", description = "Print the result as one JSON document.")
-  boolean isJson;
+  public boolean isJson;
 
   /** Prints {@code result} as JSON with snake_case fields, or else the text. */
-  void printResult(Object result, Supplier<String> text) {
+  public void printResult(Object result, Supplier<String> text) {
     PrintWriter out = getOut();
     out.println(isJson ? Json.formatDocument(result) : text.get().stripTrailing());
     out.flush();
   }
 
-  void printProgress(String message) {
+  public void printProgress(String message) {
     PrintWriter err = command.commandLine().getErr();
     err.println(message);
     err.flush();
   }
 
   /** Prints at most one message in 5 s, and none in a command that ends sooner. Thread-safe. */
-  synchronized void printPeriodicProgress(Supplier<String> message) {
+  public synchronized void printPeriodicProgress(Supplier<String> message) {
     long nowNs = System.nanoTime();
     if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
       lastProgressNs = nowNs;
@@ -46,7 +46,7 @@ final class Output {
   }
 
   /** Returns standard output, for a result that is streamed. The caller flushes it. */
-  PrintWriter getOut() {
+  public PrintWriter getOut() {
     return command.commandLine().getOut();
   }
 }

@@ -2,9 +2,10 @@ package org.zinnia.tierlog.cli;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.protocol.json.JsonErrors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 
@@ -40,8 +41,7 @@ final class ParameterNames {
     try {
       return Json.MAPPER.convertValue(values, Parameters.class);
     } catch (JacksonException e) {
-      throw new IllegalArgumentException(
-          e.getCause() == null ? e.getOriginalMessage() : e.getCause().getMessage(), e);
+      throw new IllegalArgumentException(JsonErrors.describeError(e), e);
     }
   }
 }

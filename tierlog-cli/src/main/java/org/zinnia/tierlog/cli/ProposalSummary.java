@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
@@ -18,6 +17,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
 import org.zinnia.tierlog.protocol.governance.MemberChange;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /**
  * What a proposal does, for the people who sign it.

@@ -9,18 +9,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Text in left-aligned columns. A null cell is a dash. */
-final class Table {
+public final class Table {
   private final List<List<String>> rows = new ArrayList<>();
 
-  Table(String... headings) {
+  public Table(String... headings) {
     rows.add(List.of(headings));
   }
 
-  void addRow(@Nullable Object... cells) {
+  public void addRow(@Nullable Object... cells) {
     rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toList());
   }
 
-  String formatText() {
+  public String formatText() {
     String rowFormat =
         IntStream.range(0, rows.getFirst().size())
             .mapToObj(column -> "%-" + getWidth(column) + "s")

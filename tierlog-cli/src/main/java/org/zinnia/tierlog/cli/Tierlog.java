@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -22,7 +23,6 @@ import picocli.CommandLine.ScopeType;
 public final class Tierlog {
   private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
           KeygenCommand.class,
           GenesisCommand.class,
           ConfigCommand.class,
@@ -36,12 +36,7 @@ public final class Tierlog {
           GatewayCommand.class,
           GovernanceCommand.class,
           RecoveryCommand.class,
-          PlanCommand.class,
-          SimulateCommand.class,
-          LabCommand.class,
-          LogCommand.class,
-          BenchCommand.class,
-          CheckCommand.class);
+          PlanCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -70,21 +65,28 @@ public final class Tierlog {
   private Tierlog() {}
 
   public static void main(String[] arguments) {
+    List<Class<?>> commands = listCommands();
     // Building the model of every command takes longer than most commands do.
     List<Class<?>> namedCommands =
-        COMMANDS.stream()
+        commands.stream()
             .filter(
                 type ->
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
     System.exit(
-        createCommandLine(namedCommands.isEmpty() ? COMMANDS : namedCommands).execute(arguments));
+        createCommandLine(namedCommands.isEmpty() ? commands : namedCommands).execute(arguments));
   }
 
   /** Returns the whole command tree. Tests redirect its output before they execute it. */
   public static CommandLine createCommandLine() {
-    return createCommandLine(COMMANDS);
+    return createCommandLine(listCommands());
+  }
+
+  private static List<Class<?>> listCommands() {
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
+    LabExtension.findInstalled().ifPresent(lab -> commands.addAll(lab.listCommands()));
+    return commands;
   }
 
   private static CommandLine createCommandLine(List<Class<?>> commands) {

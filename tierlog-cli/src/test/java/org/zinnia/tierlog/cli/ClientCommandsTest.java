@@ -22,10 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.client.FakeCluster;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import tools.jackson.databind.JsonNode;
@@ -199,7 +199,10 @@ class ClientCommandsTest {
     assertExit(submit("--from 0:0 --to 77:0 --amount 5"), 2, "member of account 77:0 is 77");
     assertExit(submit("--stream 256 @a"), 2, "reserved for a gateway");
     assertExit(submit("--retry 0:511:0:0000000000000001 @a"), 2, "reserved for a gateway");
-    assertExit(execute("submit --lab @missing --member 0 @a"), 2, "is not a lab");
+    assertExit(
+        execute("submit --lab @missing --member 0 @a"),
+        2,
+        "not available in the production package");
     assertExit(execute("read --genesis @genesis.json --member 0 --key @."), 2, "is a directory");
     assertThat(read("--json").parseJson().get("entries")).isEmpty();
     assertExit(submit("--amount 5 @a"), 2, "not both");

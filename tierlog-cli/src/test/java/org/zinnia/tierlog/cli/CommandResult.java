@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.FormatMethod;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.json.Json;
 import tools.jackson.databind.JsonNode;
 
 /** What one command, run in this JVM, returned and printed. */
-record CommandResult(int exitCode, String out, String err) {
+public record CommandResult(int exitCode, String out, String err) {
   /** Runs a command line whose arguments contain no spaces. */
   @FormatMethod
-  static CommandResult runCommand(String format, Object... values) {
+  public static CommandResult runCommand(String format, Object... values) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int exitCode =
@@ -23,17 +23,17 @@ record CommandResult(int exitCode, String out, String err) {
     return new CommandResult(exitCode, out.toString(), err.toString());
   }
 
-  CommandResult assertSuccess() {
+  public CommandResult assertSuccess() {
     assertThat(exitCode).as(err).isEqualTo(ExitCodes.SUCCESS);
     return this;
   }
 
-  void assertInvalidInput(String expectedMessage) {
+  public void assertInvalidInput(String expectedMessage) {
     assertThat(err).contains(expectedMessage);
     assertThat(exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
   }
 
-  JsonNode parseJson() {
+  public JsonNode parseJson() {
     return Json.MAPPER.readTree(assertSuccess().out);
   }
 }

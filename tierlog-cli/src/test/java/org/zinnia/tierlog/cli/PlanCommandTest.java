@@ -8,7 +8,7 @@ import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.json.Json;
 import tools.jackson.databind.JsonNode;
 
 class PlanCommandTest {

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.json.JsonErrors;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -40,7 +41,7 @@ final class ProofJson {
     try {
       return MAPPER.readTree(json);
     } catch (JacksonException e) {
-      throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
+      throw new IllegalArgumentException("invalid JSON: " + JsonErrors.describeError(e), e);
     }
   }
 

@@ -25,7 +25,7 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
-import org.zinnia.tierlog.storage.MemoryDisk;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Tests {@link BlockExecutor} with the real ledger on a real store. */
 class LedgerExecutionTest {

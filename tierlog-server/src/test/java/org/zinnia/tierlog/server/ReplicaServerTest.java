@@ -37,8 +37,8 @@ import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
 import org.zinnia.tierlog.storage.Disk;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Four replicas in this JVM, with real sockets, files and signatures. */
 @Timeout(180)

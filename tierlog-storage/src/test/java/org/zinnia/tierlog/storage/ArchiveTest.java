@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 class ArchiveTest {
   private static final int LOCAL_SEGMENTS = 2;

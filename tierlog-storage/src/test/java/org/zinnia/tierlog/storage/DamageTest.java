@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.storage.ModelReplica.AppendedBatch;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 class DamageTest {
   private final RandomGenerator random = new SplittableRandom(7);

@@ -38,6 +38,7 @@ import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.LeafKind;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /**
  * Appends a random but well-formed history to a store, and keeps it in a list from which {@link

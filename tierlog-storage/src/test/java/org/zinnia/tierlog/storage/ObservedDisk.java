@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Counts the reads of a memory disk, and can make it skip or fail syncs. */
 final class ObservedDisk extends ForwardingDisk {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 class PowerLossTest {
   /** Only a sync writes the log, so that an append cannot fail before the model has recorded it. */

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 class SegmentStoreTest {
   private final ModelReplica model = new ModelReplica(new SplittableRandom(3));

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /** One bank's operator: a directory of its own, the guide's variables, and a replica process. */
 final class Bank implements AutoCloseable {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /**
  * Joins the results of all shards of a run into the result that one process would have reported.

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /**
  * The file through which commands switch faults inside a lab's replicas and clients. It exists only

@@ -10,8 +10,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.zinnia.tierlog.lab.cluster.ProcessId.Signal;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /**

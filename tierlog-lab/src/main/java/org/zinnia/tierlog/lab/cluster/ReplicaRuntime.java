@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.spi.ToolProvider;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /**
  * The code and the JVM command of a lab's replicas. The lab keeps its own copy of the class path,

@@ -3,8 +3,8 @@ package org.zinnia.tierlog.lab.fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /** The faults of one run, in the order of their file. They may overlap. */
 public record FaultSchedule(List<Fault> faults) {

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.fault.FaultAction;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.json.JsonErrors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
@@ -50,7 +51,7 @@ final class HistoryReader {
       } catch (JacksonException e) {
         long errorLine = line > 0 ? line : parser.currentLocation().getLineNr();
         throw new IllegalArgumentException(
-            file + " line " + errorLine + ": invalid JSON: " + e.getOriginalMessage(), e);
+            file + " line " + errorLine + ": invalid JSON: " + JsonErrors.describeCause(e), e);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(file + " line " + line + ": " + e.getMessage(), e);
       }

@@ -10,8 +10,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.bench.BenchResult;
-import org.zinnia.tierlog.lab.json.Json;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.json.Json;
 
 /**
  * Writes {@code index.html} with a table of all runs, a plot of latency against load for the runs

@@ -18,7 +18,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.storage.Disk;
-import org.zinnia.tierlog.storage.MemoryDisk;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** The liars of one simulated cluster, and a count of what they have done. */
 final class SimulatedLiars implements LiarEnvironment {

@@ -37,9 +37,9 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.LogCursor;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.TieredDisk;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Audits the disks of a simulated cluster that has passed through several epochs. */
 @Execution(value = ExecutionMode.SAME_THREAD, reason = "the tests share one log")

@@ -24,8 +24,8 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Disk;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Damages the disks of all replicas at once, under load and across epochs. */
 class DamagedDisksTest {

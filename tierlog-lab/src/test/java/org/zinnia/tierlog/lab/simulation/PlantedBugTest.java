@@ -46,9 +46,9 @@ import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Each invariant reports the fault that it exists to find. */
 class PlantedBugTest {

@@ -24,10 +24,10 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Disk;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.Scrub;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Snapshots and backfill among honest replicas. */
 class SnapshotTest {

@@ -56,8 +56,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /**
  * A {@link LogService} on a loopback socket, over a real store and ledger. The test plays the

@@ -13,9 +13,9 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.MarkStorage;
-import org.zinnia.tierlog.storage.MemoryDisk;
 import org.zinnia.tierlog.storage.MemoryMarkStorage;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /**
  * A disk, a clock and at most one replica process. A fault that does not apply to the machine's

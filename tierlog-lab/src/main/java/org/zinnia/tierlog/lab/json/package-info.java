@@ -1,2 +1,0 @@
-/** The JSON conventions of the lab's files and of command output. */
-package org.zinnia.tierlog.lab.json;
