@@ -8,7 +8,7 @@ import { check, type Decoder, encodeTag, hashInDomain } from "./encoding.js";
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const TOP_LAYER_LANE = -1;
 
-const readProposalRef = (decoder: Decoder) => ({
+export const readProposalRef = (decoder: Decoder) => ({
   height: decoder.readInt64(),
   hash: decoder.readHash(),
 });

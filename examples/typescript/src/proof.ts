@@ -6,7 +6,7 @@ const INSTRUCTION_LEAF = Buffer.of(0);
 const INNER_NODE = Buffer.of(1);
 const RUN_LEAF = Buffer.of(2);
 
-const readPath = (decoder: Decoder) => ({
+export const readPath = (decoder: Decoder) => ({
   index: decoder.readInt64(),
   leafCount: decoder.readInt64(),
   siblings: decoder.readList(decoder.readHash),
@@ -29,7 +29,7 @@ export const readInstructionProof = (decoder: Decoder) => ({
   blockPath: readPath(decoder),
 });
 
-function foldPath(path: ReturnType<typeof readPath>, leaf: Buffer): Buffer {
+export function foldPath(path: ReturnType<typeof readPath>, leaf: Buffer): Buffer {
   check(path.index >= 0n && path.index < path.leafCount, "a path's index is outside its tree");
   const siblings = [...path.siblings];
   let hash = leaf;

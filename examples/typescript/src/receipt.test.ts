@@ -4,10 +4,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import type { Genesis } from "./cluster.js";
-import { type Receipt, readJson, verifyReceipt } from "./receipt.js";
+import { type Receipt, readJson, readReceipt, verifyReceipt } from "./receipt.js";
 
-const readTestData = (name: string) =>
-  readJson(fileURLToPath(new URL(`../testdata/${name}`, import.meta.url)));
+const resolveTestData = (name: string) =>
+  fileURLToPath(new URL(`../testdata/${name}`, import.meta.url));
+const readTestData = (name: string) => readJson(resolveTestData(name));
 const genesis = readTestData("genesis.json") as Genesis;
 const receipt = readTestData("receipt.json") as Receipt;
 const [boundary = ""] = receipt.epoch_boundaries;
@@ -22,6 +23,20 @@ function alterByte(hex: string, offset: number): string {
 
 test("accepts a receipt from after a change of the membership", () => {
   assert.equal(verifyReceipt(genesis, receipt).index, receipt.index);
+});
+
+test("proves the outcome of a receipt whose epoch chain is beside it", () => {
+  const rejected = readReceipt(resolveTestData("rejected.json"));
+  assert.equal(verifyReceipt(genesis, rejected).outcome, "insufficient_funds");
+
+  const proof = rejected.outcome_proof ?? "";
+  for (const [alteration, cause] of [
+    [{ outcome: "settled" }, /shows the outcome/],
+    [{ outcome_proof: alterByte(proof, -1) }, /not in the state/],
+    [{ outcome_proof: alterByte(proof, 40) }, /another checkpoint/],
+  ] as const) {
+    assert.throws(() => verifyReceipt(genesis, { ...rejected, ...alteration }), cause);
+  }
 });
 
 const ALTERATIONS: [Partial<Receipt>, RegExp][] = [

@@ -1,6 +1,7 @@
 // The section "Receipt file" of docs/formats.md.
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { parse } from "lossless-json";
 import {
   readOrderCertificate,
@@ -9,7 +10,8 @@ import {
   verifySaved,
 } from "./certificate.js";
 import { createFirstEpoch, createNextEpoch, type Genesis } from "./cluster.js";
-import { check, computeSha256, Decoder } from "./encoding.js";
+import { check, computeSha256, Decoder, parseHex } from "./encoding.js";
+import { readOutcomeProof, verifyOutcome } from "./outcome.js";
 import { readInstructionProof, verifyInstruction } from "./proof.js";
 
 export interface Receipt {
@@ -21,25 +23,46 @@ export interface Receipt {
   instruction_proof: string;
   saved_checkpoint: string;
   epoch_boundaries: string[];
+  outcome?: string;
+  outcome_proof?: string;
 }
 
 /** Parses every number as a bigint, because indexes and balances have 64 bits. */
 export const readJson = (path: string) =>
   parse(new TextDecoder().decode(readFileSync(path)), null, BigInt);
 
-/** Returns the instruction and its position in the log, or throws if the receipt is invalid. */
-export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
+/** Adds the boundaries from the epoch chain file beside the receipt, if it has none of its own. */
+export function readReceipt(path: string): Receipt {
+  const receipt = readJson(path) as Receipt;
+  const prefix = parseHex(receipt.cluster_id).toString("hex", 0, 8);
+  const chainPath = join(dirname(path), `epochs-${prefix}.chain`);
+  if (receipt.epoch_boundaries.length > 0 || !existsSync(chainPath)) {
+    return receipt;
+  }
+  return { ...receipt, epoch_boundaries: readFileSync(chainPath, "utf8").match(/\w+/g) ?? [] };
+}
+
+/** Returns epoch `number`, or the last one that the boundaries lead to. */
+function followEpochs(genesis: Genesis, boundaries: string[], number: bigint) {
   let epoch = createFirstEpoch(genesis);
-  check(receipt.format === "tierlog-receipt/1", `format is ${receipt.format}`);
-  check(Object.keys(receipt).length === 8, "the receipt does not have exactly 8 fields");
-  check(receipt.cluster_id === epoch.clusterId.toString("hex"), "it is of another cluster");
-  for (const encoded of receipt.epoch_boundaries) {
+  for (const encoded of boundaries.slice(0, Number(number))) {
     const boundary = Decoder.decodeHex(encoded, readOrderCertificate);
     verifyOrder(boundary, epoch);
     check(boundary.checkpoint.nextEpoch !== undefined, "a boundary does not end its epoch");
     epoch = createNextEpoch(epoch, boundary.checkpoint.nextEpoch);
   }
+  return epoch;
+}
+
+/** Returns the instruction, its position and any proven outcome, or throws if it is invalid. */
+export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
+  const hasOutcome = receipt.format === "tierlog-outcome-receipt/1";
+  check(hasOutcome || receipt.format === "tierlog-receipt/1", `format is ${receipt.format}`);
+  const fieldCount = hasOutcome ? 11 : 8;
+  check(Object.keys(receipt).length === fieldCount, `expected exactly ${fieldCount} fields`);
   const saved = Decoder.decodeHex(receipt.saved_checkpoint, readSavedCheckpoint);
+  const epoch = followEpochs(genesis, receipt.epoch_boundaries, saved.order.checkpoint.epoch);
+  check(receipt.cluster_id === epoch.clusterId.toString("hex"), "it is of another cluster");
   verifySaved(saved, epoch);
   const proof = Decoder.decodeHex(receipt.instruction_proof, readInstructionProof);
   const entry = verifyInstruction(proof, saved.order.checkpoint.logRoot);
@@ -47,5 +70,14 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   check(receipt.index === entry.index, `the proof shows the index ${entry.index}`);
   const digest = computeSha256(entry.instruction).toString("hex");
   check(receipt.instruction_sha256 === digest, `the proof shows the SHA-256 ${digest}`);
-  return entry;
+  if (!hasOutcome) {
+    return { ...entry, outcome: undefined };
+  }
+  // This example shows no time, so it does not read block_proof.
+  const outcomeProof = Decoder.decodeHex(receipt.outcome_proof ?? "", readOutcomeProof);
+  const { order } = outcomeProof;
+  verifyOrder(order, followEpochs(genesis, receipt.epoch_boundaries, order.checkpoint.epoch));
+  const outcome = verifyOutcome(outcomeProof, entry.index);
+  check(receipt.outcome === outcome, `the proof shows the outcome ${outcome}`);
+  return { ...entry, outcome };
 }

@@ -3,7 +3,7 @@
 
 import type { Genesis } from "./cluster.js";
 import { check } from "./encoding.js";
-import { type Receipt, readJson, verifyReceipt } from "./receipt.js";
+import { readJson, readReceipt, verifyReceipt } from "./receipt.js";
 
 const TRANSFER_HEADER_BYTES = 25;
 
@@ -22,11 +22,14 @@ try {
     genesisFile !== undefined && receiptFile !== undefined,
     "usage: verify.js GENESIS_FILE RECEIPT_FILE",
   );
-  const { id, index, instruction } = verifyReceipt(
+  const { id, index, instruction, outcome } = verifyReceipt(
     readJson(genesisFile) as Genesis,
-    readJson(receiptFile) as Receipt,
+    readReceipt(receiptFile),
   );
   console.log(`valid: ${id} at index ${index} ${describeInstruction(instruction)}`);
+  if (outcome !== undefined) {
+    console.log(`outcome: ${outcome}`);
+  }
 } catch (error) {
   console.log(`invalid: ${error instanceof Error ? error.message : error}`);
   process.exitCode = 1;

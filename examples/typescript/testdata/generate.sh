@@ -18,6 +18,13 @@ for member in 0 1 2 4 6 7; do
     "$lab/proposal.json"
 done
 ./tierlog governance submit --lab "$lab" --member 0 "$lab/proposal.json" "$lab"/signature-*.json
-./tierlog submit --lab "$lab" --member 5 --from 5:0 --to 1:1 --amount 7 --receipts "$lab/receipts"
+./tierlog submit --lab "$lab" --member 5 --from 5:0 --to 1:1 --amount 7 --receipts "$lab/receipts" \
+  --self-contained
+# A rejected transfer exits with 1.
+./tierlog submit --lab "$lab" --member 5 --from 5:0 --to 1:1 --amount 5000000000000 \
+  --receipts "$lab/rejected" --wait-outcome || (($? == 1))
+rm -f "$output_directory"/*.chain
+cp "$lab"/rejected/*.chain "$output_directory"
+cp "$lab"/rejected/*.json "$output_directory/rejected.json"
 cp "$lab/genesis.json" "$output_directory"
 cp "$lab"/receipts/*.json "$output_directory/receipt.json"

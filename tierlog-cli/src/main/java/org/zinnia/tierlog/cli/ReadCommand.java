@@ -90,8 +90,17 @@ final class ReadCommand implements Callable<Integer> {
   @Option(
       names = "--receipt",
       paramLabel = "FILE",
-      description = "With --id: write the instruction's receipt.")
+      description = "With --id: write the instruction's self-contained receipt.")
   @Nullable Path receiptFile;
+
+  @Option(names = "--wait-outcome", description = "With --receipt: also prove the outcome.")
+  boolean waitsForOutcome;
+
+  @Option(
+      names = "--ids",
+      paramLabel = "FILE",
+      description = "Print the index and outcome of each identifier in a file, one to a line.")
+  @Nullable Path idFile;
 
   @Option(
       names = "--outcome",
@@ -112,10 +121,12 @@ final class ReadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     boolean readsRange = firstIndex != null || count != null || isFollowing;
     Checks.checkArgument(
-        Stream.of(id, outcomeIndex, account).filter(Objects::nonNull).count() + (readsRange ? 1 : 0)
+        Stream.of(id, idFile, outcomeIndex, account).filter(Objects::nonNull).count()
+                + (readsRange ? 1 : 0)
             <= 1,
-        "expected only one of --id, --outcome, --balance and a range (--from, --count, --follow)");
+        "expected only one of --id, --ids, --outcome, --balance and a range (--from, --count, --follow)");
     Checks.checkArgument(receiptFile == null || id != null, "--receipt needs --id");
+    Checks.checkArgument(!waitsForOutcome || receiptFile != null, "--wait-outcome needs --receipt");
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
       if (replica != null) {
@@ -124,8 +135,11 @@ final class ReadCommand implements Callable<Integer> {
       if (id != null) {
         return printInstruction(client, InstructionId.parse(id));
       }
-      if (outcomeIndex != null) {
-        String outcome = SubmitCommand.formatOutcome(client.getOutcome(outcomeIndex).join());
+      if (idFile != null) {
+        InstructionStatuses statuses = InstructionStatuses.readStatuses(client, idFile);
+        output.printResult(statuses, statuses::formatCsv);
+      } else if (outcomeIndex != null) {
+        String outcome = client.getOutcome(outcomeIndex).join().formatName();
         output.printResult(new OutcomeReport(outcomeIndex, outcome), () -> outcome);
       } else if (account != null) {
         printBalance(client, AccountId.parse(account));
@@ -145,7 +159,7 @@ final class ReadCommand implements Callable<Integer> {
       return ExitCodes.FAILURE;
     }
     if (receiptFile != null) {
-      receipt.toFile().write(receiptFile);
+      (waitsForOutcome ? client.proveOutcome(receipt).join() : receipt).toFile().write(receiptFile);
     }
     Row row = new Row(receipt.getEntry());
     output.printResult(

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
+import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.PreparedSubmission;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
@@ -116,8 +116,13 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Option(
       names = "--wait-outcome",
-      description = "Wait for the certified outcomes, and fail unless all are settled.")
+      description = "Add the certified outcomes to the receipts, and fail unless all are settled.")
   boolean waitsForOutcome;
+
+  @Option(
+      names = "--self-contained",
+      description = "Put the epoch chain into each receipt, instead of one file beside them.")
+  boolean isSelfContained;
 
   @Parameters(
       paramLabel = "FILE",
@@ -154,9 +159,13 @@ final class SubmitCommand implements Callable<Integer> {
       output.printProgress("Submitted.");
 
       long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(clientOptions.timeoutS);
+      EpochChainFile chain =
+          new EpochChainFile(
+              EpochChainFile.resolvePath(
+                  receiptDirectory, context.getGenesis().computeClusterId()));
       List<Result> results = new ArrayList<>();
       for (Submission submission : submissions) {
-        results.add(awaitResult(client, submission, deadlineNs));
+        results.add(awaitResult(client, chain, submission, deadlineNs));
       }
       output.printResult(
           new Report(printedToken, results),
@@ -269,7 +278,8 @@ final class SubmitCommand implements Callable<Integer> {
     return submissions;
   }
 
-  private Result awaitResult(TierlogClient client, Submission submission, long deadlineNs)
+  private Result awaitResult(
+      TierlogClient client, EpochChainFile chain, Submission submission, long deadlineNs)
       throws IOException, InterruptedException, ExecutionException {
     String id = submission.id().toString();
     Receipt receipt;
@@ -285,22 +295,23 @@ final class SubmitCommand implements Callable<Integer> {
       }
       output.printProgress(Objects.toString(conflict.getMessage()));
       return new Result(
-          id, "conflict", null, null, writeReceipt(conflict.getWinner(), ".conflict.json"));
+          id, "conflict", null, null, writeReceipt(chain, conflict.getWinner(), ".conflict.json"));
     }
-    String file = writeReceipt(receipt, ".json");
+    String file = writeReceipt(chain, receipt, ".json");
+    Receipt executed = waitsForOutcome ? awaitOutcome(client, receipt) : null;
+    if (executed == null) {
+      return new Result(id, "saved", receipt.getIndex(), null, file);
+    }
+    String outcome = executed.getOutcome().orElseThrow().formatName();
     return new Result(
-        id,
-        "saved",
-        receipt.getIndex(),
-        waitsForOutcome ? awaitOutcome(client, receipt) : null,
-        file);
+        id, "saved", receipt.getIndex(), outcome, writeReceipt(chain, executed, ".json"));
   }
 
   /** Returns null on a failure, which must not hide that the instruction is saved. */
-  private @Nullable String awaitOutcome(TierlogClient client, Receipt receipt)
+  private @Nullable Receipt awaitOutcome(TierlogClient client, Receipt receipt)
       throws InterruptedException {
     try {
-      return formatOutcome(client.getOutcome(receipt.getIndex()).get());
+      return client.proveOutcome(receipt).get();
     } catch (ExecutionException e) {
       output.printProgress(
           receipt.getId() + " is saved, but its outcome is unknown: " + e.getMessage());
@@ -308,19 +319,16 @@ final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  static String formatOutcome(Outcome outcome) {
-    return outcome.name().toLowerCase(Locale.ROOT);
-  }
-
-  private String writeReceipt(Receipt receipt, String suffix) throws IOException {
+  private String writeReceipt(EpochChainFile chain, Receipt receipt, String suffix)
+      throws IOException {
     Path file = receiptDirectory.resolve(receipt.getId().toString().replace(':', '-') + suffix);
-    receipt.toFile().write(file);
+    (isSelfContained ? receipt.toFile() : chain.compactReceipt(receipt)).write(file);
     return file.toString();
   }
 
   private boolean isSuccess(Result result) {
     return result.index() != null
-        && (!waitsForOutcome || formatOutcome(Outcome.SETTLED).equals(result.outcome()));
+        && (!waitsForOutcome || Outcome.SETTLED.formatName().equals(result.outcome()));
   }
 
   private static String formatResult(Result result) {

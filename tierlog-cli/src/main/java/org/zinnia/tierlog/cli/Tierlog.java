@@ -31,6 +31,7 @@ public final class Tierlog {
           StatusCommand.class,
           SubmitCommand.class,
           ReadCommand.class,
+          StatementCommand.class,
           VerifyCommand.class,
           AuditCommand.class,
           GatewayCommand.class,

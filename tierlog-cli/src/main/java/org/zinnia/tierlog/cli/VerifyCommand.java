@@ -1,23 +1,28 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.CorruptedLane;
+import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.EvidenceFile;
 import org.zinnia.tierlog.client.ProofFile;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
+import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,19 +35,11 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = "Verify receipts and evidence offline, from the genesis file alone.")
 final class VerifyCommand implements Callable<Integer> {
-  /** An invalid receipt has only a cause, since nothing that it claims is established. */
-  record Result(
-      String receipt,
-      boolean valid,
-      @Nullable String cause,
-      @Nullable String id,
-      @Nullable Long index,
-      @Nullable String payloadSha256) {}
 
   record EvidenceResult(
       String file, boolean valid, @Nullable String cause, @Nullable CorruptedLane corruptedLane) {}
 
-  record Report(boolean valid, List<Result> receipts, List<EvidenceResult> evidence) {}
+  record Report(boolean valid, List<ReceiptResult> receipts, List<EvidenceResult> evidence) {}
 
   @Mixin GenesisOptions cluster = new GenesisOptions();
   @Mixin Output output = new Output();
@@ -53,6 +50,26 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Also require the receipt to be of exactly these bytes.")
   @Nullable Path instructionFile;
 
+  @Option(
+      names = "--message",
+      paramLabel = "FILE",
+      description = "Also require the receipt to be of a payment with exactly this attachment.")
+  @Nullable Path messageFile;
+
+  @Option(
+      names = "--epochs",
+      paramLabel = "FILE",
+      description = "The epoch chain for receipts that lack it (default: the one beside each).")
+  @Nullable Path chainFile;
+
+  @Option(
+      names = "--export",
+      paramLabel = "DIR",
+      description = "Write a self-contained copy of each valid receipt there.")
+  @Nullable Path exportDirectory;
+
+  private final Map<Path, EpochChainFile> chains = new HashMap<>();
+
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Receipt or evidence files.")
   List<Path> files = new ArrayList<>();
 
@@ -60,44 +77,78 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ReceiptVerifier verifier = new ReceiptVerifier(cluster.readGenesis(), Crypto.createNative());
     Bytes expected = instructionFile == null ? null : InstructionFiles.readFile(instructionFile);
-    List<Result> results = new ArrayList<>();
+    Bytes message = messageFile == null ? null : InstructionFiles.readFile(messageFile);
+    List<ReceiptResult> results = new ArrayList<>();
     List<EvidenceResult> evidence = new ArrayList<>();
     for (Path file : files) {
       switch (ProofFile.read(file)) {
-        case ReceiptFile content -> results.add(verifyReceipt(verifier, file, content, expected));
+        case ReceiptFile content ->
+            results.add(
+                verifyReceipt(verifier, file, expandReceipt(file, content), expected, message));
         case EvidenceFile content -> {
           Checks.checkArgument(
-              expected == null, "%s is evidence, but --instruction needs a receipt", file);
+              expected == null && message == null,
+              "%s is evidence, but --instruction and --message need a receipt",
+              file);
           evidence.add(verifyEvidence(verifier, file, content));
         }
       }
     }
     boolean isValid =
-        results.stream().allMatch(Result::valid)
+        results.stream().allMatch(ReceiptResult::valid)
             && evidence.stream().allMatch(EvidenceResult::valid);
     output.printResult(
         new Report(isValid, results, evidence),
         () ->
             Stream.concat(
-                    results.stream().map(VerifyCommand::formatResult),
+                    results.stream().map(ReceiptResult::formatText),
                     evidence.stream().map(VerifyCommand::formatEvidence))
                 .collect(Collectors.joining("\n")));
     return isValid ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
-  private static Result verifyReceipt(
-      ReceiptVerifier verifier, Path file, ReceiptFile content, @Nullable Bytes expected) {
+  private ReceiptFile expandReceipt(Path file, ReceiptFile content) throws IOException {
+    Path path =
+        chainFile != null
+            ? chainFile
+            : EpochChainFile.resolvePath(file.resolveSibling(""), content.clusterId());
+    return chains.computeIfAbsent(path, EpochChainFile::new).expandReceipt(content);
+  }
+
+  private ReceiptResult verifyReceipt(
+      ReceiptVerifier verifier,
+      Path file,
+      ReceiptFile content,
+      @Nullable Bytes expected,
+      @Nullable Bytes message)
+      throws IOException {
     try {
       Receipt receipt = verifier.verifyReceipt(content);
       InvalidProofException.checkProof(
           expected == null || expected.equals(receipt.getInstruction()),
           "the receipt is of other bytes than the --instruction file");
-      String digest = Hash.compute(receipt.getInstruction()).toHex();
-      return new Result(
-          file.toString(), true, null, receipt.getId().toString(), receipt.getIndex(), digest);
+      InvalidProofException.checkProof(
+          message == null || hasAttachment(receipt, message),
+          "the receipt is not of a payment with the --message file attached");
+      if (exportDirectory != null) {
+        content.write(
+            Files.createDirectories(exportDirectory)
+                .resolve(receipt.getId().toString().replace(':', '-') + ".json"));
+      }
+      return ReceiptResult.createValid(file, receipt);
     } catch (InvalidProofException e) {
-      return new Result(file.toString(), false, e.getMessage(), null, null, null);
+      return ReceiptResult.createInvalid(file, e.getMessage());
     }
+  }
+
+  /** A gateway puts its own record before the caller's attachment. */
+  private static boolean hasAttachment(Receipt receipt, Bytes message) {
+    return Transfer.parseHeader(receipt.getInstruction()) != null
+        && (Transfer.parse(receipt.getInstruction()).attachment().equals(message)
+            || GatewayRecord.parse(receipt.getInstruction())
+                .map(GatewayRecord::payment)
+                .filter(payment -> payment.transfer().attachment().equals(message))
+                .isPresent());
   }
 
   private static EvidenceResult verifyEvidence(
@@ -121,17 +172,5 @@ final class VerifyCommand implements Callable<Integer> {
                 lane.cause(),
                 lane.committee(),
                 lane.doubleSigners());
-  }
-
-  private static String formatResult(Result result) {
-    return result.valid()
-        ? result.receipt()
-            + ": valid: "
-            + result.id()
-            + " is saved at index "
-            + result.index()
-            + ", SHA-256 "
-            + result.payloadSha256()
-        : result.receipt() + ": INVALID: " + result.cause();
   }
 }

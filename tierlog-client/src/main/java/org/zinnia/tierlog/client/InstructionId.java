@@ -27,6 +27,10 @@ public record InstructionId(int member, int stream, long sequence) {
         Integer.parseInt(fields[0]), Integer.parseInt(fields[1]), Long.parseLong(fields[2]));
   }
 
+  StreamId getStreamId() {
+    return new StreamId(member, stream);
+  }
+
   @Override
   public String toString() {
     return member + ":" + stream + ":" + sequence;

@@ -1,15 +1,20 @@
 package org.zinnia.tierlog.client;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 
 /**
  * Repeats each read on one replica after another until an answer verifies, or the read times out.
@@ -52,12 +57,70 @@ final class LogReader {
     return startRead(0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
   }
 
-  CompletableFuture<BlockOutcomes> getBlockOutcomes(long index) {
-    return startRead(executionWaitMs, attempt -> queries.getBlockOutcomes(attempt, index));
+  CompletableFuture<OutcomeProof> proveOutcome(long index) {
+    return startRead(
+        executionWaitMs, attempt -> queries.proveOutcome(attempt.withMinIndex(0), index));
   }
 
-  CompletableFuture<Balance> getBalance(AccountId account) {
-    return startRead(executionWaitMs, attempt -> queries.getBalance(attempt, account));
+  CompletableFuture<BlockOutcomes> getBlockOutcomes(long index) {
+    return proveOutcome(index).thenApply(proof -> proof.block().outcomes());
+  }
+
+  CompletableFuture<List<Outcome>> getOutcomes(List<Long> indexes) {
+    return BulkRead.readValues(
+        indexes,
+        Comparator.naturalOrder(),
+        index ->
+            getBlockOutcomes(index)
+                .thenApply(
+                    block -> new BulkRead.Answer<>(block::containsIndex, block::getOutcome)));
+  }
+
+  CompletableFuture<ReplicaQueries.ProvenBlock> findBlock(FindBlockRequest request) {
+    return startRead(0, attempt -> queries.findBlock(attempt, request));
+  }
+
+  CompletableFuture<List<OptionalLong>> findIndexes(List<InstructionId> ids) {
+    return BulkRead.readValues(
+        ids,
+        Comparator.comparing(InstructionId::getStreamId).thenComparingLong(InstructionId::sequence),
+        this::lookUpNeighbours);
+  }
+
+  /** An answer covers the rest of its run, or the rest of the stream if {@code id} is absent. */
+  private CompletableFuture<BulkRead.Answer<InstructionId, OptionalLong>> lookUpNeighbours(
+      InstructionId id) {
+    return startRead(0, attempt -> queries.lookUpRun(attempt.withMinIndex(0), id))
+        .thenCompose(
+            run ->
+                run.isPresent()
+                    ? CompletableFuture.completedFuture(run)
+                    : startRead(
+                        executionWaitMs,
+                        attempt -> queries.proveAbsence(attempt, id, queries::lookUpRun)))
+        .thenApply(
+            run -> {
+              long endSequence =
+                  run.map(found -> found.getRun().bundle().getEndSequence()).orElse(Long.MAX_VALUE);
+              return new BulkRead.Answer<>(
+                  other ->
+                      other.getStreamId().equals(id.getStreamId())
+                          && other.sequence() < endSequence,
+                  other ->
+                      run.stream()
+                          .mapToLong(found -> found.createReceipt(other.sequence()).getIndex())
+                          .findAny());
+            });
+  }
+
+  CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account) {
+    return startRead(executionWaitMs, attempt -> queries.getBalancePage(attempt, account));
+  }
+
+  CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account, long minIndex) {
+    return startRead(
+        executionWaitMs,
+        attempt -> queries.getBalancePage(attempt.withMinIndex(minIndex), account));
   }
 
   CompletableFuture<Checkpoint> proveFreshness() {
@@ -71,7 +134,9 @@ final class LogReader {
             receipt ->
                 receipt.isPresent()
                     ? CompletableFuture.completedFuture(receipt)
-                    : startRead(executionWaitMs, attempt -> queries.proveAbsence(attempt, id)));
+                    : startRead(
+                        executionWaitMs,
+                        attempt -> queries.proveAbsence(attempt, id, queries::lookUp)));
   }
 
   CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {

@@ -1,12 +1,17 @@
 package org.zinnia.tierlog.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 
 /** Verified evidence that an instruction is saved at an index. Immutable and thread-safe. */
@@ -25,7 +30,19 @@ public final class Receipt {
   /** Most receipts are never exported, so the instruction's own Merkle path is built on demand. */
   private final Supplier<InstructionProof> proof;
 
+  private final @Nullable ExecutionProof executionProof;
+
   Receipt(LogEntry entry, long writerId, Evidence evidence, Supplier<InstructionProof> proof) {
+    this(entry, writerId, evidence, proof, null);
+  }
+
+  private Receipt(
+      LogEntry entry,
+      long writerId,
+      Evidence evidence,
+      Supplier<InstructionProof> proof,
+      @Nullable ExecutionProof executionProof) {
+    this.executionProof = executionProof;
     this.entry = entry;
     this.writerId = writerId;
     this.evidence = evidence;
@@ -41,6 +58,29 @@ public final class Receipt {
         proof.runProof().run().bundle().writerId(),
         evidence,
         () -> proof);
+  }
+
+  /** Adds a proof that has been verified, whose epoch {@code epochs} has reached. */
+  Receipt withExecution(ExecutionProof execution, EpochChain epochs) {
+    List<OrderCertificate> boundaries =
+        epochs.getBoundaries(Math.max(getCheckpoint().epoch(), execution.getEpoch()));
+    return new Receipt(
+        entry,
+        writerId,
+        new Evidence(evidence.clusterId(), boundaries, evidence.saved()),
+        proof,
+        execution);
+  }
+
+  /** Returns the outcome, if this receipt {@link TierlogClient#proveOutcome proves} it. */
+  public Optional<Outcome> getOutcome() {
+    return Optional.ofNullable(executionProof).map(ExecutionProof::outcome);
+  }
+
+  /** Returns the block that ordered the instruction, if this receipt proves the outcome. */
+  public Optional<BlockBounds> getBlock() {
+    return Optional.ofNullable(executionProof)
+        .map(execution -> execution.blockProof().verifyBounds(_ -> true));
   }
 
   public LogEntry getEntry() {
@@ -72,6 +112,10 @@ public final class Receipt {
     return evidence.getCheckpoint();
   }
 
+  List<OrderCertificate> getBoundaries() {
+    return evidence.boundaries();
+  }
+
   InstructionProof getProof() {
     return proof.get();
   }
@@ -85,7 +129,8 @@ public final class Receipt {
         Hash.compute(entry.instruction()),
         getProof(),
         evidence.saved(),
-        evidence.boundaries());
+        evidence.boundaries(),
+        executionProof);
   }
 
   @Override

@@ -3,18 +3,26 @@ package org.zinnia.tierlog.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
+import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A receipt as a third party gets it, not yet verified: JSON around canonical encodings. The
  * identifier, index and digest are claims for a human reader, which {@link ReceiptVerifier}
  * compares with what the proof shows.
  *
- * @param epochBoundaries the certificates that end each epoch before the checkpoint's
+ * @param epochBoundaries the certificates that end each epoch before {@link #getEpoch}, or none if
+ *     an {@link EpochChainFile} holds them
+ * @param execution null if the receipt does not prove the outcome
  */
 public record ReceiptFile(
     Hash clusterId,
@@ -23,13 +31,60 @@ public record ReceiptFile(
     Hash instructionSha256,
     InstructionProof instructionProof,
     SavedCheckpoint savedCheckpoint,
-    List<OrderCertificate> epochBoundaries)
+    List<OrderCertificate> epochBoundaries,
+    @Nullable ExecutionProof execution)
     implements ProofFile {
   private static final String FORMAT = "tierlog-receipt/1";
   private static final int FIELD_COUNT = 8;
+  private static final String OUTCOME_FORMAT = "tierlog-outcome-receipt/1";
+  private static final int OUTCOME_FIELD_COUNT = FIELD_COUNT + 3;
 
   public ReceiptFile {
     epochBoundaries = List.copyOf(epochBoundaries);
+  }
+
+  /** Creates a receipt that does not prove the outcome. */
+  public ReceiptFile(
+      Hash clusterId,
+      InstructionId id,
+      long index,
+      Hash instructionSha256,
+      InstructionProof instructionProof,
+      SavedCheckpoint savedCheckpoint,
+      List<OrderCertificate> epochBoundaries) {
+    this(
+        clusterId,
+        id,
+        index,
+        instructionSha256,
+        instructionProof,
+        savedCheckpoint,
+        epochBoundaries,
+        null);
+  }
+
+  /**
+   * Returns the latest epoch of its certificates, which is how many boundaries verifying it needs.
+   */
+  public long getEpoch() {
+    return Math.max(
+        savedCheckpoint.order().checkpoint().epoch(), execution == null ? 0 : execution.getEpoch());
+  }
+
+  /**
+   * Returns the same receipt with other boundaries. With none, its size does not grow with the
+   * epoch.
+   */
+  public ReceiptFile withBoundaries(List<OrderCertificate> boundaries) {
+    return new ReceiptFile(
+        clusterId,
+        id,
+        index,
+        instructionSha256,
+        instructionProof,
+        savedCheckpoint,
+        boundaries,
+        execution);
   }
 
   /**
@@ -51,7 +106,9 @@ public record ReceiptFile(
   }
 
   static ReceiptFile parseTree(JsonNode root) {
-    ProofJson.checkFormat(root, FORMAT);
+    boolean hasOutcome = root.path("format").asString("").equals(OUTCOME_FORMAT);
+    String format = hasOutcome ? OUTCOME_FORMAT : FORMAT;
+    ProofJson.checkFormat(root, format);
     ReceiptFile file =
         new ReceiptFile(
             ProofJson.decodeField(root, "cluster_id", Hash::decode),
@@ -60,20 +117,34 @@ public record ReceiptFile(
             ProofJson.decodeField(root, "instruction_sha256", Hash::decode),
             ProofJson.decodeField(root, "instruction_proof", InstructionProof::decode),
             ProofJson.decodeField(root, "saved_checkpoint", SavedCheckpoint::decode),
-            ProofJson.decodeBoundaries(root));
-    ProofJson.checkFieldCount(root, FIELD_COUNT, FORMAT);
+            ProofJson.decodeBoundaries(root),
+            hasOutcome ? parseExecution(root) : null);
+    ProofJson.checkFieldCount(root, hasOutcome ? OUTCOME_FIELD_COUNT : FIELD_COUNT, format);
     return file;
+  }
+
+  private static ExecutionProof parseExecution(JsonNode root) {
+    return new ExecutionProof(
+        ProofJson.parseField(
+            root, "outcome", node -> Outcome.valueOf(node.stringValue().toUpperCase(Locale.ROOT))),
+        ProofJson.decodeField(root, "outcome_proof", OutcomeProof::decode),
+        ProofJson.decodeField(root, "block_proof", BlockBoundsProof::decode));
   }
 
   @Override
   public String formatJson() {
-    return ProofJson.finishDocument(
-        ProofJson.startDocument(FORMAT, clusterId)
+    ObjectNode root =
+        ProofJson.startDocument(execution == null ? FORMAT : OUTCOME_FORMAT, clusterId)
             .put("id", id.toString())
             .put("index", index)
             .put("instruction_sha256", instructionSha256.toHex())
             .put("instruction_proof", instructionProof.toBytes().toHex())
-            .put("saved_checkpoint", savedCheckpoint.toBytes().toHex()),
-        epochBoundaries);
+            .put("saved_checkpoint", savedCheckpoint.toBytes().toHex());
+    if (execution != null) {
+      root.put("outcome", execution.outcome().formatName())
+          .put("outcome_proof", execution.outcomeProof().toBytes().toHex())
+          .put("block_proof", execution.blockProof().toBytes().toHex());
+    }
+    return ProofJson.finishDocument(root, epochBoundaries);
   }
 }

@@ -46,18 +46,29 @@ public final class ReceiptVerifier {
    * @throws InvalidProofException naming the first check that fails
    */
   public Receipt verifyReceipt(ReceiptFile file) {
-    followEpochs(
-        "receipt",
-        file.clusterId(),
-        file.epochBoundaries(),
-        file.savedCheckpoint().order().checkpoint().epoch());
+    followEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch());
     Receipt receipt =
         Receipt.verifyProof(file.instructionProof(), verifySaved(file.savedCheckpoint()));
     checkClaim("id", file.id(), receipt.getId());
     checkClaim("index", file.index(), receipt.getIndex());
     checkClaim(
         "instruction_sha256", file.instructionSha256(), Hash.compute(receipt.getInstruction()));
-    return receipt;
+    ExecutionProof execution = file.execution();
+    if (execution == null) {
+      return receipt;
+    }
+    for (OrderCertificate order : execution.listCertificates()) {
+      long epoch = order.checkpoint().epoch();
+      InvalidProofException.checkProof(
+          epoch <= file.getEpoch(),
+          "a certificate is of epoch %d, beyond the receipt's boundaries",
+          epoch);
+      verifyOrder(order);
+    }
+    checkClaim(
+        "outcome", execution.outcome(), execution.outcomeProof().verifyOutcome(file.index()));
+    execution.blockProof().verifyBounds(bounds -> bounds.containsIndex(file.index()));
+    return receipt.withExecution(execution, epochs);
   }
 
   /**

@@ -8,8 +8,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesRequest;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
@@ -23,8 +25,8 @@ import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.BalancePage;
 import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -32,9 +34,12 @@ import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -45,7 +50,15 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
  */
 final class ReplicaQueries {
   /** Which replica to ask, the floor that its answer must reach, and how long it may take. */
-  record Attempt(int replica, long minIndex, long timeoutMs) {}
+  record Attempt(int replica, long minIndex, long timeoutMs) {
+    /**
+     * For an answer that cannot go backwards, which need not wait until it is under the client's
+     * floor.
+     */
+    Attempt withMinIndex(long otherMinIndex) {
+      return new Attempt(replica, otherMinIndex, timeoutMs);
+    }
+  }
 
   private static final SecureRandom NONCE_SOURCE = new SecureRandom();
 
@@ -73,10 +86,13 @@ final class ReplicaQueries {
   }
 
   /**
-   * Returns empty if the identifier is proven not to be below the attempt's floor, or else its
-   * receipt.
+   * Returns empty if the identifier is proven not to be below the attempt's floor, or else the
+   * result of {@code query}.
    */
-  CompletableFuture<Optional<Receipt>> proveAbsence(Attempt attempt, InstructionId id) {
+  <T> CompletableFuture<Optional<T>> proveAbsence(
+      Attempt attempt,
+      InstructionId id,
+      BiFunction<Attempt, InstructionId, CompletableFuture<Optional<T>>> query) {
     return getNextSequences(attempt, id.member(), List.of(id.stream()))
         .thenCompose(
             sequences -> {
@@ -84,7 +100,8 @@ final class ReplicaQueries {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
               // That answer has raised the floor above the instruction.
-              return lookUp(
+              return query
+                  .apply(
                       new Attempt(attempt.replica(), cluster.getFloor(), attempt.timeoutMs()), id)
                   .thenApply(
                       receipt -> {
@@ -251,26 +268,51 @@ final class ReplicaQueries {
                 attempt.replica(), checkpoint, response.getSlicesList(), firstIndex, maxCount));
   }
 
-  CompletableFuture<BlockOutcomes> getBlockOutcomes(Attempt attempt, long index) {
+  CompletableFuture<OutcomeProof> proveOutcome(Attempt attempt, long index) {
     return callCertified(
         attempt,
         LogGrpc.getGetOutcomesMethod(),
         GetOutcomesRequest.newBuilder().setIndex(index).setMinIndex(attempt.minIndex()).build(),
         StateResponse::getOrderCertificate,
-        (response, checkpoint) -> {
-          StateSummary summary = verifySummary(response, checkpoint);
-          BlockOutcomesProof proof =
-              WireBytes.decodeField(response.getProof(), BlockOutcomesProof::decode);
-          InvalidProofException.checkProof(
-              proof.computeOutcomeRoot().equals(summary.outcomeRoot()),
-              "the outcomes do not lead to the certified outcome root");
-          InvalidProofException.checkProof(
-              proof.outcomes().containsIndex(index), "the outcomes omit index %d", index);
-          return proof.outcomes();
+        (response, _) -> {
+          OutcomeProof proof =
+              new OutcomeProof(
+                  WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode),
+                  WireBytes.decodeField(response.getStateSummary(), StateSummary::decode),
+                  WireBytes.decodeField(response.getProof(), BlockOutcomesProof::decode));
+          proof.verifyOutcome(index);
+          return proof;
         });
   }
 
-  CompletableFuture<Balance> getBalance(Attempt attempt, AccountId account) {
+  /** A proof whose certificates have been verified, and what it shows. */
+  record ProvenBlock(BlockBoundsProof proof, BlockBounds bounds) {}
+
+  CompletableFuture<ProvenBlock> findBlock(Attempt attempt, FindBlockRequest request) {
+    Predicate<BlockBounds> isExpected =
+        bounds ->
+            request.hasIndex()
+                ? bounds.containsIndex(request.getIndex())
+                : bounds.isFirstAfter(request.getAfterTimeMs());
+    return callReplica(attempt, LogGrpc.getFindBlockMethod(), request)
+        .thenApply(response -> WireBytes.decodeField(response.getProof(), BlockBoundsProof::decode))
+        .thenCompose(
+            proof ->
+                verifyCertificates(attempt.replica(), proof.listCertificates())
+                    .thenApply(_ -> new ProvenBlock(proof, proof.verifyBounds(isExpected))));
+  }
+
+  private CompletableFuture<Void> verifyCertificates(int replica, List<OrderCertificate> orders) {
+    return CompletableFuture.allOf(
+        orders.stream()
+            .map(order -> cluster.verifyOrder(replica, WireBytes.encodeField(order), 0))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /** Balances that reflect exactly the instructions below {@code logSize}. */
+  record ProvenPage(BalancePage page, long logSize) {}
+
+  CompletableFuture<ProvenPage> getBalancePage(Attempt attempt, AccountId account) {
     GetBalanceRequest request =
         GetBalanceRequest.newBuilder()
             .setMember(account.member())
@@ -292,16 +334,13 @@ final class ReplicaQueries {
               "the balances do not lead to the certified application digest");
           InvalidProofException.checkProof(
               proof.page().containsAccount(account), "the balances omit account %s", account);
-          return new Balance(account, proof.page().getBalance(account), summary.logSize());
+          return new ProvenPage(proof.page(), summary.logSize());
         });
   }
 
   private static StateSummary verifySummary(StateResponse response, Checkpoint checkpoint) {
     StateSummary summary = WireBytes.decodeField(response.getStateSummary(), StateSummary::decode);
-    InvalidProofException.checkProof(
-        summary.computeDigest().equals(checkpoint.stateDigest()),
-        "the state summary is not the one that the checkpoint at height %d certifies",
-        checkpoint.height());
+    OutcomeProof.checkSummary(summary, checkpoint);
     return summary;
   }
 

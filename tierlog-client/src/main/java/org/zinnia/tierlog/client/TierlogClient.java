@@ -3,6 +3,7 @@ package org.zinnia.tierlog.client;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
@@ -24,6 +26,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
  * A member's connection to the log. It trusts no replica: every receipt and every read is verified,
@@ -182,6 +185,17 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
+   * Like {@link #lookUp} for the index of each identifier, with one call for all that share a
+   * bundle.
+   */
+  public CompletableFuture<List<OptionalLong>> findIndexes(List<InstructionId> ids) {
+    List<InstructionId> copy = List.copyOf(ids);
+    return runForMember(
+        copy.stream().mapToInt(InstructionId::member).max().orElse(0),
+        () -> reader.findIndexes(copy));
+  }
+
+  /**
    * Reads up to {@code maxCount} entries, and about 2 MiB at most. It does not wait for new ones.
    */
   public CompletableFuture<LogPage> readRange(long firstIndex, int maxCount) {
@@ -213,14 +227,71 @@ public final class TierlogClient implements AutoCloseable {
     return runOnLoop(() -> reader.getBlockOutcomes(index));
   }
 
+  /** Like {@link #getOutcome} for each index, with one call for all that share a block. */
+  public CompletableFuture<List<Outcome>> getOutcomes(List<Long> indexes) {
+    List<Long> copy = List.copyOf(indexes);
+    copy.forEach(index -> Checks.checkRange("index", index, 0, Limits.MAX_COUNTER));
+    return runOnLoop(() -> reader.getOutcomes(copy));
+  }
+
+  /** Waits for the outcome, and returns a receipt that also proves it and the block's timestamp. */
+  public CompletableFuture<Receipt> proveOutcome(Receipt receipt) {
+    long index = receipt.getIndex();
+    FindBlockRequest request = FindBlockRequest.newBuilder().setIndex(index).build();
+    return runOnLoop(
+            () ->
+                reader
+                    .proveOutcome(index)
+                    .thenCombine(
+                        reader.findBlock(request),
+                        (outcome, block) ->
+                            new ExecutionProof(
+                                outcome.verifyOutcome(index), outcome, block.proof())))
+        .thenApply(execution -> receipt.withExecution(execution, cluster.getEpochs()));
+  }
+
+  /** Returns the certified indexes and timestamp of the block that ordered {@code index}. */
+  public CompletableFuture<BlockBounds> findBlock(long index) {
+    Checks.checkRange("index", index, 0, Limits.MAX_COUNTER);
+    return findBlock(FindBlockRequest.newBuilder().setIndex(index).build());
+  }
+
+  private CompletableFuture<BlockBounds> findBlock(FindBlockRequest request) {
+    return runOnLoop(() -> reader.findBlock(request)).thenApply(ReplicaQueries.ProvenBlock::bounds);
+  }
+
+  /**
+   * Waits for the first block whose timestamp is above the Unix time {@code timeMs}. Its first
+   * index is the final size of the log as of that time.
+   */
+  public CompletableFuture<BlockBounds> findBlockAfter(long timeMs) {
+    Checks.checkRange("timeMs", timeMs, 0, Limits.MAX_COUNTER);
+    return findBlock(FindBlockRequest.newBuilder().setAfterTimeMs(timeMs).build());
+  }
+
   /** Returns a certified balance that reflects every receipt and read that this client has had. */
   public CompletableFuture<Balance> getBalance(AccountId account) {
     return runForMember(
-        account.member(),
-        () -> {
-          cluster.getConfiguration().checkAccount(account);
-          return reader.getBalance(account);
-        });
+            account.member(),
+            () -> {
+              cluster.getConfiguration().checkAccount(account);
+              return reader.getBalancePage(account);
+            })
+        .thenApply(
+            proven -> new Balance(account, proven.page().getBalance(account), proven.logSize()));
+  }
+
+  CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account, long minIndex) {
+    return runOnLoop(() -> reader.getBalancePage(account, minIndex));
+  }
+
+  CompletableFuture<Integer> getAccountCount(int member) {
+    Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
+    return runForMember(
+        member,
+        () ->
+            CompletableFuture.completedFuture(
+                cluster.getConfiguration().getMember(member).accountCount()));
   }
 
   /**

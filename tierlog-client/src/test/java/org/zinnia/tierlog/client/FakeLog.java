@@ -40,7 +40,9 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
+import org.zinnia.tierlog.protocol.proof.CheckpointProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
@@ -71,6 +73,20 @@ public final class FakeLog {
 
   synchronized Snapshot getFirst() {
     return snapshots.getFirst();
+  }
+
+  /**
+   * Proves the first block whose checkpoint meets {@code condition}, as if it had followed {@code
+   * gap} blocks earlier.
+   */
+  synchronized BlockBoundsProof proveBounds(Predicate<Checkpoint> condition, int gap) {
+    List<CheckpointProof> proofs =
+        snapshots.stream().map(snapshot -> new CheckpointProof(snapshot.order, List.of())).toList();
+    int index =
+        (int)
+            proofs.stream().takeWhile(proof -> !condition.test(proof.order().checkpoint())).count();
+    return new BlockBoundsProof(
+        index <= gap ? null : proofs.get(index - 1 - gap), proofs.get(index));
   }
 
   synchronized List<OrderCertificate> getBoundaries() {

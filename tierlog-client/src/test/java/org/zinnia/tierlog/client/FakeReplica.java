@@ -11,8 +11,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.client.FakeLog.Snapshot;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
+import org.zinnia.tierlog.protocol.api.FindBlockResponse;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -41,11 +44,13 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
@@ -286,6 +291,21 @@ final class FakeReplica extends LogGrpc.LogImplBase {
         responses,
         snapshot ->
             createState(snapshot, Snapshot.proveOutcomes(snapshot.summary.logSize(), outcome)));
+  }
+
+  @Override
+  public void findBlock(FindBlockRequest request, StreamObserver<FindBlockResponse> responses) {
+    Predicate<Checkpoint> condition =
+        checkpoint ->
+            behavior == Behavior.WRONG_SUBJECT
+                || (request.hasIndex()
+                    ? checkpoint.logSize() > request.getIndex()
+                    : checkpoint.timestampMs() > request.getAfterTimeMs());
+    BlockBoundsProof proof =
+        log.proveBounds(condition, behavior == Behavior.OMITTED_ENTRIES ? 1 : 0);
+    answerRead(
+        responses,
+        _ -> FindBlockResponse.newBuilder().setProof(WireBytes.encodeField(proof)).build());
   }
 
   @Override

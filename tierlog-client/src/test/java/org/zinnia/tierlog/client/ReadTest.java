@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -13,6 +16,7 @@ import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 class ReadTest extends ClientTestBase {
   private static final List<String> TEXTS = List.of("a", "b", "c", "d", "e", "f", "g");
@@ -154,6 +158,42 @@ class ReadTest extends ClientTestBase {
     cluster.commitBundle("3:0:3", "i", "j");
 
     assertThat(getTexts(readEntries(follower, 3))).containsExactly("h", "i", "j");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRONG_SUBJECT", "OMITTED_ENTRIES"})
+  void aBlockHasItsCertifiedIndexesAndTimestamp(Behavior lie) throws Exception {
+    TierlogClient first = connectReader();
+    TierlogClient second = newClient().connect().get();
+    getOwnReplica().behavior = lie;
+    // A timestamp of the fake log is its block's height.
+    BlockBounds expected = new BlockBounds(2, TEXTS.size(), 2, 3);
+
+    assertThat(first.findBlock(4).get()).isEqualTo(expected);
+    assertThat(second.findBlockAfter(2).get()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CORRECT", "DENYING"})
+  void bulkReadsNeedFewCallsAndKeepTheOrderOfTheRequest(Behavior behavior) throws Exception {
+    cluster.commitBundle("1:0:0", Collections.nCopies(600, "a").toArray(String[]::new));
+    cluster.commitBundle("1:1:0", "other stream");
+    cluster.commitBundle("1:0:600", Collections.nCopies(400, "b").toArray(String[]::new));
+    TierlogClient client = newClient().connect().get();
+    getOwnReplica().behavior = behavior;
+    List<InstructionId> ids = new ArrayList<>(List.of(new InstructionId(1, 1, 0)));
+    List<OptionalLong> expected = new ArrayList<>(List.of(OptionalLong.of(600)));
+    for (int sequence = 1100; sequence >= 0; sequence--) {
+      ids.add(new InstructionId(1, 0, sequence));
+      expected.add(
+          sequence >= 1000 ? OptionalLong.empty() : OptionalLong.of(sequence + sequence / 600L));
+    }
+
+    assertThat(client.findIndexes(ids).get()).isEqualTo(expected);
+    assertThat(client.getOutcomes(LongStream.range(0, 1000).boxed().toList()).get())
+        .hasSize(1000)
+        .containsOnly(Outcome.SETTLED);
+    assertThat(getOwnReplica().readCount).hasValueLessThan(ids.size() / 10);
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.client.FakeLog.Snapshot;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Reply;
@@ -25,8 +26,12 @@ import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
+import org.zinnia.tierlog.protocol.proof.CheckpointProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 
 class ReceiptVerifierTest {
@@ -175,6 +180,49 @@ class ReceiptVerifierTest {
   }
 
   @Test
+  void outcomeAndTimeMustBeTheCertifiedOnes() {
+    OutcomeProof settled = createOutcomeProof(snapshot.order, Outcome.SETTLED);
+    BlockBoundsProof block =
+        cluster.getLog().proveBounds(checkpoint -> checkpoint.logSize() > 2, 0);
+    Receipt receipt = verifier.verifyReceipt(withExecution(Outcome.SETTLED, settled, block));
+    assertThat(receipt.getOutcome()).contains(Outcome.SETTLED);
+    assertThat(receipt.getBlock()).contains(new BlockBounds(1, 3, 4, 5));
+
+    Outcome rejected = Outcome.INSUFFICIENT_FUNDS;
+    assertRejected(withExecution(rejected, settled, block), "claims outcome");
+    assertRejected(
+        withExecution(rejected, createOutcomeProof(snapshot.order, rejected), block),
+        "outcome root");
+    OrderCertificate weak = FakeLog.signOrder(snapshot.epoch, snapshot.order.checkpoint(), 5);
+    assertRejected(
+        withExecution(Outcome.SETTLED, createOutcomeProof(weak, Outcome.SETTLED), block),
+        "not a quorum's commit");
+    BlockBoundsProof weakBlock =
+        new BlockBoundsProof(new CheckpointProof(weak, List.of()), block.current());
+    assertRejected(withExecution(Outcome.SETTLED, settled, weakBlock), "not a quorum's commit");
+    assertRejected(
+        withExecution(Outcome.SETTLED, settled, cluster.getLog().proveBounds(_ -> true, 0)),
+        "of another block");
+  }
+
+  @Test
+  void receiptsShareOneEpochChainThatSurvivesATornAppend(@TempDir Path directory)
+      throws IOException {
+    Path path = EpochChainFile.resolvePath(directory, valid.clusterId());
+    Files.writeString(path, valid.epochBoundaries().getFirst().toBytes().toHex() + "\r\n00a");
+    assertThatThrownBy(() -> new EpochChainFile(path).expandReceipt(withBoundaries()))
+        .hasMessageContaining("boundary 1");
+
+    ReceiptFile compact = new EpochChainFile(path).compactReceipt(verifier.verifyReceipt(valid));
+
+    assertThat(compact.epochBoundaries()).isEmpty();
+    assertThat(new EpochChainFile(path).compactReceipt(verifier.verifyReceipt(valid)))
+        .isEqualTo(compact);
+    assertThat(Files.readAllLines(path)).hasSize(2);
+    assertThat(new EpochChainFile(path).expandReceipt(compact)).isEqualTo(valid);
+  }
+
+  @Test
   void malformedFileNamesTheCause() {
     assertMalformed("receipt/1", "receipt/2", "format is \"tierlog-receipt/2\"");
     assertMalformed("\"index\"", "\"position\"", "field index is missing");
@@ -220,6 +268,27 @@ class ReceiptVerifierTest {
   private static ReceiptFile editJson(String target, String replacement) {
     return ReceiptFile.parseJson(
         valid.formatJson().replace(target, replacement).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static OutcomeProof createOutcomeProof(OrderCertificate order, Outcome outcome) {
+    return new OutcomeProof(
+        order, snapshot.summary, Snapshot.proveOutcomes(snapshot.summary.logSize(), outcome));
+  }
+
+  /** Passes the receipt through its JSON. */
+  private static ReceiptFile withExecution(
+      Outcome claimed, OutcomeProof outcomeProof, BlockBoundsProof block) {
+    ReceiptFile file =
+        new ReceiptFile(
+            valid.clusterId(),
+            valid.id(),
+            valid.index(),
+            valid.instructionSha256(),
+            proof,
+            valid.savedCheckpoint(),
+            valid.epochBoundaries(),
+            new ExecutionProof(claimed, outcomeProof, block));
+    return ReceiptFile.parseJson(file.formatJson().getBytes(StandardCharsets.UTF_8));
   }
 
   private static ReceiptFile withReplies(Reply... replies) {

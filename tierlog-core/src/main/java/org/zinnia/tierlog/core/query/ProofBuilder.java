@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.zinnia.tierlog.core.port.BlockContents;
@@ -9,6 +10,8 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -16,7 +19,9 @@ import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
+import org.zinnia.tierlog.protocol.proof.CheckpointProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 
 /**
@@ -130,6 +135,57 @@ public final class ProofBuilder {
         new BlockOutcomes(
             blocks.getBlock(height).getRun(0).firstIndex(), executionStore.readOutcomes(height)),
         executionStore.proveOutcomes(height, summary.block().height()));
+  }
+
+  /** Proves the block that ordered {@code index}, which an order certificate here must cover. */
+  public BlockBoundsProof proveBlockAt(long index) {
+    return proveBounds(findHeight(index));
+  }
+
+  /**
+   * Proves the first block after {@code timeMs}. The timestamp of {@code checkpoint} is above it.
+   */
+  public BlockBoundsProof proveBlockAfter(long timeMs, Checkpoint checkpoint) {
+    // Steps double from the end of the log, so a recent time reads no archived block.
+    long laterHeight = checkpoint.height();
+    long step = 1;
+    for (; isLater(laterHeight - step, timeMs); step *= 2) {
+      laterHeight -= step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (isLater(laterHeight - step, timeMs)) {
+        laterHeight -= step;
+      }
+    }
+    return proveBounds(laterHeight);
+  }
+
+  private boolean isLater(long height, long timeMs) {
+    return height > 0 && blocks.getBlock(height).getBlock().getCheckpoint().timestampMs() > timeMs;
+  }
+
+  private BlockBoundsProof proveBounds(long height) {
+    return new BlockBoundsProof(
+        height == 1 ? null : proveCheckpoint(height - 1), proveCheckpoint(height));
+  }
+
+  private CheckpointProof proveCheckpoint(long height) {
+    List<Proposal> chain = new ArrayList<>();
+    CommittedBlock block = blocks.getBlock(height).getBlock();
+    while (block.certificate() == null) {
+      Checks.checkState(
+          chain.size() < CheckpointProof.MAX_BLOCKS,
+          "no certificate follows block %d within %d blocks",
+          height,
+          chain.size());
+      chain.add(block.proposal());
+      block = blocks.getBlock(height + chain.size()).getBlock();
+    }
+    if (!chain.isEmpty()) {
+      chain.add(block.proposal());
+      chain.addAll(block.descendants());
+    }
+    return new CheckpointProof(Objects.requireNonNull(block.getOrderCertificate()), chain);
   }
 
   /** Returns the certificates of the boundaries that end {@code firstEpoch} and the next epochs. */

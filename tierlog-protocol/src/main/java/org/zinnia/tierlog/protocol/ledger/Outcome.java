@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.ledger;
 
 import java.util.List;
+import java.util.Locale;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
@@ -30,6 +31,11 @@ public enum Outcome {
   public static Outcome fromCode(byte code) {
     Checks.checkRange("outcome code", code, 0, BY_CODE.size() - 1);
     return BY_CODE.get(code);
+  }
+
+  /** Returns the name that files and commands use. */
+  public String formatName() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the byte that {@link BlockOutcomes} records. */

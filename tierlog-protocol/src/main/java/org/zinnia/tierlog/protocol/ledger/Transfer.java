@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.ledger;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -59,10 +60,19 @@ public record Transfer(AccountId payer, AccountId payee, long amount, Bytes atta
    * a payment.
    */
   public static boolean isPaymentBy(int member, Bytes instruction) {
+    Transfer header = parseHeader(instruction);
+    return header != null && header.payer().member() == member;
+  }
+
+  /** Returns the transfer without its attachment, or null if {@code instruction} is not one. */
+  public static @Nullable Transfer parseHeader(Bytes instruction) {
+    if (instruction.getLength() < HEADER_BYTES || instruction.getByte(0) != VERSION) {
+      return null;
+    }
     try {
-      return parse(instruction).payer().member() == member;
+      return parse(instruction.slice(0, HEADER_BYTES));
     } catch (DecodeException _) {
-      return false;
+      return null;
     }
   }
 

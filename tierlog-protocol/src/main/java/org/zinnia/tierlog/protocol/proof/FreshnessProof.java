@@ -4,7 +4,6 @@ import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -64,15 +63,7 @@ public record FreshnessProof(MerkleProof noncePath, List<Proposal> blocks) imple
         blocks.getFirst().getNonces().contains(blockNonce),
         "block %s does not carry the client's nonce",
         blocks.getFirst().getRef());
-    ProposalRef expected = order.certificate().getCommitted();
-    for (Proposal block : blocks.reversed()) {
-      InvalidProofException.checkProof(
-          block.getRef().equals(expected),
-          "the freshness proof has block %s, expected %s",
-          block.getRef(),
-          expected);
-      expected = block.getParent();
-    }
+    new CheckpointProof(order, blocks).verifyChain();
   }
 
   @Override

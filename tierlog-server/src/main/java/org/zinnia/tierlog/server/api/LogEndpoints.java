@@ -11,6 +11,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.LogCondition;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
+import org.zinnia.tierlog.protocol.api.FindBlockResponse;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -116,6 +118,11 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   @Override
   public void getOutcomes(GetOutcomesRequest request, StreamObserver<StateResponse> response) {
     startUnaryRead(handlers::getOutcomes, request, response);
+  }
+
+  @Override
+  public void findBlock(FindBlockRequest request, StreamObserver<FindBlockResponse> response) {
+    startUnaryRead(handlers::findBlock, request, response);
   }
 
   @Override

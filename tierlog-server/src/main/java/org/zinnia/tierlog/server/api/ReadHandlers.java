@@ -19,6 +19,8 @@ import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
+import org.zinnia.tierlog.protocol.api.FindBlockResponse;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -45,6 +47,7 @@ import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -211,6 +214,28 @@ final class ReadHandlers {
         scope.awaitState(index + 1, checkCounter("min_index", request.getMinIndex()));
     return encodeState(
         state, scope.readStore(() -> proofs.proveOutcomes(index, state.summary()).toBytes()));
+  }
+
+  FindBlockResponse findBlock(FindBlockRequest request, Scope scope)
+      throws InterruptedException, StatusException {
+    BlockBoundsProof proof =
+        switch (request.getSelectorCase()) {
+          case INDEX -> {
+            long index = checkCounter("index", request.getIndex());
+            scope.awaitCertificate(0, index + 1);
+            yield scope.readStore(() -> proofs.proveBlockAt(index));
+          }
+          case AFTER_TIME_MS -> {
+            long timeMs = checkCounter("after_time_ms", request.getAfterTimeMs());
+            Checkpoint checkpoint = scope.awaitCertificateAfter(timeMs).checkpoint();
+            yield scope.readStore(() -> proofs.proveBlockAfter(timeMs, checkpoint));
+          }
+          case SELECTOR_NOT_SET ->
+              throw Status.INVALID_ARGUMENT
+                  .withDescription("expected index or after_time_ms")
+                  .asException();
+        };
+    return FindBlockResponse.newBuilder().setProof(encodeField(proof)).build();
   }
 
   StateResponse getBalance(GetBalanceRequest request, Scope scope)

@@ -129,6 +129,15 @@ final class ReadScheduler implements AutoCloseable {
           "a committed checkpoint with height >= " + minHeight + " and log size >= " + minIndex);
     }
 
+    /** Returns the latest order certificate, once its timestamp is above {@code timeMs}. */
+    OrderCertificate awaitCertificateAfter(long timeMs)
+        throws InterruptedException, StatusException {
+      return awaitProgress(
+          certificates,
+          order -> order.checkpoint().timestampMs() > timeMs,
+          "a committed checkpoint with timestamp > " + timeMs);
+    }
+
     /** Returns the latest saved checkpoint, once it has reached a height and a log size. */
     SavedCheckpoint awaitSaved(long minHeight, long minIndex)
         throws InterruptedException, StatusException {

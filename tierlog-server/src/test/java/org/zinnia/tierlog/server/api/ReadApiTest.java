@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -44,6 +45,8 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
@@ -201,6 +204,27 @@ class ReadApiTest {
     proof.verify(
         decodeField(response.getOrderCertificate(), OrderCertificate::decode).checkpoint());
     assertThat(proof.run().bundle().getEndSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void everyBlockIsFoundByIndexAndByTimeWithOrWithoutItsOwnCertificate() {
+    int blockCount = 11;
+    for (int i = 0; i < blockCount; i++) {
+      api.log.commitBlock(List.of(CLUSTER.signBundle(1, i, PAYMENT)), null, i % 4 == 2);
+    }
+    api.commitBlock();
+
+    // Block i + 1 has index i, and its height as its timestamp.
+    for (long i = 0; i < blockCount; i++) {
+      for (FindBlockRequest.Builder request :
+          List.of(
+              FindBlockRequest.newBuilder().setIndex(i),
+              FindBlockRequest.newBuilder().setAfterTimeMs(i))) {
+        BlockBoundsProof proof =
+            decodeField(stub.findBlock(request.build()).getProof(), BlockBoundsProof::decode);
+        assertThat(proof.verifyBounds(_ -> true)).isEqualTo(new BlockBounds(i, i + 1, i, i + 1));
+      }
+    }
   }
 
   @Test

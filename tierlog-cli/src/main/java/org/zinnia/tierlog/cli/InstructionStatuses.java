@@ -1,0 +1,59 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.SmallFiles;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+
+/** The result of {@code read --ids}. */
+record InstructionStatuses(List<Row> instructions) {
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  /** {@code index} and {@code outcome} are null if the instruction is not in the log. */
+  record Row(String id, @Nullable Long index, @Nullable String outcome) {}
+
+  static InstructionStatuses readStatuses(TierlogClient client, Path idFile) throws IOException {
+    List<InstructionId> ids =
+        SmallFiles.readText(idFile, "identifier file", MAX_FILE_BYTES)
+            .lines()
+            .filter(line -> !line.isBlank())
+            .map(line -> InstructionId.parse(line.strip()))
+            .toList();
+    List<OptionalLong> indexes = client.findIndexes(ids).join();
+    Iterator<Outcome> outcomes =
+        client
+            .getOutcomes(indexes.stream().flatMapToLong(OptionalLong::stream).boxed().toList())
+            .join()
+            .iterator();
+    List<Row> rows = new ArrayList<>();
+    for (OptionalLong index : indexes) {
+      String id = ids.get(rows.size()).toString();
+      rows.add(
+          index.isEmpty()
+              ? new Row(id, null, null)
+              : new Row(id, index.getAsLong(), outcomes.next().formatName()));
+    }
+    return new InstructionStatuses(rows);
+  }
+
+  String formatCsv() {
+    return instructions.stream()
+        .map(
+            row ->
+                String.join(
+                    ",",
+                    row.id(),
+                    Objects.toString(row.index(), ""),
+                    Objects.toString(row.outcome(), "")))
+        .collect(Collectors.joining("\n", "id,index,outcome\n", ""));
+  }
+}

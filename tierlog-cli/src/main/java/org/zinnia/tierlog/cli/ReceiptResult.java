@@ -1,0 +1,76 @@
+package org.zinnia.tierlog.cli;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/**
+ * What {@code verify} says of one receipt. An invalid one has only a cause, since nothing that it
+ * claims is established.
+ *
+ * @param savedBy the time of the receipt's checkpoint, which may be later than the instruction's
+ *     block
+ * @param time the time of that block; null, like {@code outcome}, unless the receipt proves it
+ */
+record ReceiptResult(
+    String receipt,
+    boolean valid,
+    @Nullable String cause,
+    @Nullable String id,
+    @Nullable Long index,
+    @Nullable String payloadSha256,
+    @Nullable TransferFields transfer,
+    @Nullable String savedBy,
+    @Nullable String time,
+    @Nullable String outcome) {
+  record TransferFields(String payer, String payee, long amount) {}
+
+  static ReceiptResult createValid(Path file, Receipt receipt) {
+    Transfer header = Transfer.parseHeader(receipt.getInstruction());
+    return new ReceiptResult(
+        file.toString(),
+        true,
+        null,
+        receipt.getId().toString(),
+        receipt.getIndex(),
+        Hash.compute(receipt.getInstruction()).toHex(),
+        header == null
+            ? null
+            : new TransferFields(
+                header.payer().toString(), header.payee().toString(), header.amount()),
+        Instant.ofEpochMilli(receipt.getCheckpoint().timestampMs()).toString(),
+        receipt
+            .getBlock()
+            .map(block -> Instant.ofEpochMilli(block.timestampMs()).toString())
+            .orElse(null),
+        receipt.getOutcome().map(Outcome::formatName).orElse(null));
+  }
+
+  static ReceiptResult createInvalid(Path file, @Nullable String cause) {
+    return new ReceiptResult(
+        file.toString(), false, cause, null, null, null, null, null, null, null);
+  }
+
+  String formatText() {
+    if (!valid) {
+      return receipt + ": INVALID: " + cause;
+    }
+    return "%s: valid: %s is saved at index %d, SHA-256 %s; %s, %s"
+        .formatted(
+            receipt,
+            id,
+            index,
+            payloadSha256,
+            transfer == null
+                ? "not a transfer"
+                : "%d from %s to %s"
+                    .formatted(transfer.amount(), transfer.payer(), transfer.payee()),
+            outcome == null
+                ? "by " + savedBy + ", outcome NOT PROVEN"
+                : "at " + time + ", outcome " + outcome);
+  }
+}

@@ -1,0 +1,143 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.ExecutedPayment;
+import org.zinnia.tierlog.client.StatementReader;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.Checks;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * {@code tierlog statement}. It prints each payment as it is read, so memory does not grow with
+ * them.
+ */
+@Command(
+    name = "statement",
+    sortOptions = false,
+    description =
+        "Print the member's certified balances as of a time or index, and the payments before.")
+final class StatementCommand implements Callable<Integer> {
+  record PaymentRow(
+      long index, String id, String time, String payer, String payee, long amount, String outcome) {
+    static final String CSV_HEADER = "index,id,time,payer,payee,amount,outcome";
+
+    PaymentRow(ExecutedPayment payment) {
+      this(
+          payment.entry().index(),
+          payment.entry().id().toString(),
+          Instant.ofEpochMilli(payment.timestampMs()).toString(),
+          payment.transfer().payer().toString(),
+          payment.transfer().payee().toString(),
+          payment.transfer().amount(),
+          payment.outcome().formatName());
+    }
+
+    String formatCsv() {
+      return index + "," + id + "," + time + "," + payer + "," + payee + "," + amount + ","
+          + outcome;
+    }
+  }
+
+  record AccountRow(String account, long opening, long closing) {
+    static final String CSV_HEADER = "account,opening,closing";
+
+    String formatCsv() {
+      return account + "," + opening + "," + closing;
+    }
+  }
+
+  @Mixin ClientOptions clientOptions = new ClientOptions();
+  @Mixin Output output = new Output();
+
+  @Option(
+      names = "--as-of",
+      paramLabel = "INDEX|TIME",
+      description =
+          "Close below this index, or after the last block up to this ISO 8601 time (default: now).")
+  @Nullable String end;
+
+  @Option(
+      names = "--since",
+      paramLabel = "INDEX|TIME",
+      description = "Open there, and list the payments since (default: --as-of).")
+  @Nullable String start;
+
+  @Override
+  public Integer call() throws IOException {
+    try (ClientContext context = clientOptions.createContext()) {
+      TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
+      long endIndex = end == null ? client.getFloor() : resolveIndex(client, "--as-of", end);
+      long firstIndex = start == null ? endIndex : resolveIndex(client, "--since", start);
+      Checks.checkRange("index of --as-of", endIndex, 0, client.getFloor());
+      Checks.checkRange("index of --since", firstIndex, 0, endIndex);
+      if (output.isJson) {
+        printJson(client, firstIndex, endIndex);
+      } else {
+        printCsv(client, firstIndex, endIndex);
+      }
+      output.getOut().flush();
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  private static long resolveIndex(TierlogClient client, String option, String value) {
+    if (value.matches("[0-9]{1,18}")) {
+      return Long.parseLong(value);
+    }
+    long timeMs = Times.parseTimeMs(option, value);
+    long logTimeMs = client.refreshFloor().join().timestampMs();
+    Checks.checkArgument(
+        timeMs < logTimeMs,
+        "%s is %s, but the log has only reached %s",
+        option,
+        value,
+        Instant.ofEpochMilli(logTimeMs));
+    return client.findBlockAfter(timeMs).join().firstIndex();
+  }
+
+  private void printCsv(TierlogClient client, long firstIndex, long endIndex) {
+    PrintWriter out = output.getOut();
+    out.println(PaymentRow.CSV_HEADER);
+    Stream<AccountRow> accounts =
+        readRows(client, firstIndex, endIndex, row -> out.append(row.formatCsv()).append('\n'));
+    out.println();
+    out.println(AccountRow.CSV_HEADER);
+    accounts.forEach(row -> out.append(row.formatCsv()).append('\n'));
+  }
+
+  /** The generator is not closed, since that would complete the document after a failed read. */
+  private void printJson(TierlogClient client, long firstIndex, long endIndex) {
+    JsonGenerator json = Json.MAPPER.createGenerator(output.getOut());
+    json.writeStartObject()
+        .writeNumberProperty("first_index", firstIndex)
+        .writeNumberProperty("end_index", endIndex)
+        .writeArrayPropertyStart("payments");
+    Stream<AccountRow> accounts = readRows(client, firstIndex, endIndex, json::writePOJO);
+    json.writeEndArray().writeArrayPropertyStart("accounts");
+    accounts.forEach(json::writePOJO);
+    json.writeEndArray().writeEndObject().writeRaw('\n').flush();
+  }
+
+  private Stream<AccountRow> readRows(
+      TierlogClient client, long firstIndex, long endIndex, Consumer<PaymentRow> printRow) {
+    return StatementReader.readStatement(
+            client,
+            clientOptions.member,
+            firstIndex,
+            endIndex,
+            payment -> printRow.accept(new PaymentRow(payment)))
+        .stream()
+        .map(row -> new AccountRow(row.account().toString(), row.opening(), row.closing()));
+  }
+}

@@ -1,0 +1,101 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the commands of docs/receipts.md and docs/reconciliation.md on replicas, across epochs. */
+@Timeout(180)
+class ReconciliationCommandsTest {
+  @TempDir Path directory;
+  private GovernanceCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void receiptsStatusesAndBothMembersStatementsAgree() throws IOException {
+    cluster = new GovernanceCluster(directory);
+    Path message = Files.writeString(directory.resolve("message"), "<Document/>");
+    JsonNode first = pay("--amount 100 --attachment " + message);
+    cluster.applyChanges("--parameter bundle_linger_ms=60");
+    JsonNode rejected = pay("--amount 5000");
+    pay("--amount 20");
+
+    JsonNode verified = verifyReceipt(first, "--message " + message).assertSuccess().parseJson();
+    checkExport(rejected);
+    assertThat(verifyReceipt(rejected, "--message " + message).out()).contains("INVALID");
+
+    Path ids = Files.writeString(directory.resolve("ids"), "\uFEFF0:7:1\r\n\r\n0:7:9\r\n0:7:0");
+    assertThat(runAs(1, "read --ids " + ids).assertSuccess().out().lines())
+        .containsExactly(
+            "id,index,outcome", "0:7:1,1,insufficient_funds", "0:7:9,,", "0:7:0,0,settled");
+
+    Instant firstTime = Instant.parse(verified.at("/receipts/0/time").stringValue());
+    assertThat(
+            runAs(
+                    0,
+                    "statement --since %s --as-of %s"
+                        .formatted(firstTime.minusMillis(1), firstTime))
+                .assertSuccess()
+                .out()
+                .lines())
+        .containsExactly(
+            "index,id,time,payer,payee,amount,outcome",
+            "0,0:7:0," + firstTime + ",0:0,1:1,100,settled",
+            "",
+            "account,opening,closing",
+            "0:0,1000,900",
+            "0:1,1000,1000");
+    JsonNode statement = runAs(1, "statement --since 1 --json").assertSuccess().parseJson();
+    assertThat(statement.findValuesAsString("outcome"))
+        .containsExactly("insufficient_funds", "settled");
+    assertThat(statement.findValuesAsString("opening")).containsExactly("1000", "1100");
+    assertThat(statement.findValuesAsString("closing")).containsExactly("1000", "1120");
+    runAs(1, "statement --as-of 2999-01-01T00:00Z").assertInvalidInput("the log has only reached");
+  }
+
+  private void checkExport(JsonNode rejected) throws IOException {
+    Path compact =
+        Files.copy(Path.of(rejected.get("receipt").stringValue()), directory.resolve("alone.json"));
+    verifyFiles(compact.toString()).assertInvalidInput("needs 1 epoch boundaries");
+
+    verifyReceipt(rejected, "--export " + directory).assertSuccess();
+
+    assertThat(verifyFiles(directory + "/0-7-1.json").assertSuccess().out())
+        .contains("5000 from 0:0 to 1:1", "outcome insufficient_funds");
+  }
+
+  private JsonNode pay(String options) {
+    return runAs(
+            0,
+            "submit --stream 7 --from 0:0 --to 1:1 --wait-outcome --json --receipts %s/receipts %s"
+                .formatted(directory, options))
+        .parseJson()
+        .at("/instructions/0");
+  }
+
+  private CommandResult verifyReceipt(JsonNode payment, String options) {
+    return verifyFiles(payment.get("receipt").stringValue() + " --json " + options);
+  }
+
+  private CommandResult verifyFiles(String arguments) {
+    return CommandResult.runCommand("verify --genesis %s %s", cluster.getGenesisFile(), arguments);
+  }
+
+  private CommandResult runAs(int member, String command) {
+    return CommandResult.runCommand(
+        "%s --genesis %s --member %d --key %s/client.key",
+        command, cluster.getGenesisFile(), member, cluster.getKeyDirectory(member));
+  }
+}

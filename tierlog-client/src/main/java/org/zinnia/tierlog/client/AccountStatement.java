@@ -1,0 +1,11 @@
+package org.zinnia.tierlog.client;
+
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+
+/**
+ * One account's balances before and after a range of the log, in minor units.
+ *
+ * @param opening reflects exactly the instructions below the range
+ * @param closing also reflects those within it
+ */
+public record AccountStatement(AccountId account, long opening, long closing) {}

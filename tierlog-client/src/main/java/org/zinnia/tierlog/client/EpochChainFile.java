@@ -1,0 +1,126 @@
+package org.zinnia.tierlog.client;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+
+/**
+ * The epoch boundaries that a directory of receipts shares: one line for each epoch, with its
+ * boundary's order certificate in hexadecimal. The file only grows, and needs no trust, since
+ * {@link ReceiptVerifier} checks each boundary. Several processes may append to it. Thread-safe.
+ */
+public final class EpochChainFile {
+  /** A file lock excludes other processes, but fails if this one holds it already. */
+  private static final Object APPEND_LOCK = new Object();
+
+  private static final int MAX_FILE_BYTES = 256 << 20;
+  private static final int CLUSTER_ID_DIGITS = 16;
+
+  private final Path path;
+
+  /** The lines that have been read. */
+  private final List<OrderCertificate> boundaries = new ArrayList<>();
+
+  private long storedCount;
+
+  public EpochChainFile(Path path) {
+    this.path = path;
+  }
+
+  /** Returns the usual path of a cluster's chain, which is in the directory of its receipts. */
+  public static Path resolvePath(Path receiptDirectory, Hash clusterId) {
+    return receiptDirectory.resolve(
+        "epochs-" + clusterId.toHex().substring(0, CLUSTER_ID_DIGITS) + ".chain");
+  }
+
+  /**
+   * Makes sure that the file durably holds a verified receipt's boundaries, and returns it without
+   * them.
+   */
+  public synchronized ReceiptFile compactReceipt(Receipt receipt) throws IOException {
+    if (storedCount < receipt.getBoundaries().size()) {
+      synchronized (APPEND_LOCK) {
+        appendMissingLines(receipt.getBoundaries());
+      }
+      storedCount = receipt.getBoundaries().size();
+    }
+    return receipt.toFile().withBoundaries(List.of());
+  }
+
+  /**
+   * Returns the self-contained form of a receipt. It reads the file only if that needs it.
+   *
+   * @throws IllegalArgumentException if the file is missing, malformed or too short
+   */
+  public synchronized ReceiptFile expandReceipt(ReceiptFile receipt) throws IOException {
+    long epoch = receipt.getEpoch();
+    if (!receipt.epochBoundaries().isEmpty()) {
+      return receipt;
+    }
+    if (boundaries.size() < epoch && Files.exists(path)) {
+      SmallFiles.readText(path, "epoch chain", MAX_FILE_BYTES)
+          .lines()
+          .filter(line -> !line.isBlank())
+          .limit(epoch)
+          .skip(boundaries.size())
+          .forEachOrdered(this::addBoundary);
+    }
+    Checks.checkArgument(
+        boundaries.size() >= epoch,
+        "receipt %s needs %d epoch boundaries, but epoch chain %s %s",
+        receipt.id(),
+        epoch,
+        path,
+        Files.exists(path) ? "has " + boundaries.size() : "does not exist");
+    return receipt.withBoundaries(boundaries.subList(0, (int) epoch));
+  }
+
+  private void addBoundary(String line) {
+    try {
+      boundaries.add(Decoder.decodeAll(Bytes.parseHex(line.strip()), OrderCertificate::decode));
+    } catch (DecodeException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "epoch chain %s, boundary %d: %s".formatted(path, boundaries.size(), e.getMessage()), e);
+    }
+  }
+
+  /** Reads through the locked channel, since closing another descriptor would release the lock. */
+  private void appendMissingLines(List<OrderCertificate> required) throws IOException {
+    try (FileChannel channel =
+            FileChannel.open(
+                path,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE);
+        FileLock _ = channel.lock()) {
+      String text =
+          new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
+      // A crash may have left part of a line.
+      String completeLines = text.substring(0, text.lastIndexOf('\n') + 1);
+      String missingLines =
+          required.stream()
+              .skip(completeLines.lines().filter(line -> !line.isBlank()).count())
+              .map(boundary -> boundary.toBytes().toHex() + "\n")
+              .collect(Collectors.joining());
+      channel.truncate(completeLines.length());
+      Channels.newOutputStream(channel).write(missingLines.getBytes(StandardCharsets.US_ASCII));
+      channel.force(true);
+    }
+    SmallFiles.syncParentDirectory(path);
+  }
+}
