@@ -14,6 +14,7 @@ const OUTCOME_NAMES = [
   "unknown_account",
   "insufficient_funds",
   "balance_overflow",
+  "expired",
 ];
 
 export const readOutcomeProof = (decoder: Decoder) => ({

@@ -25,6 +25,12 @@ test("accepts a receipt from after a change of the membership", () => {
   assert.equal(verifyReceipt(genesis, receipt).index, receipt.index);
 });
 
+test("accepts a receipt of release 0.1.0", () => {
+  const released = readReceipt(resolveTestData("released/receipt.json"));
+  const releasedGenesis = readTestData("released/genesis.json") as Genesis;
+  assert.equal(verifyReceipt(releasedGenesis, released).index, released.index);
+});
+
 test("proves the outcome of a receipt whose epoch chain is beside it", () => {
   const rejected = readReceipt(resolveTestData("rejected.json"));
   assert.equal(verifyReceipt(genesis, rejected).outcome, "insufficient_funds");

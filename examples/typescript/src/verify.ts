@@ -6,10 +6,13 @@ import { check } from "./encoding.js";
 import { readJson, readReceipt, verifyReceipt } from "./receipt.js";
 
 const TRANSFER_HEADER_BYTES = 25;
+const EXPIRING_HEADER_BYTES = 41;
 
 /** The layout of a transfer is in docs/ledger.md. */
 function describeInstruction(bytes: Buffer): string {
-  if (bytes.length < TRANSFER_HEADER_BYTES || bytes[0] !== 1) {
+  const hasExpiry =
+    bytes.length >= EXPIRING_HEADER_BYTES && bytes.toString("latin1", 25, 33) === "TLEXPIRY";
+  if (!(bytes[0] === 1 ? bytes.length >= TRANSFER_HEADER_BYTES : bytes[0] === 2 && hasExpiry)) {
     return "is not a transfer";
   }
   const formatAccount = (at: number) => `${bytes.readInt32BE(at)}:${bytes.readInt32BE(at + 4)}`;

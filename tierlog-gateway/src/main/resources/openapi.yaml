@@ -364,6 +364,7 @@ components:
             - unknown_account
             - insufficient_funds
             - balance_overflow
+            - expired
     Receipt:
       type: object
       description: The other fields are the proof.

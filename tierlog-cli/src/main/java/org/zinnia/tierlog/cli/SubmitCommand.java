@@ -27,7 +27,6 @@ import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import picocli.CommandLine.Command;
@@ -60,23 +59,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Mixin ClientOptions clientOptions = new ClientOptions();
   @Mixin Output output = new Output();
 
-  @Option(
-      names = "--from",
-      paramLabel = "M:ACCOUNT",
-      description = "The payer's account, such as 3:0.")
-  @Nullable String payer;
-
-  @Option(names = "--to", paramLabel = "M:ACCOUNT", description = "The payee's account.")
-  @Nullable String payee;
-
-  @Option(names = "--amount", paramLabel = "N", description = "The amount, in minor units.")
-  @Nullable Long amount;
-
-  @Option(
-      names = "--attachment",
-      paramLabel = "FILE",
-      description = "Bytes to attach to the transfer.")
-  @Nullable Path attachmentFile;
+  @Mixin TransferOptions transferOptions = new TransferOptions();
 
   @Option(
       names = "--stream",
@@ -135,7 +118,8 @@ final class SubmitCommand implements Callable<Integer> {
         stream == null || retryToken == null,
         "--retry names the stream, so --stream is not allowed");
     RetryToken firstToken = readEarlierToken();
-    Transfer transfer = files.isEmpty() ? createTransfer() : null;
+    Transfer transfer =
+        files.isEmpty() ? transferOptions.createTransfer(clientOptions.member) : null;
     List<Bytes> instructions = transfer == null ? readInstructions() : List.of(transfer.toBytes());
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
     try (StreamLock lock = lockStream(firstToken);
@@ -148,8 +132,8 @@ final class SubmitCommand implements Callable<Integer> {
       TierlogClient client = builder.setMaxBufferedBytes(2 * MAX_TOTAL_BYTES).connect().get();
       // A retry must find its instruction, even if the replicas asked so far lag behind it.
       if (transfer != null && firstToken == null) {
-        List.of(transfer.payer(), transfer.payee())
-            .forEach(context.getEpochs().getLatestEpoch().getConfiguration()::checkAccount);
+        TransferOptions.checkTransfer(
+            transfer, context.getEpochs().getLatestEpoch().getConfiguration());
       }
       List<Submission> submissions =
           firstToken == null
@@ -211,27 +195,9 @@ final class SubmitCommand implements Callable<Integer> {
     return streams;
   }
 
-  private Transfer createTransfer() throws IOException {
-    if (payer == null || payee == null || amount == null) {
-      throw new IllegalArgumentException(
-          "expected --from, --to and --amount, or instruction files");
-    }
-    Bytes attachment =
-        attachmentFile == null ? Bytes.EMPTY : InstructionFiles.readFile(attachmentFile);
-    Checks.checkRange(
-        "--attachment size in bytes", attachment.getLength(), 0, Transfer.MAX_ATTACHMENT_BYTES);
-    AccountId payerAccount = AccountId.parse(payer);
-    Checks.checkArgument(
-        payerAccount.member() == clientOptions.member,
-        "--from is %s, expected an account of --member %d",
-        payer,
-        clientOptions.member);
-    return new Transfer(payerAccount, AccountId.parse(payee), amount, attachment);
-  }
-
   private List<Bytes> readInstructions() throws IOException {
     Checks.checkArgument(
-        payer == null && payee == null && amount == null && attachmentFile == null,
+        transferOptions.isEmpty(),
         "expected either instruction files or the options of a transfer, not both");
     List<Bytes> instructions = new ArrayList<>();
     long totalBytes = 0;

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.lab.json.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the commands of docs/receipts.md and docs/reconciliation.md on replicas, across epochs. */
@@ -30,11 +31,13 @@ class ReconciliationCommandsTest {
     JsonNode first = pay("--amount 100 --attachment " + message);
     cluster.applyChanges("--parameter bundle_linger_ms=60");
     JsonNode rejected = pay("--amount 5000");
-    pay("--amount 20");
+    pay("--amount 20 --expires-at 2999-01-01T00:00+01:00");
+    pay("--amount 3 --expires-at 2001-01-01T00:00Z");
 
     JsonNode verified = verifyReceipt(first, "--message " + message).assertSuccess().parseJson();
     checkExport(rejected);
-    assertThat(verifyReceipt(rejected, "--message " + message).out()).contains("INVALID");
+    assertThat(verifyReceipt(rejected, "--message " + message).out())
+        .contains("not of a payment with the --message file");
 
     Path ids = Files.writeString(directory.resolve("ids"), "\uFEFF0:7:1\r\n\r\n0:7:9\r\n0:7:0");
     assertThat(runAs(1, "read --ids " + ids).assertSuccess().out().lines())
@@ -59,7 +62,7 @@ class ReconciliationCommandsTest {
             "0:1,1000,1000");
     JsonNode statement = runAs(1, "statement --since 1 --json").assertSuccess().parseJson();
     assertThat(statement.findValuesAsString("outcome"))
-        .containsExactly("insufficient_funds", "settled");
+        .containsExactly("insufficient_funds", "settled", "expired");
     assertThat(statement.findValuesAsString("opening")).containsExactly("1000", "1100");
     assertThat(statement.findValuesAsString("closing")).containsExactly("1000", "1120");
     runAs(1, "statement --as-of 2999-01-01T00:00Z").assertInvalidInput("the log has only reached");
@@ -77,12 +80,12 @@ class ReconciliationCommandsTest {
   }
 
   private JsonNode pay(String options) {
-    return runAs(
+    CommandResult result =
+        runAs(
             0,
             "submit --stream 7 --from 0:0 --to 1:1 --wait-outcome --json --receipts %s/receipts %s"
-                .formatted(directory, options))
-        .parseJson()
-        .at("/instructions/0");
+                .formatted(directory, options));
+    return Json.MAPPER.readTree(result.out()).at("/instructions/0");
   }
 
   private CommandResult verifyReceipt(JsonNode payment, String options) {

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -35,14 +36,17 @@ public final class SettlementLedger implements StateMachine {
   private final BitSet dirtyPages = new BitSet();
 
   /** Receives each instruction's header, so that executing allocates nothing. */
-  private final ByteBuffer header = ByteBuffer.allocate(Transfer.HEADER_BYTES);
+  private final ByteBuffer header = ByteBuffer.allocate(Transfer.EXPIRING_HEADER_BYTES);
 
   private AccountLayout layout;
   private byte[][] pages;
   private PageTree tree;
+  private int protocolVersion;
+  private long blockTimestampMs;
 
   /** Opens the accounts of the genesis. */
   public SettlementLedger(Genesis genesis) {
+    protocolVersion = genesis.protocolVersion();
     layout = new AccountLayout(Configuration.createFirst(genesis));
     pages = createOpeningPages(genesis.members(), 0).toArray(byte[][]::new);
     tree = PageTree.create(pages);
@@ -53,6 +57,7 @@ public final class SettlementLedger implements StateMachine {
   public void applyConfiguration(Configuration configuration) {
     List<byte[]> opened = createOpeningPages(configuration.listMembers(), layout.getMemberCount());
     layout = new AccountLayout(configuration);
+    protocolVersion = configuration.version();
     if (!opened.isEmpty()) {
       pages = Stream.concat(Arrays.stream(pages), opened.stream()).toArray(byte[][]::new);
       tree = PageTree.create(pages);
@@ -76,21 +81,40 @@ public final class SettlementLedger implements StateMachine {
   }
 
   @Override
+  public void beginBlock(long timestampMs) {
+    blockTimestampMs = timestampMs;
+  }
+
+  @Override
   public byte executeInstruction(int member, Bytes source, int offset, int length) {
-    if (length < Transfer.HEADER_BYTES) {
-      return Outcome.MALFORMED.getCode();
-    }
-    source.slice(offset, Transfer.HEADER_BYTES).copyTo(header.array(), 0);
-    return executeHeader(member).getCode();
+    source.slice(offset, Math.min(length, header.capacity())).copyTo(header.array(), 0);
+    return (hasKnownFormat(length) ? executeHeader(member) : Outcome.MALFORMED).getCode();
+  }
+
+  private boolean hasKnownFormat(int length) {
+    return switch (header.get(0)) {
+      case Transfer.VERSION -> length >= Transfer.HEADER_BYTES;
+      case Transfer.EXPIRING_VERSION ->
+          length >= Transfer.EXPIRING_HEADER_BYTES
+              && protocolVersion >= ProtocolVersion.TRANSFER_EXPIRY
+              && Transfer.isValidExpiry(
+                  header.getLong(Transfer.EXPIRY_TAG_OFFSET),
+                  header.getLong(Transfer.EXPIRY_OFFSET));
+      default -> false;
+    };
   }
 
   private Outcome executeHeader(int signingMember) {
     long amount = header.getLong(Transfer.AMOUNT_OFFSET);
-    if (header.get(0) != Transfer.VERSION || amount < 1) {
+    if (amount < 1) {
       return Outcome.MALFORMED;
     }
     if (header.getInt(Transfer.PAYER_MEMBER_OFFSET) != signingMember) {
       return Outcome.NOT_PAYER_MEMBER;
+    }
+    if (header.get(0) == Transfer.EXPIRING_VERSION
+        && blockTimestampMs > header.getLong(Transfer.EXPIRY_OFFSET)) {
+      return Outcome.EXPIRED;
     }
     int payerIndex = header.getInt(Transfer.PAYER_INDEX_OFFSET);
     int payeeIndex = header.getInt(Transfer.PAYEE_INDEX_OFFSET);
@@ -155,6 +179,7 @@ public final class SettlementLedger implements StateMachine {
         "the snapshot's balances have digest %s, expected %s",
         restoredTree.getRoot(),
         expectedDigest);
+    protocolVersion = configuration.version();
     layout = restoredLayout;
     pages = restoredPages;
     tree = restoredTree;

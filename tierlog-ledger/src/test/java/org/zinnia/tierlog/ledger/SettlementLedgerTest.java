@@ -15,8 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.execution.StateMachine.Snapshot;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
 import org.zinnia.tierlog.protocol.governance.MemberChange;
@@ -181,6 +185,56 @@ class SettlementLedgerTest {
     assertThat(executeInstruction(3, encodeTransfer("3:39999", "1:5", 130)))
         .isEqualTo(Outcome.SETTLED);
     assertThat(ledger.createSnapshot().getDigest()).isEqualTo(expectedDigest);
+  }
+
+  private static Bytes encodeExpiringTransfer(long expiresAtMs) {
+    return new Transfer(
+            new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.encodeUtf8("x"), expiresAtMs)
+        .toBytes();
+  }
+
+  @Test
+  void aTransferSettlesUpToItsExpiryAndNeverAfter() {
+    ledger.beginBlock(500);
+
+    assertThat(executeInstruction(0, encodeExpiringTransfer(500))).isEqualTo(Outcome.SETTLED);
+    assertThat(executeInstruction(0, encodeExpiringTransfer(499))).isEqualTo(Outcome.EXPIRED);
+    assertThat(executeInstruction(0, encodeTransfer("0:0", "1:0", 1))).isEqualTo(Outcome.SETTLED);
+    assertThat(readProvenBalance(ledger.createSnapshot(), "1:0")).isEqualTo(102);
+  }
+
+  @Test
+  void anExpiryIsMalformedUntilGovernanceRaisesTheVersion() {
+    Genesis latest = new LedgerCluster(130, 100).getGenesis();
+    Genesis released =
+        new Genesis(
+            "test", latest.seed(), 1, latest.parameters(), latest.members(), ProtocolVersion.FIRST);
+    Configuration upgraded = Configuration.createFirst(latest);
+    ledger = new SettlementLedger(released);
+    assertThat(executeInstruction(0, encodeExpiringTransfer(1))).isEqualTo(Outcome.MALFORMED);
+
+    ledger.applyConfiguration(upgraded);
+    assertThat(executeInstruction(0, encodeExpiringTransfer(1))).isEqualTo(Outcome.SETTLED);
+
+    Snapshot stored = ledger.createSnapshot();
+    ledger = new SettlementLedger(released);
+    ledger.restoreSnapshot(stored.toChunks(), stored.getDigest(), upgraded);
+    assertThat(executeInstruction(0, encodeExpiringTransfer(1))).isEqualTo(Outcome.SETTLED);
+  }
+
+  @Test
+  void clientsParseEveryInstructionThatMovesMoney() {
+    ledger = createLedger(130, 1L << 40);
+    MutationFuzzer.assertOnlyThrows(
+        DecodeException.class,
+        List.of(encodeExpiringTransfer(1), encodeTransfer("0:0", "1:0", 1)),
+        instruction -> {
+          assertThat(
+                  Transfer.isPaymentBy(0, instruction)
+                      || executeInstruction(0, instruction) != Outcome.SETTLED)
+              .isTrue();
+          assertThat(Transfer.parse(instruction).toBytes()).isEqualTo(instruction);
+        });
   }
 
   @Test

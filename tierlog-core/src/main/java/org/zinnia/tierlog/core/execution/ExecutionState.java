@@ -51,6 +51,7 @@ public final class ExecutionState {
     long endIndex = checkpoint.logSize();
     long firstIndex = logSize;
     byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
+    machine.beginBlock(checkpoint.timestampMs());
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);

@@ -8,9 +8,12 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
  * The application that every replica runs over the log. Its outcomes and digests must depend on the
- * configurations and the instructions alone. One thread makes every call.
+ * configurations, the timestamps and the instructions alone. One thread makes every call.
  */
 public interface StateMachine {
+  /** Sets the Unix time of the block whose instructions follow. */
+  void beginBlock(long timestampMs);
+
   /**
    * Executes the instruction in a range of {@code source}, and returns its outcome code. Any bytes
    * may be ordered, so an invalid instruction is an outcome and never an exception.

@@ -104,9 +104,8 @@ public final class LogFeeds {
   }
 
   private static boolean namesPayee(Bytes instruction, int member) {
-    return instruction.getLength() >= Transfer.HEADER_BYTES
-        && instruction.getByte(0) == Transfer.VERSION
-        && instruction.asByteBuffer().getInt(Transfer.PAYEE_MEMBER_OFFSET) == member;
+    Transfer header = Transfer.parseHeader(instruction);
+    return header != null && header.payee().member() == member;
   }
 
   private <T> T awaitRead(CompletableFuture<T> read) {

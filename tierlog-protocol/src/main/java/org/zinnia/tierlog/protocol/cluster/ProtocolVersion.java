@@ -12,6 +12,11 @@ public final class ProtocolVersion {
   /** The first version in which a member can have a {@link GovernanceKey}. */
   public static final int GOVERNANCE_KEYS = 2;
 
+  /**
+   * The first version in which a transfer can expire. Before it, one with an expiry is malformed.
+   */
+  public static final int TRANSFER_EXPIRY = 2;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 2;
 

@@ -18,7 +18,9 @@ public enum Outcome {
   UNKNOWN_ACCOUNT(3),
   INSUFFICIENT_FUNDS(4),
   /** The payee's balance would exceed {@link Long#MAX_VALUE}. */
-  BALANCE_OVERFLOW(5);
+  BALANCE_OVERFLOW(5),
+  /** The timestamp of its block is after its expiry. It precedes {@link #UNKNOWN_ACCOUNT}. */
+  EXPIRED(6);
 
   private static final List<Outcome> BY_CODE = List.of(values());
 

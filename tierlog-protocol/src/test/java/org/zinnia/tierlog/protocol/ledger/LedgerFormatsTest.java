@@ -44,8 +44,8 @@ class LedgerFormatsTest {
         .hasMessageContaining("attachment size");
     assertThatThrownBy(() -> Transfer.parse(valid.slice(0, 24)))
         .isInstanceOf(DecodeException.class);
-    assertThatThrownBy(() -> Transfer.parse(Bytes.parseHex("02")))
-        .hasMessageContaining("version is 2");
+    assertThatThrownBy(() -> Transfer.parse(Bytes.parseHex("03")))
+        .hasMessageContaining("version is 3");
   }
 
   @Test
@@ -66,7 +66,7 @@ class LedgerFormatsTest {
             "BALANCE_OVERFLOW");
     assertThat(Outcome.values())
         .allSatisfy(outcome -> assertThat(Outcome.fromCode(outcome.getCode())).isEqualTo(outcome));
-    assertThatThrownBy(() -> Outcome.fromCode((byte) 6)).hasMessageContaining("outcome code is 6");
+    assertThatThrownBy(() -> Outcome.fromCode((byte) 7)).hasMessageContaining("outcome code is 7");
   }
 
   @Test

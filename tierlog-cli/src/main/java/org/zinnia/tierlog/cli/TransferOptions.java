@@ -1,0 +1,79 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+import picocli.CommandLine.Option;
+
+/** A mixin with the options that describe one transfer. */
+final class TransferOptions {
+  @Option(
+      names = "--from",
+      paramLabel = "M:ACCOUNT",
+      description = "The payer's account, such as 3:0.")
+  @Nullable String payer;
+
+  @Option(names = "--to", paramLabel = "M:ACCOUNT", description = "The payee's account.")
+  @Nullable String payee;
+
+  @Option(names = "--amount", paramLabel = "N", description = "The amount, in minor units.")
+  @Nullable Long amount;
+
+  @Option(
+      names = "--attachment",
+      paramLabel = "FILE",
+      description = "Bytes to attach to the transfer.")
+  @Nullable Path attachmentFile;
+
+  @Option(
+      names = "--expires-at",
+      paramLabel = "TIME",
+      description = "The ISO 8601 time after which the transfer cannot settle.")
+  @Nullable String expiry;
+
+  boolean isEmpty() {
+    return payer == null
+        && payee == null
+        && amount == null
+        && attachmentFile == null
+        && expiry == null;
+  }
+
+  Transfer createTransfer(int member) throws IOException {
+    if (payer == null || payee == null || amount == null) {
+      throw new IllegalArgumentException(
+          "expected --from, --to and --amount, or instruction files");
+    }
+    Bytes attachment =
+        attachmentFile == null ? Bytes.EMPTY : InstructionFiles.readFile(attachmentFile);
+    Checks.checkRange(
+        "--attachment size in bytes", attachment.getLength(), 0, Transfer.MAX_ATTACHMENT_BYTES);
+    AccountId payerAccount = AccountId.parse(payer);
+    Checks.checkArgument(
+        payerAccount.member() == member,
+        "--from is %s, expected an account of --member %d",
+        payer,
+        member);
+    long expiresAtMs =
+        expiry == null ? Transfer.NO_EXPIRY : Times.parseTimeMs("--expires-at", expiry);
+    return new Transfer(payerAccount, AccountId.parse(payee), amount, attachment, expiresAtMs);
+  }
+
+  /** Refuses a transfer that cannot settle under {@code configuration}. */
+  static void checkTransfer(Transfer transfer, Configuration configuration) {
+    configuration.checkAccount(transfer.payer());
+    configuration.checkAccount(transfer.payee());
+    Checks.checkArgument(
+        transfer.expiresAtMs() == Transfer.NO_EXPIRY
+            || configuration.version() >= ProtocolVersion.TRANSFER_EXPIRY,
+        "--expires-at needs protocol version %d, but the cluster has version %d",
+        ProtocolVersion.TRANSFER_EXPIRY,
+        configuration.version());
+  }
+}
