@@ -95,7 +95,7 @@ final class LoadConnection {
   /** Fails an open connection once the reset from the receiver's kernel has arrived. */
   void onReceiverStopped() {
     if (state == State.OPEN) {
-      scheduleInState(network.getDelayMs(to, from) + Machine.PROCESS_EXIT_MS, this::fail);
+      scheduleInState(network.getDelayMs(to, from) + Machine.PROCESS_EXIT_MS, this::onReset);
     }
   }
 
@@ -127,7 +127,7 @@ final class LoadConnection {
     } else if (network.isBlocked(from, to) || network.isBlocked(to, from)) {
       scheduleInState(SYN_INTERVAL_MS, () -> dial(deadlineMs));
     } else if (to.getProcess() == null) {
-      scheduleInState(roundTripMs, this::fail);
+      scheduleInState(roundTripMs, this::onReset);
     } else {
       Runnable completion = bindToState(() -> scheduleInState(0, this::completeHandshake));
       scheduleInState(
@@ -141,7 +141,7 @@ final class LoadConnection {
 
   private void completeHandshake() {
     if (to.getProcess() == null) {
-      fail();
+      onReset();
       return;
     }
     open();
@@ -158,11 +158,16 @@ final class LoadConnection {
     flushQueue();
   }
 
-  private void fail() {
-    setState(State.BACKING_OFF);
+  /** Only a reset is reported to the replica. A timeout may mean that the peer is busy. */
+  private void onReset() {
+    fail();
     if (trafficClass == TrafficClass.CONTROL) {
       from.reportConnectionLost(to.getMember());
     }
+  }
+
+  private void fail() {
+    setState(State.BACKING_OFF);
     scheduleInState(
         cluster.getRandom().nextInt(redialDelayMs / 2, redialDelayMs),
         () -> {
