@@ -1,19 +1,25 @@
 package org.zinnia.tierlog.core;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
+import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
-import org.zinnia.tierlog.core.lane.LaneWindow;
-import org.zinnia.tierlog.core.lane.RelayExemption;
+import org.zinnia.tierlog.core.lane.LaneEnvironment;
+import org.zinnia.tierlog.core.lane.LaneRuntime;
+import org.zinnia.tierlog.core.lane.TipGossip;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.relay.RelayExemption;
+import org.zinnia.tierlog.core.relay.RosterHistory;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -24,8 +30,10 @@ final class EpochRuntime {
   private final Epoch epoch;
   private final TopLayer topLayer;
   private final RelayExemption exemption;
-  private final List<LaneWindow> windows;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final FlowControl flow;
+  private final List<Lane> lanes;
+  private final List<LaneRuntime> laneRuntimes;
+  private final TipGossip gossip;
 
   EpochRuntime(
       ReplicaContext context,
@@ -33,25 +41,32 @@ final class EpochRuntime {
       StreamCounters counters,
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
+    this.flow = new FlowControl(context, epoch.getParameters(), epoch.getLaneCount());
+    this.lanes =
+        IntStream.range(0, epoch.getLaneCount())
+            .mapToObj(lane -> new Lane(context, start, lane))
+            .toList();
     this.topLayer = new TopLayer(context, start, lanes, counters, executedStates);
     this.exemption =
         new RelayExemption(
             epoch.getValidators().getSize(),
             () -> topLayer.getEngine().getLeader() == context.getSelf() || topLayer.isCatchingUp());
-    this.windows = LaneWindow.createAll(epoch.getParameters(), epoch.getLaneCount());
-    for (int lane = 0; lane < epoch.getLaneCount(); lane++) {
-      lanes.add(
-          new Lane(
-              context,
-              start,
-              lane,
-              lanes,
-              windows.get(lane),
-              counters,
-              topLayer.getEngine()::getLeader,
-              exemption,
-              topLayer::isCatchingUp));
-    }
+    this.gossip = new TipGossip(context, epoch, lanes);
+
+    LaneEnvironment environment =
+        new LaneEnvironment(
+            start,
+            lanes,
+            epoch.getCommittees().stream()
+                .map(committee -> new RosterHistory(context, epoch, committee))
+                .toList(),
+            counters,
+            flow,
+            exemption,
+            topLayer.getEngine()::getLeader,
+            topLayer::isCatchingUp);
+    this.laneRuntimes =
+        lanes.stream().map(lane -> new LaneRuntime(context, environment, lane)).toList();
   }
 
   Epoch getEpoch() {
@@ -66,27 +81,55 @@ final class EpochRuntime {
     return exemption;
   }
 
+  FlowControl getFlowControl() {
+    return flow;
+  }
+
+  /** Returns whether this replica votes in {@code lane}. */
+  boolean isValidatorActive(int lane) {
+    return laneRuntimes.get(lane).isValidatorActive();
+  }
+
+  List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
+    return laneRuntimes.get(request.engine().lane()).selectAnswer(request);
+  }
+
   List<Lane> getLanes() {
     return lanes;
   }
 
   /** Keeps what the previous epoch has measured of the load, which a reshuffle does not change. */
-  void inheritLoad(EpochRuntime previous, long nowMs) {
-    windows.forEach(window -> window.inheritShare(previous.windows, nowMs));
+  void inheritLoad(EpochRuntime previous) {
+    flow.inheritWindows(previous.flow);
     exemption.inheritLoad(previous.exemption);
   }
 
   /** Puts back what an earlier incarnation had stored of this epoch and not committed. */
   void restore(RecoveredState state) {
-    state.batches().forEach(batch -> lanes.get(batch.lane()).restoreBatch(batch));
+    state.batches().forEach(batch -> laneRuntimes.get(batch.lane()).restoreBatch(batch));
     state.blocks().forEach(topLayer::restoreBlock);
   }
 
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    if (message.engine().isTopLayer()) {
+    if (message instanceof PeerMessage.LaneTips tips) {
+      onLaneTips(sender, tips);
+    } else if (message.engine().isTopLayer()) {
       topLayer.onMessage(sender, message);
     } else {
-      lanes.get(message.engine().lane()).onMessage(sender, message, bundles);
+      laneRuntimes.get(message.engine().lane()).onMessage(sender, message, bundles);
+    }
+  }
+
+  void onConnectionLost(int member) {
+    topLayer.onConnectionLost(member);
+    laneRuntimes.forEach(lane -> lane.onConnectionLost(member));
+  }
+
+  private void onLaneTips(int sender, PeerMessage.LaneTips tips) {
+    if (gossip.isNeighbor(sender)) {
+      for (QuorumCertificate commit : tips.commits()) {
+        laneRuntimes.get(commit.statement().engine().lane()).onOffer(sender, commit);
+      }
     }
   }
 
@@ -104,6 +147,14 @@ final class EpochRuntime {
   /** Polls tier 2 first, so that each lane knows what tier 2 requires of it. */
   void poll() {
     topLayer.poll();
-    lanes.forEach(Lane::poll);
+    QuorumCertificate highest = topLayer.getEngine().getHighestCertificate();
+    if (highest.isCommit()) {
+      flow.onTopLayerProgress(highest.getProposal().height(), highest.getCommitted().height());
+    }
+
+    laneRuntimes.forEach(LaneRuntime::poll);
+    if (!topLayer.isCatchingUp()) {
+      gossip.poll();
+    }
   }
 }

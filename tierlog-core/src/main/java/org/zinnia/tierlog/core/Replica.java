@@ -18,13 +18,9 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
 import org.zinnia.tierlog.core.entry.Admission;
-import org.zinnia.tierlog.core.entry.EntryRouter;
-import org.zinnia.tierlog.core.entry.ReplyCollector;
-import org.zinnia.tierlog.core.entry.ReplySigner;
+import org.zinnia.tierlog.core.entry.EntryReplica;
 import org.zinnia.tierlog.core.execution.StateTransfer;
-import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.lane.Lane;
-import org.zinnia.tierlog.core.lane.LaneChain;
 import org.zinnia.tierlog.core.message.InboundFilter;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -38,6 +34,8 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.reply.ReplyCollector;
+import org.zinnia.tierlog.core.reply.ReplySigner;
 import org.zinnia.tierlog.core.sync.Backfill;
 import org.zinnia.tierlog.core.sync.HistoryServer;
 import org.zinnia.tierlog.core.sync.SnapshotFetcher;
@@ -86,7 +84,7 @@ public final class Replica {
   private final Deadline nextEpochProbe;
   private StreamCounters counters;
   private EpochRuntime runtime;
-  private EntryRouter entry;
+  private EntryReplica entry;
   private long caughtUpAtMs;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
@@ -145,7 +143,8 @@ public final class Replica {
     runtime = new EpochRuntime(context, start, counters, executedStates);
     runtime.restore(recovered);
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
-    entry = new EntryRouter(context, epoch, runtime.getLanes(), counters);
+    entry =
+        new EntryReplica(context, epoch, runtime.getLanes(), runtime.getFlowControl(), counters);
   }
 
   /** Sets the monotonic time and the Unix time for the events and the poll that follow. */
@@ -205,8 +204,7 @@ public final class Replica {
    * Reports that the transport has lost {@code member}, which may have crashed. It is only a hint.
    */
   public void onConnectionLost(int member) {
-    runtime.getTopLayer().onConnectionLost(member);
-    runtime.getLanes().forEach(lane -> lane.onConnectionLost(member));
+    runtime.onConnectionLost(member);
   }
 
   /** Makes this replica the entry replica of a client's bundle. */
@@ -314,7 +312,7 @@ public final class Replica {
         epoch.getSeed(),
         ownLane,
         engine.isActive() && !isHalted(),
-        lanes.get(ownLane).isValidatorActive(),
+        runtime.isValidatorActive(ownLane),
         engine.getView(),
         engine.getLeader(),
         lanes.stream().map(Lane::getLeader).toList(),
@@ -455,9 +453,9 @@ public final class Replica {
             List.of(),
             previous.getEngine().getRecoveryStage());
     EpochRuntime nextRuntime = new EpochRuntime(context, start, counters, executedStates);
-    nextRuntime.inheritLoad(runtime, context.getNowMs());
+    nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
-    entry.startEpoch(epoch, runtime.getLanes());
+    entry.startEpoch(epoch, runtime.getLanes(), runtime.getFlowControl());
     earlyMessages.takeAll().forEach(this::dispatch);
   }
 
@@ -494,13 +492,8 @@ public final class Replica {
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     switch (message) {
       case PeerMessage.BundleRefusal refusal -> entry.onRefusal(sender, refusal);
-      case PeerMessage.BatchRequest request -> {
-        LaneChain chain = runtime.getLanes().get(request.engine().lane()).getChain();
-        history.serveBatches(
-            sender,
-            request,
-            chain.getPath(0, request.target()).stream().map(HeldBatch::stored).toList());
-      }
+      case PeerMessage.BatchRequest request ->
+          history.serveBatches(sender, request, runtime.selectAnswer(request));
       case PeerMessage.BlockRequest request
           when request.blockHeight() < context.store().getCommittedHeight() ->
           history.serveCommittedBlocks(sender, request);

@@ -12,13 +12,16 @@ import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
+import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
-import org.zinnia.tierlog.core.lane.LaneWindow;
-import org.zinnia.tierlog.core.lane.RelayExemption;
+import org.zinnia.tierlog.core.lane.LaneEnvironment;
+import org.zinnia.tierlog.core.lane.LaneRuntime;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
-import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.relay.RelayExemption;
+import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.BatchBody;
@@ -53,21 +56,28 @@ public final class LaneFixture {
     start =
         new EpochStart(
             cluster.getEpoch(), null, MerkleAccumulator.EMPTY, List.of(), RecoveryStage.WAITING);
-    List<LaneWindow> windows =
-        LaneWindow.createAll(start.epoch().getParameters(), start.epoch().getLaneCount());
+
     for (int lane = 0; lane < cluster.getEpoch().getLaneCount(); lane++) {
-      lanes.add(
-          new Lane(
-              context,
-              start,
-              lane,
-              lanes,
-              windows.get(lane),
-              counters,
-              () -> 0,
-              new RelayExemption(1, () -> false),
-              () -> false));
+      lanes.add(new Lane(context, start, lane));
     }
+  }
+
+  /** Creates a lane's runtime, which starts an engine in the member's own lane. */
+  public LaneRuntime createRuntime(int lane) {
+    Epoch epoch = start.epoch();
+    LaneEnvironment environment =
+        new LaneEnvironment(
+            start,
+            lanes,
+            epoch.getCommittees().stream()
+                .map(committee -> new RosterHistory(context, epoch, committee))
+                .toList(),
+            counters,
+            new FlowControl(context, epoch.getParameters(), lanes.size()),
+            new RelayExemption(1, () -> false),
+            () -> 0,
+            () -> false);
+    return new LaneRuntime(context, environment, lanes.get(lane));
   }
 
   /** Adds a batch above the lane's newest one, and returns the tip that orders it. */
@@ -79,7 +89,7 @@ public final class LaneFixture {
     BatchBody body = BatchBody.concatenate(List.of(bundles));
     Proposal batch = cluster.createBatch(lane, parent, body.getBatch());
     long position = context.store().appendBatch(batch, body.getEncoding());
-    lanes.get(lane).restoreBatch(new StoredBatch(lane, batch.getRef(), position));
+    lanes.get(lane).addBatch(0, batch, position, body.getBundles());
     return new LaneTip(batch.getRef(), cluster.certifyCommit(batch));
   }
 }

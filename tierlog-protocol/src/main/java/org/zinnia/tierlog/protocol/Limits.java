@@ -19,6 +19,9 @@ public final class Limits {
 
   public static final int MAX_BATCH_BYTES = 4 << 20;
 
+  /** Bounds the signatures that one message can make a replica verify. */
+  public static final int MAX_BATCH_BUNDLES = 2048;
+
   /** A message between replicas has room for a batch body and its proposal. */
   public static final int MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + (1 << 20);
 

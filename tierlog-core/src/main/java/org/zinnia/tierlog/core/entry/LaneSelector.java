@@ -6,230 +6,116 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** An entry replica's opinion of one epoch's lanes, and its choice among them. */
 final class LaneSelector {
-  private static final int BASE_SUSPICION_TIMEOUTS = 4;
-  private static final int MAX_SUSPICION_DOUBLINGS = 6;
-  private static final int TIMEOUT_DELAYS = 3;
-  private static final int MAX_TIMEOUT_FACTOR = 3;
-
-  /** Below this backlog a lane is not worth avoiding, however idle the others are. */
-  private static final int MIN_OVERLOAD_WEIGHT = 1 << 20;
-
-  /** Half of the smallest congestion window. */
-  private static final int MIN_BUSY_WEIGHT = 128 << 10;
+  /** A leader that has lost a bundle is avoided for this many target delays, unless replaced. */
+  private static final int SUSPICION_TARGET_DELAYS = 32;
 
   private final ReplicaContext context;
   private final Epoch epoch;
+  private final Timing timing;
   private final List<Lane> lanes;
+  private final FlowControl flow;
+  private final LogProgress progress;
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
-  private long timeoutMs;
-  private long busyUntilMs = Long.MIN_VALUE;
 
-  /** When tier 2 last ended a stall, which no lane is blamed for. */
-  private long resumedMs;
+  /** The {@code forwarder} is a random member, in case only the path to the leader is broken. */
+  private record Suspicion(int leader, long untilMs, int forwarder) {}
 
-  /**
-   * For each member, the lane that last ordered it through this replica, and so does not censor it.
-   */
-  private final Map<Integer, Integer> provenLanes = new HashMap<>();
-
-  /**
-   * A lane that lost a bundle. It is avoided until it has advanced past {@code tip} and the time
-   * has come.
-   */
-  private record Suspicion(ProposalRef tip, long untilMs, int count) {}
-
-  LaneSelector(ReplicaContext context, Epoch epoch, List<Lane> lanes) {
+  LaneSelector(
+      ReplicaContext context,
+      Epoch epoch,
+      List<Lane> lanes,
+      FlowControl flow,
+      LogProgress progress) {
     this.context = context;
     this.epoch = epoch;
+    this.timing = epoch.getTiming();
     this.lanes = lanes;
-    this.timeoutMs = epoch.getParameters().resendTimeoutMs();
+    this.flow = flow;
+    this.progress = progress;
   }
 
-  Lane getLane(int index) {
-    return lanes.get(index);
+  /** Returns whether the lane is suspended, or holds bundles that tier 2 does not order. */
+  boolean isStalled(Lane lane) {
+    return lane.isSuspended()
+        || progress.limitToRunningMs(lane.getWaitingMs()) > timing.targetDelayMs();
   }
 
-  /**
-   * Returns whether the lane is suspended, or holds bundles and has not moved for much longer than
-   * ordering takes.
-   */
-  boolean isStalled(int lane) {
-    return lanes.get(lane).isSuspended()
-        || Math.min(lanes.get(lane).getWaitingMs(), context.getNowMs() - resumedMs)
-            > timeoutMs * 3 / (isBusy() ? 2 : 4);
+  boolean isHealthy(Lane lane) {
+    return !isStalled(lane) && findSuspicion(lane) == null;
   }
 
-  /** Lists the unsuspended lanes that are stalled, or have not moved since they lost a bundle. */
-  List<Integer> listStalledLanes() {
-    return IntStream.range(0, lanes.size())
-        .filter(
-            lane -> !lanes.get(lane).isSuspended() && (isStalled(lane) || isAtSuspectedTip(lane)))
-        .boxed()
-        .toList();
+  /** Returns whether some other lane is taking bundles, with no queue at its leader. */
+  boolean hasBetterLane(Lane current) {
+    return lanes.stream()
+        .anyMatch(lane -> !lane.equals(current) && isActive(lane) && hasRoom(lane));
   }
 
-  /** Returns whether a lane other than {@code lane} is taking bundles. */
-  boolean hasOtherActiveLane(int lane) {
-    return IntStream.range(0, lanes.size()).anyMatch(other -> other != lane && isActive(other));
+  void suspectLeader(Lane lane) {
+    List<Integer> members = lane.getCommittee().getMembers();
+    suspicions.put(
+        lane.getIndex(),
+        new Suspicion(
+            lane.getLeader(),
+            context.getNowMs() + (long) SUSPICION_TARGET_DELAYS * timing.targetDelayMs(),
+            members.get(context.random().nextInt(members.size()))));
   }
 
-  private boolean isActive(int lane) {
-    return lanes.get(lane).getSilenceMs() < timeoutMs / 4;
-  }
-
-  /**
-   * Returns whether the leaders of half the lanes have recently reported a queue. Moving a stream
-   * then only adds copies, and a few liars cannot bring that about. Neither can many, unless the
-   * lanes hold a backlog.
-   */
-  boolean isBusy() {
-    return context.getNowMs() < busyUntilMs;
-  }
-
-  /** Returns whether some lane could take a stream sooner than one whose leader reports a queue. */
-  boolean hasLaneWithRoom() {
-    return IntStream.range(0, lanes.size()).anyMatch(this::hasRoom);
-  }
-
-  private boolean hasRoom(int lane) {
-    return isHealthy(lane) && !lanes.get(lane).isOverloaded();
-  }
-
-  /** Returns whether a bundle may be waiting in a correct leader's queue, or on its way there. */
-  boolean isCongested(int index) {
-    Lane lane = lanes.get(index);
-    return lane.isCongested()
-        || (isBusy()
-            && (lane.isOverloaded()
-                || lane.getSilenceMs() < epoch.getParameters().resendTimeoutMs()));
+  /** Returns a member that can pass bundles to a suspected leader, or else the leader. */
+  int getForwarder(Lane lane) {
+    Suspicion suspicion = findSuspicion(lane);
+    return suspicion == null ? lane.getLeader() : suspicion.forwarder();
   }
 
   /**
-   * Adapts the timeout to the fastest lane. When even that one is slow, the cluster is, and
-   * resending would only add to its load.
+   * Chooses a lane for a stream with nothing in flight. Successive streams have successive home
+   * lanes, which do not depend on the entry replica, so one leader sees and drops the copies that
+   * several entry replicas send.
    */
-  void updateTimeout(long topLayerResumedMs) {
-    resumedMs = topLayerResumedMs;
-    long fastestDelayMs =
-        lanes.stream()
-            .mapToLong(Lane::getOrderingDelayMs)
-            .filter(delayMs -> delayMs > 0)
-            .min()
-            .orElse(0);
-    long baseMs = epoch.getParameters().resendTimeoutMs();
-    timeoutMs = Math.clamp(TIMEOUT_DELAYS * fastestDelayMs, baseMs, MAX_TIMEOUT_FACTOR * baseMs);
-    if (2 * lanes.stream().filter(Lane::isOverloaded).count() >= lanes.size()
-        && computeMeanLoad() >= MIN_BUSY_WEIGHT) {
-      busyUntilMs = context.getNowMs() + 2 * baseMs;
-    }
-  }
-
-  /** Returns how long a bundle may take to be ordered. */
-  long getTimeoutMs() {
-    return timeoutMs;
-  }
-
-  boolean isHealthy(int lane) {
-    return !isStalled(lane) && !isSuspected(lane);
-  }
-
-  void suspect(int lane) {
-    if (!isSuspected(lane)) {
-      Suspicion previous = suspicions.get(lane);
-      int count = previous == null ? 0 : Math.min(previous.count() + 1, MAX_SUSPICION_DOUBLINGS);
-      long durationMs =
-          ((long) BASE_SUSPICION_TIMEOUTS * epoch.getParameters().resendTimeoutMs()) << count;
-      suspicions.put(
-          lane,
-          new Suspicion(
-              lanes.get(lane).getChain().getRoot(), context.getNowMs() + durationMs, count));
-    }
-  }
-
-  /** Reports that the lane has ordered a bundle of {@code stream} that this replica sent it. */
-  void onOrdered(StreamId stream, int lane) {
-    provenLanes.put(stream.member(), lane);
-    suspicions.remove(lane);
-  }
-
-  /** Chooses a lane for a stream with nothing in flight. */
-  int chooseLane(StreamId stream) {
-    int home = getHomeLane(stream);
-    return isHealthy(home) && getLoad(home) <= Math.max(MIN_OVERLOAD_WEIGHT, 2 * computeMeanLoad())
+  Lane chooseLane(StreamId stream) {
+    Lane home = lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
+    return isHealthy(home) && (hasRoom(home) || !hasBetterLane(home))
         ? home
-        : chooseOtherLanes(stream, home, 1).getFirst();
+        : chooseOtherLane(home);
   }
 
-  /** Returns a lane, not under suspicion, that holds the stream beyond {@code sequence}, or -1. */
-  int findHoldingLane(StreamId stream, long sequence) {
-    return IntStream.range(0, lanes.size())
-        .filter(
-            lane ->
-                !lanes.get(lane).isSuspended()
-                    && !isSuspected(lane)
-                    && lanes.get(lane).getChain().findEndSequence(stream) > sequence)
-        .findFirst()
-        .orElse(-1);
-  }
-
-  /**
-   * Successive streams have successive home lanes. They do not depend on the entry replica, so that
-   * one leader sees, and drops, the copies from several.
-   */
-  int getHomeLane(StreamId stream) {
-    return (epoch.getLane(stream.member()) + stream.stream()) % lanes.size();
-  }
-
-  /** Returns whether a stream on {@code lane} has a healthy home lane with less load. */
-  boolean mayReturnHome(StreamId stream, int lane) {
-    int home = getHomeLane(stream);
-    return hasRoom(home) && !isBusy() && getLoad(home) < getLoad(lane);
-  }
-
-  private long computeMeanLoad() {
-    return IntStream.range(0, lanes.size()).mapToLong(this::getLoad).sum() / lanes.size();
-  }
-
-  /**
-   * Draws up to {@code count} lanes at random: healthy ones first, and {@code current} last. A
-   * stream that leaves a lane which may be censoring it prefers one that is known not to.
-   */
-  List<Integer> chooseOtherLanes(StreamId stream, int current, int count) {
-    int proven = isSuspected(current) ? provenLanes.getOrDefault(stream.member(), -1) : -1;
-    List<Integer> order = new ArrayList<>(IntStream.range(0, lanes.size()).boxed().toList());
-    Collections.shuffle(order, context.random());
-    order.sort(
-        Comparator.<Integer, Boolean>comparing(lane -> lanes.get(lane).isSuspended())
+  /** Draws one of the best lanes, which is {@code current} only if all others are suspended. */
+  Lane chooseOtherLane(Lane current) {
+    List<Lane> shuffled = new ArrayList<>(lanes);
+    Collections.shuffle(shuffled, context.random());
+    return Collections.min(
+        shuffled,
+        Comparator.comparing(Lane::isSuspended)
+            .thenComparing(current::equals)
+            .thenComparing(this::isStalled)
             .thenComparing(lane -> !isHealthy(lane))
-            .thenComparing(lane -> lane == current)
-            .thenComparing(this::isCongested)
-            .thenComparing(lane -> lane != proven)
-            .thenComparing(lane -> lanes.get(lane).isOverloaded())
-            .thenComparing(lane -> !isActive(lane)));
-    return List.copyOf(order.subList(0, Math.min(count, order.size())));
+            .thenComparing(lane -> !isActive(lane))
+            .thenComparing(lane -> !hasRoom(lane)));
   }
 
-  private boolean isSuspected(int lane) {
-    Suspicion suspicion = suspicions.get(lane);
+  boolean hasRoom(Lane lane) {
+    return isHealthy(lane) && !flow.isLaneOverloaded(lane.getIndex());
+  }
+
+  private boolean isActive(Lane lane) {
+    return lane.getSilenceMs() < timing.batchingTimeoutMs() / 2;
+  }
+
+  private @Nullable Suspicion findSuspicion(Lane lane) {
+    Suspicion suspicion = suspicions.get(lane.getIndex());
     return suspicion != null
-        && (context.getNowMs() < suspicion.untilMs() || isAtSuspectedTip(lane));
-  }
-
-  private boolean isAtSuspectedTip(int lane) {
-    Suspicion suspicion = suspicions.get(lane);
-    return suspicion != null && lanes.get(lane).getChain().getRoot().equals(suspicion.tip());
-  }
-
-  private long getLoad(int lane) {
-    return lanes.get(lane).getBacklogWeight();
+            && suspicion.leader() == lane.getLeader()
+            && context.getNowMs() < suspicion.untilMs()
+        ? suspicion
+        : null;
   }
 }

@@ -1,72 +1,71 @@
 package org.zinnia.tierlog.core.entry;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.flow.Cost;
+import org.zinnia.tierlog.protocol.RecentVolume;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
-/** One stream's bundles that an entry replica has accepted and that are not in the log yet. */
+/**
+ * One stream's bundles that an entry replica has accepted and that are not in the log yet.
+ *
+ * <pre>
+ * ordered | in a batch | sent to the leader | waiting for the window | after a gap
+ *                      ^ batchedSequence    ^ sentSequence           ^ contiguousSequence
+ * </pre>
+ */
 final class PendingStream {
-  /** Charged for each bundle besides its bytes, which bounds the number of small ones. */
-  private static final long BUNDLE_OVERHEAD_BYTES = 2048;
+  /** The window holds this multiple of what the lane has batched in half a target delay. */
+  private static final int WINDOW_GAIN = 2;
 
-  private static final long UNSENT = Long.MAX_VALUE;
+  /** Half of what the transport queues for one peer. */
+  private static final long MAX_WINDOW_COST = 8 << 20;
 
-  private final NavigableMap<Long, Pending> bundles = new TreeMap<>();
-  private final StreamWindow window;
-  private List<Integer> lanes;
+  private final NavigableMap<Long, VerifiedBundle> bundles = new TreeMap<>();
+  private final Deque<SentBundle> unbatched = new ArrayDeque<>();
+  private final RecentVolume batchedVolume;
   private long cost;
-
-  /** The sequence up to which the current lanes have been sent the stream. */
+  private long unbatchedCost;
+  private long batchedSequence;
   private long sentSequence;
+  private long contiguousSequence;
+  private int lane;
 
-  /** The sequence up to which the log, or the batches of a current lane, have the stream. */
-  private long takenSequence;
+  /** Whether bundles have been waiting for the window, or must be sent again. */
+  private boolean hasBacklog;
 
-  private int forwarderSlot;
-  private long forwarderExpiryMs = Long.MIN_VALUE;
+  /** Whether a new leader has restarted the timeouts since the lane last took a bundle. */
+  private boolean hasChangedLeader;
+
   private int failureCount;
-  private long lastProgressMs;
-  private long lastTakenMs;
-  private long lastSentMs;
+  private long pausedUntilMs;
+  private long assignedMs;
+  private long lastOrderedMs;
 
-  /** Whether a probe has followed the last bundle that the window allowed. */
-  private boolean isProbed;
+  /**
+   * When the oldest bundle that is in no batch was first sent to this lane's leader, if any was.
+   */
+  private long unbatchedSinceMs = Long.MAX_VALUE;
 
-  private boolean hasSentDuplicate;
-  private long maxSentSequence;
+  private record SentBundle(long endSequence, long cost, long sentMs) {}
 
-  private static final class Pending {
-    final VerifiedBundle bundle;
-    long sentMs = UNSENT;
-
-    /** Whether this replica has sent the bundle since the last loss. */
-    boolean isInFlight;
-
-    Pending(VerifiedBundle bundle) {
-      this.bundle = bundle;
-    }
+  /** Creates a stream of which the log has everything below {@code nextSequence}. */
+  PendingStream(int lane, long nextSequence, int targetDelayMs, long nowMs) {
+    this.batchedVolume = new RecentVolume(targetDelayMs / WINDOW_GAIN);
+    this.contiguousSequence = nextSequence;
+    this.lastOrderedMs = nowMs;
+    restartOn(lane, nextSequence, nowMs);
   }
 
-  /** Creates a stream of which the log or {@code lane} has everything below {@code sequence}. */
-  PendingStream(int lane, long sequence, StreamWindow window, long nowMs) {
-    this.lanes = List.of(lane);
-    this.sentSequence = sequence;
-    this.takenSequence = sequence;
-    this.window = window;
-    this.lastProgressMs = nowMs;
-    this.lastTakenMs = nowMs;
-    this.lastSentMs = nowMs;
-  }
-
-  static long getCost(VerifiedBundle bundle) {
-    return bundle.getByteCount() + BUNDLE_OVERHEAD_BYTES;
+  int getLane() {
+    return lane;
   }
 
   long getCost() {
@@ -77,196 +76,176 @@ final class PendingStream {
     return bundles.isEmpty();
   }
 
-  /** Returns the lanes that carry the stream: one, unless it has failed repeatedly. */
-  List<Integer> getLanes() {
-    return lanes;
+  VerifiedBundle getFirstBundle() {
+    return bundles.firstEntry().getValue();
   }
 
-  /** Returns the committee slot that is sent the bundles besides each lane's leader, or -1. */
-  int getForwarderSlot(long nowMs) {
-    return nowMs < forwarderExpiryMs ? forwarderSlot : -1;
+  boolean followsGap(BundleHeader header) {
+    return header.firstSequence() > contiguousSequence;
   }
 
-  void setForwarderSlot(int slot, long expiryMs) {
-    forwarderSlot = slot;
-    forwarderExpiryMs = expiryMs;
+  boolean isAuthorized(Epoch epoch) {
+    return bundles.values().stream().allMatch(bundle -> bundle.isAuthorized(epoch));
   }
 
-  /** Returns how often the stream has been resent since any of it was last ordered. */
+  /** Returns how many lanes have failed the stream since any of it was last ordered. */
   int getFailureCount() {
     return failureCount;
   }
 
-  long getLastProgressMs() {
-    return lastProgressMs;
+  /** Returns for how long a bundle that was sent has been in no batch. */
+  long getUnbatchedMs(long nowMs) {
+    return Math.max(0, nowMs - unbatchedSinceMs);
   }
 
-  /** Returns when a batch of a current lane last continued the stream. */
-  long getLastTakenMs() {
-    return lastTakenMs;
+  /** Returns for how long the stream has had its current lane and leader. */
+  long getAssignedMs(long nowMs) {
+    return nowMs - assignedMs;
   }
 
-  boolean isAuthorized(Epoch epoch) {
-    return bundles.values().stream().allMatch(pending -> pending.bundle.isAuthorized(epoch));
-  }
-
-  VerifiedBundle getFirstBundle() {
-    return bundles.firstEntry().getValue().bundle;
-  }
-
-  /** Returns how long ago the first bundle at or after {@code sequence} was sent, or 0. */
-  long getInFlightMs(long sequence, long nowMs) {
-    Map.Entry<Long, Pending> first = bundles.ceilingEntry(sequence);
-    return first == null ? 0 : Math.max(0, nowMs - first.getValue().sentMs);
+  /** Returns for how long nothing of the stream has been ordered. */
+  long getUnorderedMs(long nowMs) {
+    return nowMs - lastOrderedMs;
   }
 
   /** Adds a bundle, unless one that starts at the same sequence covers it. */
-  void add(VerifiedBundle bundle) {
+  void addBundle(VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
-    Pending existing = bundles.get(header.firstSequence());
-    if (existing == null
-        || existing.bundle.getHeader().instructionCount() < header.instructionCount()) {
-      cost += getCost(bundle) - (existing == null ? 0 : getCost(existing.bundle));
-      bundles.put(header.firstSequence(), new Pending(bundle));
+    VerifiedBundle existing = bundles.get(header.firstSequence());
+    if (existing == null || existing.getHeader().instructionCount() < header.instructionCount()) {
+      cost += Cost.computeBundleCost(bundle);
+      cost -= existing == null ? 0 : Cost.computeBundleCost(existing);
+      bundles.put(header.firstSequence(), bundle);
+      extendContiguous(header.firstSequence());
     }
   }
 
   /**
-   * Returns the bundles that continue what has been sent, as far as the window allows on all lanes
-   * together. One after a gap waits: it would only be dropped.
+   * Returns the next bundles to send. What is in no batch yet is limited to what the lane has
+   * recently taken, or one bundle, which is all that a move or a leader change can waste. A new
+   * burst may add {@code allowance}. A backlog may not, because after a fault every stream has one.
    */
-  List<VerifiedBundle> takeUnsent(boolean isLaneCongested, long nowMs) {
-    List<VerifiedBundle> unsent = new ArrayList<>();
-    long room = window.getCost(isLaneCongested) / lanes.size();
-    for (Pending pending : bundles.values()) {
-      BundleHeader header = pending.bundle.getHeader();
-      if (header.firstSequence() > sentSequence || room < 0) {
-        break;
-      }
-      pending.sentMs = Math.min(pending.sentMs, nowMs);
-      if (header.getEndSequence() > takenSequence) {
-        room -= getCost(pending.bundle);
-      }
-      if (header.getEndSequence() > sentSequence) {
-        sentSequence = header.getEndSequence();
-        maxSentSequence = Math.max(maxSentSequence, sentSequence);
-        pending.isInFlight = true;
-        unsent.add(pending.bundle);
-        lastSentMs = nowMs;
-        isProbed = false;
-      }
+  List<VerifiedBundle> takeUnsent(long allowance, long nowMs) {
+    if (sentSequence >= contiguousSequence || nowMs < pausedUntilMs) {
+      return List.of();
     }
+
+    long window =
+        Math.min(
+                MAX_WINDOW_COST,
+                (hasBacklog ? 0 : allowance) + WINDOW_GAIN * batchedVolume.getCost())
+            >> Math.clamp(failureCount - 1, 0, Integer.SIZE);
+    List<VerifiedBundle> unsent = new ArrayList<>();
+    while (sentSequence < contiguousSequence && unbatchedCost <= window) {
+      VerifiedBundle bundle = findBundle(sentSequence);
+      sentSequence = bundle.getHeader().getEndSequence();
+      unbatched.add(new SentBundle(sentSequence, Cost.computeBundleCost(bundle), nowMs));
+      unbatchedCost += unbatched.getLast().cost();
+      unbatchedSinceMs = Math.min(unbatchedSinceMs, nowMs);
+      unsent.add(bundle);
+    }
+    hasBacklog = sentSequence < contiguousSequence;
     return unsent;
   }
 
-  /**
-   * Returns a tail loss probe, once, if bundles are outstanding and none has been sent or taken for
-   * {@code timeoutMs}: the next bundle, or else the last one again. A leader that lacks the earlier
-   * ones answers it with the sequence that it expects.
-   */
-  @Nullable VerifiedBundle takeProbe(long timeoutMs, long nowMs) {
-    Map.Entry<Long, Pending> last = bundles.floorEntry(sentSequence);
-    if (last == null
-        || isProbed
-        || sentSequence <= takenSequence
-        || nowMs - Math.max(lastSentMs, lastTakenMs) < timeoutMs) {
-      return null;
-    }
-    Pending pending = last.getValue();
-    isProbed = true;
-    pending.isInFlight = true;
-    pending.sentMs = Math.min(pending.sentMs, nowMs);
-    skipTo(pending.bundle.getHeader().getEndSequence());
-    return pending.bundle;
-  }
-
-  /**
-   * Reports that the leader already had a bundle and expects {@code sequence}. Returns whether
-   * another entry replica has been ahead repeatedly, which it is not while this one has sent more.
-   */
-  boolean recordDuplicate(long sequence) {
-    boolean isBehind = sequence >= maxSentSequence;
-    boolean isRepeated = isBehind && hasSentDuplicate;
-    hasSentDuplicate |= isBehind;
-    onLoss();
-    return isRepeated;
-  }
-
-  /**
-   * Reports a bundle in a batch of {@code lane}, and returns whether it continues the stream. A
-   * leader admits no gap, so this also acknowledges what the lane took before the last rewind.
-   */
-  boolean onBatched(BundleHeader header, int lane, long nowMs) {
-    boolean isContinuation =
-        lanes.contains(lane)
-            && header.firstSequence() <= sentSequence
-            && header.getEndSequence() > takenSequence;
-    if (isContinuation) {
+  /** Reports a bundle in a batch of the stream's lane, whose leader admits no gap. */
+  void onBatched(BundleHeader header, long nowMs) {
+    if (header.firstSequence() <= sentSequence) {
       acknowledge(header.getEndSequence(), nowMs);
-      lastTakenMs = nowMs;
     }
-    return isContinuation;
   }
 
-  /** Only what this replica has sent opens the window, and not another entry replica's copies. */
-  private void acknowledge(long sequence, long nowMs) {
-    for (Pending pending : bundles.headMap(sequence).values()) {
-      if (pending.isInFlight) {
-        pending.isInFlight = false;
-        window.onTaken(getCost(pending.bundle), nowMs);
-      }
+  /** Reports that the log or the lane's batches have everything below {@code sequence}. */
+  void acknowledge(long sequence, long nowMs) {
+    if (sequence <= batchedSequence) {
+      return;
     }
-    takenSequence = Math.max(takenSequence, sequence);
-    skipTo(sequence);
-  }
 
-  /** Counts everything below {@code sequence} as sent. */
-  void skipTo(long sequence) {
+    batchedSequence = sequence;
+    hasChangedLeader = false;
     sentSequence = Math.max(sentSequence, sequence);
+    while (!unbatched.isEmpty() && unbatched.getFirst().endSequence() <= sequence) {
+      long batchedCost = unbatched.removeFirst().cost();
+      unbatchedCost -= batchedCost;
+      batchedVolume.addCost(batchedCost, nowMs);
+    }
+    unbatchedSinceMs = unbatched.isEmpty() ? Long.MAX_VALUE : unbatched.getFirst().sentMs();
   }
 
-  /**
-   * Drops what the log now has. If {@code lane} is one of the stream's, the stream stays on it
-   * alone.
-   */
-  void onOrdered(long nextSequence, int lane, long nowMs) {
+  /** Drops what the log now has. */
+  void onOrdered(long nextSequence, long nowMs) {
     acknowledge(nextSequence, nowMs);
-    for (Iterator<Pending> iterator = bundles.headMap(nextSequence).values().iterator();
+    for (Iterator<VerifiedBundle> iterator = bundles.headMap(nextSequence).values().iterator();
         iterator.hasNext(); ) {
-      VerifiedBundle bundle = iterator.next().bundle;
+      VerifiedBundle bundle = iterator.next();
       if (bundle.getHeader().getEndSequence() <= nextSequence) {
-        cost -= getCost(bundle);
+        cost -= Cost.computeBundleCost(bundle);
         iterator.remove();
       }
     }
-    lastProgressMs = nowMs;
-    if (lanes.contains(lane)) {
-      lanes = List.of(lane);
-      failureCount = 0;
+    if (nextSequence > contiguousSequence) {
+      contiguousSequence = nextSequence;
+      extendContiguous(0);
     }
+    lastOrderedMs = nowMs;
+    failureCount = 0;
   }
 
   /**
-   * Sends everything from {@code sequence} on again. The timeout keeps running, so a leader cannot
-   * hold a stream by refusing it.
+   * Sends everything from {@code sequence} on again, from {@code resumeMs}. The timeout keeps
+   * running, so a leader cannot hold a stream by refusing it.
    */
-  void rewind(long sequence) {
+  void rewind(long sequence, long resumeMs) {
     sentSequence = Math.min(sentSequence, sequence);
-    takenSequence = Math.min(takenSequence, sequence);
-    onLoss();
+    batchedSequence = Math.min(batchedSequence, sequence);
+    pausedUntilMs = resumeMs;
+    hasBacklog = !bundles.isEmpty();
+    while (!unbatched.isEmpty() && unbatched.getLast().endSequence() > sequence) {
+      unbatchedCost -= unbatched.removeLast().cost();
+    }
   }
 
-  /** Reports that what is in flight was sent in vain. */
-  void onLoss() {
-    bundles.values().forEach(pending -> pending.isInFlight = false);
-    window.onLoss();
+  void recordFailure() {
+    failureCount++;
   }
 
-  /** Starts over on other lanes, from the stream's first unordered sequence. */
-  void moveTo(List<Integer> nextLanes, long nextSequence, boolean isFailure) {
-    lanes = nextLanes;
-    failureCount += isFailure ? 1 : 0;
-    bundles.values().forEach(pending -> pending.sentMs = UNSENT);
-    rewind(nextSequence);
+  /** Starts over with the leader of {@code nextLane}, from the first unordered sequence. */
+  void restartOn(int nextLane, long nextSequence, long nowMs) {
+    lane = nextLane;
+    hasChangedLeader = false;
+    sentSequence = nextSequence;
+    batchedSequence = nextSequence;
+    assignedMs = nowMs;
+    unbatchedSinceMs = Long.MAX_VALUE;
+    rewind(nextSequence, nowMs);
+  }
+
+  /** Starts over with the lane's new leader. Further changes do not restart the timeouts. */
+  void onLeaderChange(long nextSequence, long nowMs) {
+    if (hasChangedLeader) {
+      rewind(nextSequence, nowMs);
+    } else {
+      restartOn(lane, nextSequence, nowMs);
+      hasChangedLeader = true;
+    }
+  }
+
+  private void extendContiguous(long firstSequence) {
+    for (VerifiedBundle bundle : bundles.tailMap(firstSequence).values()) {
+      if (followsGap(bundle.getHeader())) {
+        return;
+      }
+      contiguousSequence = Math.max(contiguousSequence, bundle.getHeader().getEndSequence());
+    }
+  }
+
+  /** Returns a bundle that has {@code sequence}. A client's retries may overlap. */
+  private VerifiedBundle findBundle(long sequence) {
+    for (VerifiedBundle bundle : bundles.headMap(sequence, true).reversed().values()) {
+      if (bundle.getHeader().getEndSequence() > sequence) {
+        return bundle;
+      }
+    }
+    throw new IllegalStateException("no bundle has contiguous sequence " + sequence);
   }
 }

@@ -1,5 +1,2 @@
-/**
- * The entry replica's job: getting its clients' bundles ordered, and collecting the replies for
- * their receipts.
- */
+/** The entry replica's job: getting its clients' bundles ordered. */
 package org.zinnia.tierlog.core.entry;

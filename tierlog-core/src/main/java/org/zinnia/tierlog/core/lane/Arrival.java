@@ -6,5 +6,4 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** A verified batch on its way into a {@link LaneChain}. */
-record Arrival(
-    int sender, Proposal proposal, Bytes body, List<VerifiedBundle> bundles, boolean isPulled) {}
+record Arrival(int sender, Proposal proposal, Bytes body, List<VerifiedBundle> bundles) {}

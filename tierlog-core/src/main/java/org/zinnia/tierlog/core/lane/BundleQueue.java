@@ -11,6 +11,8 @@ import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.zinnia.tierlog.core.flow.Cost;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -21,12 +23,6 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * A member with nothing queued is always admitted.
  */
 final class BundleQueue {
-
-  /**
-   * What verifying a signature costs, in bytes hashed and relayed. It makes small bundles pay their
-   * way.
-   */
-  private static final int BUNDLE_OVERHEAD_BYTES = 2048;
 
   private static final Comparator<BundleHeader> SEQUENCE_ORDER =
       Comparator.comparingLong(BundleHeader::firstSequence)
@@ -58,7 +54,7 @@ final class BundleQueue {
      * Returns whether the member stays within {@code share}. It may take twice that for a stream
      * within an equal part of it, so that one stream's backlog cannot keep the others out.
      */
-    boolean hasRoom(StreamId stream, int addedCost, long share) {
+    boolean hasRoom(StreamId stream, long addedCost, long share) {
       Long streamCost = costByStream.get(stream);
       return cost + addedCost <= share
           || (cost + addedCost <= 2 * share
@@ -82,19 +78,20 @@ final class BundleQueue {
    */
   boolean offer(VerifiedBundle bundle, long capacity) {
     BundleHeader header = bundle.getHeader();
+    long cost = Cost.computeBundleCost(bundle);
     MemberQueue queue = queues.computeIfAbsent(header.stream().member(), _ -> new MemberQueue());
     NavigableMap<BundleHeader, VerifiedBundle> queued = queue.streams.get(header.stream());
     if (queued != null && queued.containsKey(header)) {
       return true;
     }
     if (!queue.streams.isEmpty()
-        && totalCost + getCost(bundle) > capacity
-        && !queue.hasRoom(header.stream(), getCost(bundle), capacity / queues.size())) {
+        && totalCost + cost > capacity
+        && !queue.hasRoom(header.stream(), cost, capacity / queues.size())) {
       return false;
     }
-    totalCost += getCost(bundle);
-    queue.cost += getCost(bundle);
-    queue.costByStream.merge(header.stream(), (long) getCost(bundle), Long::sum);
+    totalCost += cost;
+    queue.cost += cost;
+    queue.costByStream.merge(header.stream(), cost, Long::sum);
     queue
         .streams
         .computeIfAbsent(header.stream(), _ -> new TreeMap<>(SEQUENCE_ORDER))
@@ -103,12 +100,12 @@ final class BundleQueue {
   }
 
   /**
-   * Removes bundles in fair order: the first, and more up to {@code maxByteCount} in total. Those
-   * that are {@code isRedundant} are dropped.
+   * Removes bundles in fair order: until they cost {@code maxCost} or fill a batch. Those that are
+   * {@code isRedundant} are dropped.
    */
-  List<VerifiedBundle> take(long maxByteCount, Predicate<BundleHeader> isRedundant) {
+  List<VerifiedBundle> take(long maxCost, Predicate<BundleHeader> isRedundant) {
     List<VerifiedBundle> taken = new ArrayList<>();
-    long remainingBytes = maxByteCount;
+    long takenCost = 0;
     PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startTag));
     queues.forEach((member, queue) -> turns.add(createTurn(member, queue)));
     while (!turns.isEmpty()) {
@@ -116,14 +113,15 @@ final class BundleQueue {
       MemberQueue queue = turn.queue();
       NavigableMap<BundleHeader, VerifiedBundle> stream = queue.streams.firstEntry().getValue();
       VerifiedBundle bundle = stream.firstEntry().getValue();
+      long cost = Cost.computeBundleCost(bundle);
       if (!isRedundant.test(bundle.getHeader())) {
-        if (bundle.getByteCount() > remainingBytes && !taken.isEmpty()) {
+        if (takenCost >= maxCost || takenCost + cost > Limits.MAX_BATCH_BYTES) {
           return taken;
         }
         taken.add(bundle);
-        remainingBytes -= bundle.getByteCount();
+        takenCost += cost;
         virtualTime = turn.startTag();
-        finishTags.put(turn.member(), virtualTime + getCost(bundle));
+        finishTags.put(turn.member(), virtualTime + cost);
       }
       stream.pollFirstEntry();
       queue.streams.pollFirstEntry();
@@ -132,10 +130,10 @@ final class BundleQueue {
         queue.costByStream.remove(id);
       } else {
         queue.streams.putLast(id, stream);
-        queue.costByStream.merge(id, (long) -getCost(bundle), Long::sum);
+        queue.costByStream.merge(id, -cost, Long::sum);
       }
-      queue.cost -= getCost(bundle);
-      totalCost -= getCost(bundle);
+      queue.cost -= cost;
+      totalCost -= cost;
       if (queue.streams.isEmpty()) {
         queues.remove(turn.member());
       } else {
@@ -148,9 +146,5 @@ final class BundleQueue {
 
   private Turn createTurn(int member, MemberQueue queue) {
     return new Turn(member, queue, Math.max(virtualTime, finishTags.getOrDefault(member, 0L)));
-  }
-
-  private static int getCost(VerifiedBundle bundle) {
-    return bundle.getByteCount() + BUNDLE_OVERHEAD_BYTES;
   }
 }

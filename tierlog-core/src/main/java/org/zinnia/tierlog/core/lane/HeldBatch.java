@@ -17,19 +17,11 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 public record HeldBatch(
     Proposal proposal, StoredBatch stored, List<Slot> bundles, int source, long chainWeight) {
-  /**
-   * What a batch costs a lane's window besides its body, which bounds the number of small batches.
-   */
-  private static final int OVERHEAD_WEIGHT = 4096;
+  /** What a batch counts for besides its body, which bounds the number of small batches. */
+  private static final int HEADER_BYTES = 4096;
 
   /** A bundle's header, and the range of the body that its encoding occupies. */
   public record Slot(BundleHeader header, int offset, int length) {}
-
-  static long getWeight(Proposal proposal) {
-    return proposal.getBatch().byteCount()
-        + OVERHEAD_WEIGHT
-        + 2L * Long.BYTES * proposal.getNonces().size();
-  }
 
   /** Returns the slots of a body that consists of {@code bundles}. */
   public static List<Slot> createSlots(List<VerifiedBundle> bundles) {
@@ -40,6 +32,12 @@ public record HeldBatch(
       offset += bundle.getByteCount();
     }
     return slots;
+  }
+
+  static long computeSize(Proposal proposal) {
+    return proposal.getBatch().byteCount()
+        + HEADER_BYTES
+        + 2L * Long.BYTES * proposal.getNonces().size();
   }
 
   public ProposalRef getRef() {

@@ -1,14 +1,13 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
+import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -19,23 +18,17 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** The batches of one lane that a replica holds above the lane's ordered tip, which is the root. */
 public final class LaneChain implements Chain {
-  /**
-   * A correct leader stays near one window. One block may order two, so a peer may supply three.
-   */
-  private static final int SOURCE_QUOTA_WINDOWS = 3;
-
-  private final long sourceQuota;
+  private final SourceQuotas quotas;
 
   /** In insertion order, so each batch follows its parent. */
   private final SequencedMap<Hash, HeldBatch> batches = new LinkedHashMap<>();
 
-  private final Map<Integer, Long> weightBySource = new HashMap<>();
   private ProposalRef root;
   private long rootWeight;
 
-  LaneChain(ProposalRef root, int windowBytes) {
+  LaneChain(ProposalRef root, SourceQuotas quotas) {
     this.root = root;
-    this.sourceQuota = (long) SOURCE_QUOTA_WINDOWS * windowBytes;
+    this.quotas = quotas;
   }
 
   @Override
@@ -58,6 +51,15 @@ public final class LaneChain implements Chain {
   public long getWeight(ProposalRef ref) {
     HeldBatch batch = getBatch(ref);
     return batch == null ? 0 : batch.chainWeight() - rootWeight;
+  }
+
+  /** Returns the {@link Cost} of the chain from the root to {@code ref}, which is held. */
+  public long getCost(ProposalRef ref) {
+    long cost = 0;
+    for (HeldBatch batch : getPath(0, ref)) {
+      cost += Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size());
+    }
+    return cost;
   }
 
   /** Returns the held batches above {@code height} that lead to {@code tip}, in ascending order. */
@@ -92,34 +94,36 @@ public final class LaneChain implements Chain {
         .orElse(0);
   }
 
-  /**
-   * Returns whether the source may add the batch. The quota keeps a faulty peer from filling the
-   * disk.
-   */
-  boolean hasRoom(int source, Proposal proposal) {
-    return weightBySource.getOrDefault(source, 0L) + HeldBatch.getWeight(proposal) <= sourceQuota;
+  SourceQuotas getQuotas() {
+    return quotas;
   }
 
   /** Adds a stored batch whose parent is held. */
   void add(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
-    long weight = HeldBatch.getWeight(proposal);
+    long weight = HeldBatch.computeSize(proposal);
+
     StoredBatch stored = new StoredBatch(proposal.getEngine().lane(), proposal.getRef(), position);
     long chainWeight = rootWeight + getWeight(proposal.getParent()) + weight;
     batches.put(
         proposal.getRef().hash(),
         new HeldBatch(proposal, stored, HeldBatch.createSlots(bundles), source, chainWeight));
-    weightBySource.merge(source, weight, Long::sum);
+    quotas.onHeld(source, weight);
   }
 
   /** Makes a held batch the root, and drops everything that does not descend from it. */
   void advanceRoot(ProposalRef tip) {
     rootWeight += getWeight(tip);
+    for (HeldBatch batch : getPath(0, tip)) {
+      batches.remove(batch.getRef().hash());
+      quotas.onOrdered(batch.source(), HeldBatch.computeSize(batch.proposal()));
+    }
+
     root = tip;
     for (Iterator<HeldBatch> iterator = batches.values().iterator(); iterator.hasNext(); ) {
       HeldBatch batch = iterator.next();
       if (!holds(batch.proposal().getParent())) {
         iterator.remove();
-        weightBySource.merge(batch.source(), -HeldBatch.getWeight(batch.proposal()), Long::sum);
+        quotas.onDiscarded(batch.source(), HeldBatch.computeSize(batch.proposal()));
       }
     }
   }

@@ -8,7 +8,6 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -23,8 +22,6 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * passes them to the leader.
  */
 final class LaneIntake {
-  /** Has room for several streams' bursts. Only a flood, which ignores the windows, is refused. */
-  private static final long MIN_QUEUE_BYTES = 2L * Limits.MAX_BATCH_BYTES;
 
   private final ReplicaContext context;
   private final Parameters parameters;
@@ -76,12 +73,12 @@ final class LaneIntake {
     }
   }
 
-  void onBundle(int sender, Route route, VerifiedBundle bundle, long queueCapacity) {
+  void onBundle(int sender, Route route, VerifiedBundle bundle) {
     if (counters.isOrdered(bundle.getHeader())) {
       return;
     }
     if (leader == context.getSelf()) {
-      admit(sender, bundle, queueCapacity);
+      admit(sender, bundle);
     } else if (route == Route.ENTRY) {
       context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
     }
@@ -92,7 +89,7 @@ final class LaneIntake {
   }
 
   /** Returns for how long the queue has not been empty. */
-  long getBusyMs() {
+  long getQueuedMs() {
     return queue.isEmpty() ? 0 : context.getNowMs() - lastEmptyMs;
   }
 
@@ -100,7 +97,7 @@ final class LaneIntake {
    * Takes the batch that follows {@code parent}. It omits what was resent although an earlier
    * view's batch has it, and what another lane has ordered meanwhile.
    */
-  BatchBody takeBatch(long preferredByteCount, LaneChain chain, ProposalRef parent) {
+  BatchBody takeBatch(long maxCost, LaneChain chain, ProposalRef parent) {
     if (inheritedSequences == null) {
       inheritedSequences = findEndSequences(chain.getPath(0, parent));
       inheritedSequences.forEach((stream, end) -> admittedSequences.merge(stream, end, Math::max));
@@ -108,7 +105,7 @@ final class LaneIntake {
     Map<StreamId, Long> inherited = inheritedSequences;
     return BatchBody.concatenate(
         queue.take(
-            Math.min(preferredByteCount, Limits.MAX_BATCH_BYTES),
+            maxCost,
             header -> header.getEndSequence() <= getNextSequence(header.stream(), inherited)));
   }
 
@@ -133,7 +130,7 @@ final class LaneIntake {
    * Admits only what continues its stream, so that neither a duplicate nor a gap uses up the
    * window.
    */
-  private void admit(int sender, VerifiedBundle bundle, long queueCapacity) {
+  private void admit(int sender, VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
     StreamId stream = header.stream();
     long nextSequence = getNextSequence(stream, admittedSequences);
@@ -143,7 +140,7 @@ final class LaneIntake {
       }
     } else if (header.getEndSequence() > nextSequence) {
       lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
-      if (queue.offer(bundle, Math.max(MIN_QUEUE_BYTES, queueCapacity))) {
+      if (queue.offer(bundle, parameters.laneWindowBytes())) {
         admittedSequences.put(stream, header.getEndSequence());
         quietUntilMs.remove(stream);
       } else {

@@ -1,18 +1,20 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.Collection;
-import java.util.function.IntSupplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
-import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.TierHost;
+import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.core.relay.ProposalSender;
+import org.zinnia.tierlog.core.relay.Relay;
+import org.zinnia.tierlog.core.relay.RelayReporter;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -26,17 +28,16 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 /** Hosts the engine of this replica's own lane. */
 final class LaneValidator extends TierHost {
   private final ReplicaContext context;
-  private final Epoch epoch;
-  private final Deadline nextNotice;
+  private final LaneEnvironment environment;
   private final Lane lane;
   private final LaneChain chain;
-  private final int windowBytes;
-  private final IntSupplier topLayerLeader;
+  private final BatchReceiver receiver;
+  private final Relay relay;
   private final LaneIntake intake;
   private final BundleWatch watch;
   private final ProposalSender proposalSender;
-  private final BatchPacer pacer;
-  private final VoteWindow voteWindow;
+  private final BatchBuilder builder;
+  private final RelayReporter reporter;
   private final Engine engine;
 
   /**
@@ -46,34 +47,42 @@ final class LaneValidator extends TierHost {
   private BatchBody proposedBody = BatchBody.EMPTY;
 
   private long reportedHeight;
-  private int lastTopLayerLeader;
+
   private boolean isBundleOverdue;
-  private boolean wasLate;
 
   LaneValidator(
       ReplicaContext context,
-      EpochStart start,
-      ValidatorSet committee,
+      LaneEnvironment environment,
       Lane lane,
-      StreamCounters counters,
-      IntSupplier topLayerLeader,
-      RelayExemption exemption) {
-    super(context, committee.getEngine());
-    Parameters parameters = start.epoch().getParameters();
+      BatchReceiver receiver,
+      Relay relay) {
+    super(context, lane.getCommittee().getEngine());
+    EpochStart start = environment.start();
+    Epoch epoch = start.epoch();
+    Parameters parameters = epoch.getParameters();
+    ValidatorSet committee = lane.getCommittee();
+    EngineId id = committee.getEngine();
+
     this.context = context;
-    this.epoch = start.epoch();
-    this.nextNotice = context.createDeadline();
+    this.environment = environment;
     this.lane = lane;
     this.chain = lane.getChain();
-    this.windowBytes = parameters.laneWindowBytes();
-    this.topLayerLeader = topLayerLeader;
-    this.intake = new LaneIntake(context, parameters, committee.getEngine(), counters);
-    this.voteWindow =
-        new VoteWindow(parameters, () -> lane.getWindow().getRecentWeightPerMs(context.getNowMs()));
-    this.pacer = new BatchPacer(lane.getWindow(), context.clock(), parameters.laneIntervalMs());
-    this.watch =
-        new BundleWatch(context, parameters.laneTimeoutMs(), committee.getEngine(), counters);
-    this.proposalSender = new ProposalSender(context, start.epoch(), lane, exemption);
+    this.receiver = receiver;
+    this.relay = relay;
+    this.intake = new LaneIntake(context, parameters, id, environment.counters());
+    this.builder = new BatchBuilder(context, epoch, environment.flow(), lane, intake);
+    this.watch = new BundleWatch(context, parameters.laneTimeoutMs(), id, environment.counters());
+    this.reporter =
+        new RelayReporter(context, epoch, id, environment.flow(), environment.exemption());
+    this.proposalSender =
+        new ProposalSender(
+            context,
+            epoch,
+            committee,
+            relay,
+            environment.rosters(),
+            index -> environment.lanes().get(index).isSuspended());
+
     EngineConfig config =
         new EngineConfig(
             committee,
@@ -92,25 +101,39 @@ final class LaneValidator extends TierHost {
     return engine;
   }
 
-  ProposalSender getProposalSender() {
-    return proposalSender;
+  /** Handles a message that only the lane's members receive. */
+  void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+    switch (message) {
+      case PeerMessage.Agreement(EngineMessage.Propose header) ->
+          engine.acceptProposal(sender, header);
+      case PeerMessage.Agreement(EngineMessage other) -> {
+        proposalSender.onEngineMessage(sender, other);
+        engine.onMessage(sender, other);
+      }
+      case PeerMessage.BundleForward forward ->
+          onBundle(sender, forward.route(), bundles.getFirst());
+      case PeerMessage.RelayReport report -> proposalSender.onReport(sender, report);
+      default -> onMisbehavior(sender, "unexpected message for " + message.engine());
+    }
   }
 
-  void onBundle(int sender, PeerMessage.BundleForward.Route route, VerifiedBundle bundle) {
+  void onConnectionLost(int member) {
+    engine.onConnectionLost(member);
+    proposalSender.onConnectionLost(member);
+  }
+
+  private void onBundle(int sender, PeerMessage.BundleForward.Route route, VerifiedBundle bundle) {
     if (route == PeerMessage.BundleForward.Route.ESCALATED
         && engine.getLeader() != context.getSelf()) {
       watch.addBundle(bundle);
     }
     intake.setView(engine.getView(), engine.getLeader());
-    intake.onBundle(sender, route, bundle, lane.getWindow().getWeight());
+    intake.onBundle(sender, route, bundle);
   }
 
   /** Follows a commit that tier 2 has ordered, before its batches leave the chain. */
   void onOrdered(QuorumCertificate certificate) {
-    if (lastTopLayerLeader != topLayerLeader.getAsInt()) {
-      lastTopLayerLeader = topLayerLeader.getAsInt();
-      lane.getWindow().onStallEnded(context.getNowMs());
-    }
+
     engine.onVerifiedCertificate(certificate);
     reportCommitted(certificate.getCommitted());
   }
@@ -121,34 +144,24 @@ final class LaneValidator extends TierHost {
       reportCommitted(commit.getCommitted());
     }
     intake.setView(engine.getView(), engine.getLeader());
-    updateVoteWindow();
-    proposalSender.poll();
-    if (lane.isOverloaded()) {
-      watch.extendTimeouts();
+    reporter.poll(engine.getLeader(), lane.getOrderedByteCount());
+    isBundleOverdue = pollWatch();
+
+    if (engine.getLeader() == context.getSelf()) {
+      builder.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
     }
-    isBundleOverdue = watch.poll(engine.getLeader(), lane.isCongested(), chain.getRoot().height());
     engine.poll();
-    announceOverload();
+    lane.followView(engine.getView());
+    builder.announceOverload();
   }
 
-  /** Only the leader sees its queue, and the time that its batches spend on their way. */
-  private void announceOverload() {
-    Parameters parameters = epoch.getParameters();
-    boolean isLate = lane.getWindow().isLate(context.getNowMs());
-    if (isLate != wasLate) {
-      wasLate = isLate;
-      nextNotice.expire();
+  private boolean pollWatch() {
+    FlowControl flow = environment.flow();
+    if (flow.isLaneOverloaded(lane.getIndex())) {
+      watch.extendTimeouts();
     }
-    if (engine.getLeader() == context.getSelf()
-        && (intake.getBusyMs() > parameters.roundTripMs() + 2L * parameters.laneIntervalMs()
-            || lane.getWindow().isOverloaded(context.getNowMs()))
-        && nextNotice.restartIfExpired(parameters.resendTimeoutMs())) {
-      context
-          .outbox()
-          .multicast(
-              epoch.getValidators().getMembers(),
-              new PeerMessage.OverloadNotice(lane.getCommittee().getEngine(), isLate));
-    }
+    boolean isWindowFull = lane.getBacklogCost() >= flow.getWindow(lane.getIndex());
+    return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height());
   }
 
   private void reportCommitted(ProposalRef tip) {
@@ -170,33 +183,17 @@ final class LaneValidator extends TierHost {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    updateVoteWindow();
-    long credit =
-        intake.isEmpty()
-            ? 0
-            : Math.min(pacer.updateCredit(chain.getWeight(parent)), voteWindow.getRoom());
-    if (credit <= 0) {
+    BatchBody body = builder.takeBody(parent);
+    if (body == null) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
-    proposedBody = intake.takeBatch(credit, chain, parent);
-    int byteCount = proposedBody.getBatch().byteCount();
-    pacer.spendCredit(byteCount);
-    voteWindow.onProposed(parent.height() + 1, byteCount, context.getNowMs());
+    proposedBody = body;
     return proposedBody.getBatch();
   }
 
-  private void updateVoteWindow() {
-    voteWindow.update(
-        engine.getView(), engine.getHighestCertificate().getRank(), context.getNowMs());
-  }
-
-  /**
-   * Empty batches are exempt from the window, but stop at twice its maximum, which one block can
-   * still order.
-   */
   @Override
   public @Nullable Payload createEmptyPayload(ProposalRef parent) {
-    if (chain.getWeight(parent) + Limits.MAX_BATCH_BYTES / 64 >= 2L * windowBytes) {
+    if (!builder.hasRoomForEmptyBatch(parent)) {
       return null;
     }
     proposedBody = BatchBody.EMPTY;
@@ -205,26 +202,29 @@ final class LaneValidator extends TierHost {
 
   @Override
   public void addOwnProposal(Proposal proposal) {
-    lane.addBatch(
+    receiver.addBatch(
         new Arrival(
-            context.getSelf(),
-            proposal,
-            proposedBody.getEncoding(),
-            proposedBody.getBundles(),
-            false));
+            context.getSelf(), proposal, proposedBody.getEncoding(), proposedBody.getBundles()));
   }
 
   @Override
   public void onCommit(QuorumCertificate certificate) {
-    lane.onOwnLaneCommit(certificate);
+    lane.addVerifiedCertificate(certificate);
+    // No header will carry the last commit before the lane idles.
+    if (!environment.isCatchingUp().getAsBoolean()
+        && !chain.hasContentAbove(certificate.getCommitted().height())) {
+      relay.pushCommit(new PeerMessage.LaneCommit(certificate));
+    }
     if (engine.getLeader() == context.getSelf()) {
-      context.outbox().send(topLayerLeader.getAsInt(), new PeerMessage.LaneCommit(certificate));
+      context
+          .outbox()
+          .send(environment.topLayerLeader().getAsInt(), new PeerMessage.LaneCommit(certificate));
     }
   }
 
   @Override
   public boolean isBacklogged() {
-    return Lane.hasLargeBacklog(lane.getAllLanes());
+    return Lane.hasLargeBacklog(environment.lanes());
   }
 
   @Override

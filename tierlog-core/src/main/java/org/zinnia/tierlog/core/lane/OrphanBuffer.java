@@ -46,6 +46,11 @@ final class OrphanBuffer {
     return null;
   }
 
+  /** Drops the orphans whose parent the root has passed on another branch. */
+  void removePassed(Chain chain) {
+    orphans.values().removeIf(orphan -> chain.hasReached(orphan.proposal().getParent()));
+  }
+
   @Nullable ProposalRef getNewest() {
     return orphans.isEmpty() ? null : orphans.lastEntry().getKey();
   }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.message;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -142,6 +143,7 @@ public final class MessageReader {
           PeerMessage.EvidenceReport _,
           PeerMessage.GovernanceReport _,
           PeerMessage.Status _,
+          PeerMessage.LaneTips _,
           PeerMessage.GroupBroadcast _,
           PeerMessage.GroupReport _,
           PeerMessage.DirectRouteRequest _ ->
@@ -158,6 +160,9 @@ public final class MessageReader {
   private static boolean hasValidLanes(Epoch epoch, PeerMessage.Scoped message) {
     return switch (message) {
       case PeerMessage.Status status -> status.lanes().size() == epoch.getLaneCount();
+      case PeerMessage.LaneTips tips ->
+          tips.commits().stream()
+              .allMatch(commit -> commit.statement().engine().lane() < epoch.getLaneCount());
       case PeerMessage.GroupReport report ->
           report.statuses().values().stream().allMatch(status -> hasValidLanes(epoch, status));
       default -> message.engine().lane() < epoch.getLaneCount();
@@ -169,7 +174,13 @@ public final class MessageReader {
       case PeerMessage.BundleForward forward ->
           List.of(VerifiedBundle.verify(forward.bundle(), epoch));
       case PeerMessage.BatchDelivery delivery -> {
-        BatchBody body = BatchBody.verify(delivery.body(), epoch);
+        List<Bundle> bundles = BatchBody.parseBundles(delivery.body());
+        if (bundles.size() > Limits.MAX_BATCH_BUNDLES) {
+          throw new DecodeException(
+              "batch has %d bundles, expected at most %d"
+                  .formatted(bundles.size(), Limits.MAX_BATCH_BUNDLES));
+        }
+        BatchBody body = BatchBody.verify(delivery.body(), bundles, epoch);
         checkBody(delivery.proposal(), body.getBatch());
         yield body.getBundles();
       }

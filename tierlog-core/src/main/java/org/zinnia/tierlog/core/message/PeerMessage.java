@@ -186,23 +186,34 @@ public sealed interface PeerMessage extends Encodable {
 
   /**
    * A lane's leader tells every replica that bundles are waiting in its queue. Nothing proves it.
-   *
-   * @param isLate whether its batches are also ordered late, so that this is more than a burst
    */
-  record OverloadNotice(EngineId engine, boolean isLate) implements Scoped {}
+  record OverloadNotice(EngineId engine) implements Scoped {}
 
-  /** Asks a supplier to start or to stop pushing a lane's batches. */
-  record Subscription(EngineId engine, boolean active) implements Scoped {}
+  /** To a neighbour: the commit certificates, unverified, of batches that the sender holds. */
+  record LaneTips(EngineId engine, List<QuorumCertificate> commits) implements Scoped {
+    public LaneTips {
+      for (QuorumCertificate commit : commits) {
+        EngineId lane = commit.statement().engine();
+        Checks.checkArgument(
+            commit.isCommit() && !lane.isTopLayer() && lane.epoch() == engine.epoch(),
+            "certificate of %s commits no batch of epoch %s",
+            lane,
+            engine.epoch());
+      }
+    }
+  }
 
-  /** Asks a supplier to push nothing, until a {@link Subscription} follows or its lease ends. */
-  record PauseRequest(EngineId engine) implements Scoped {}
+  /** Asks a supplier to push nothing for a lease, or to resume. */
+  record RelayPause(EngineId engine, boolean isPaused) implements Scoped {}
 
-  /** Asks a lane's leader to leave the sender off its {@link RelayRoster} for a lease. */
-  record ExemptionRequest(EngineId engine) implements Scoped {}
-
-  /** Tells a busy lane's leader the CPU load of a member's machine since its last report. */
-  record LoadReport(EngineId engine, int cpuPercent) implements Scoped {
-    public LoadReport {
+  /**
+   * Tells a lane's leader how much a member can relay.
+   *
+   * @param cpuPercent the load of its machine, or 0 if that is unknown or irrelevant
+   * @param isExempt whether it asks to be left off the {@link RelayRoster} for a lease
+   */
+  record RelayReport(EngineId engine, int cpuPercent, boolean isExempt) implements Scoped {
+    public RelayReport {
       Checks.checkRange("cpuPercent", cpuPercent, 0, 100);
     }
   }

@@ -15,7 +15,6 @@ import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.Status;
-import org.zinnia.tierlog.core.message.PeerMessage.Subscription;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -40,7 +39,7 @@ public final class PeerMessageCodec {
   private static final int AGREEMENT = 1;
   private static final int BATCH_DELIVERY = 2;
   private static final int LANE_COMMIT = 3;
-  private static final int SUBSCRIPTION = 4;
+  private static final int RELAY_PAUSE = 4;
   private static final int BATCH_REQUEST = 5;
   private static final int BATCH_RESPONSE_END = 6;
   private static final int BLOCK_REQUEST = 7;
@@ -58,11 +57,10 @@ public final class PeerMessageCodec {
   private static final int GROUP_REPORT = 19;
   private static final int DIRECT_ROUTE_REQUEST = 20;
   private static final int RELAY_ROSTER = 21;
-  private static final int PAUSE_REQUEST = 22;
-  private static final int EXEMPTION_REQUEST = 23;
-  private static final int LOAD_REPORT = 24;
-  private static final int READINESS_QUERY = 40;
-  private static final int READINESS_REPLY = 41;
+  private static final int LANE_TIPS = 22;
+  private static final int RELAY_REPORT = 23;
+  private static final int READINESS_QUERY = 24;
+  private static final int READINESS_REPLY = 25;
 
   private PeerMessageCodec() {}
 
@@ -90,20 +88,23 @@ public final class PeerMessageCodec {
           out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
       case PeerMessage.Sync m -> out.writeByte(SYNC).write(m.message());
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
-      case Subscription m -> out.writeByte(SUBSCRIPTION).write(m.engine()).writeBoolean(m.active());
+      case PeerMessage.RelayPause m ->
+          out.writeByte(RELAY_PAUSE).write(m.engine()).writeBoolean(m.isPaused());
       case PeerMessage.RelayRoster m -> m.encodeFields(out.writeByte(RELAY_ROSTER));
-      case PeerMessage.PauseRequest m -> out.writeByte(PAUSE_REQUEST).write(m.engine());
-      case PeerMessage.ExemptionRequest m -> out.writeByte(EXEMPTION_REQUEST).write(m.engine());
-      case PeerMessage.LoadReport m ->
-          out.writeByte(LOAD_REPORT).write(m.engine()).writeByte(m.cpuPercent());
+      case PeerMessage.LaneTips m ->
+          out.writeByte(LANE_TIPS).write(m.engine()).writeList(m.commits());
+      case PeerMessage.RelayReport m ->
+          out.writeByte(RELAY_REPORT)
+              .write(m.engine())
+              .writeByte(m.cpuPercent())
+              .writeBoolean(m.isExempt());
       case BatchRequest m ->
           out.writeByte(BATCH_REQUEST)
               .write(m.engine())
               .writeLong(m.blockHeight())
               .write(m.held())
               .write(m.target());
-      case PeerMessage.OverloadNotice m ->
-          out.writeByte(OVERLOAD_NOTICE).write(m.engine()).writeBoolean(m.isLate());
+      case PeerMessage.OverloadNotice m -> out.writeByte(OVERLOAD_NOTICE).write(m.engine());
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
       case BlockRequest m ->
           out.writeByte(BLOCK_REQUEST)
@@ -157,15 +158,17 @@ public final class PeerMessageCodec {
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
-      case SUBSCRIPTION -> new Subscription(EngineId.decode(in), in.readBoolean());
+      case RELAY_PAUSE -> new PeerMessage.RelayPause(EngineId.decode(in), in.readBoolean());
       case RELAY_ROSTER -> PeerMessage.RelayRoster.decodeFields(in);
-      case PAUSE_REQUEST -> new PeerMessage.PauseRequest(EngineId.decode(in));
-      case EXEMPTION_REQUEST -> new PeerMessage.ExemptionRequest(EngineId.decode(in));
-      case LOAD_REPORT -> new PeerMessage.LoadReport(EngineId.decode(in), in.readByte());
+      case LANE_TIPS ->
+          new PeerMessage.LaneTips(
+              EngineId.decode(in), in.readList(Limits.MAX_COMMITTEES, QuorumCertificate::decode));
+      case RELAY_REPORT ->
+          new PeerMessage.RelayReport(EngineId.decode(in), in.readByte(), in.readBoolean());
       case BATCH_REQUEST ->
           new BatchRequest(
               EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));
-      case OVERLOAD_NOTICE -> new PeerMessage.OverloadNotice(EngineId.decode(in), in.readBoolean());
+      case OVERLOAD_NOTICE -> new PeerMessage.OverloadNotice(EngineId.decode(in));
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
       case BLOCK_REQUEST ->
           new BlockRequest(EngineId.decode(in), in.readLong(), ProposalRef.decode(in));

@@ -95,11 +95,7 @@ final class BlockProcessor {
     List<Proposal> longestPath = inbox.getCommittedPath();
     List<Proposal> ahead = longestPath.isEmpty() ? path : longestPath;
     prefetchBatches(ahead.get(Math.min(ahead.size(), PREFETCH_BLOCKS) - 1).getBlock());
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      if (lanes.get(lane).getChain().holds(block.cut().get(lane).batch())) {
-        lanes.get(lane).onNextTipHeld();
-      }
-    }
+
     if (!requireBatches(block)) {
       return false;
     }

@@ -2,76 +2,78 @@ package org.zinnia.tierlog.core.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.StreamId;
-import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 class PendingStreamTest {
-  private static final int TIMEOUT_MS = 1000;
+  private static final int TARGET_DELAY_MS = 1000;
+  private static final long LARGE_ALLOWANCE = 1 << 20;
 
   private final SigningCluster cluster = new SigningCluster(4, 1);
-  private final PendingStream stream = new PendingStream(0, 0, new StreamWindow(TIMEOUT_MS), 0);
+  private final PendingStream stream = new PendingStream(0, 0, TARGET_DELAY_MS, 0);
 
   @Test
-  void aFullWindowWithoutProgressIsProbedOnceWithTheNextBundle() {
-    VerifiedBundle first = addBundle(0);
-    VerifiedBundle second = addBundle(1);
-    addBundle(2);
-    assertThat(stream.takeUnsent(true, 0)).containsExactly(first);
+  void aBundleAfterAGapWaitsUntilTheGapIsFilled() {
+    addBundle(2, 1);
+    assertThat(takeSequences(0)).isEmpty();
 
-    assertThat(stream.takeProbe(TIMEOUT_MS, TIMEOUT_MS - 1)).isNull();
-    assertThat(stream.takeProbe(TIMEOUT_MS, TIMEOUT_MS)).isSameAs(second);
-    assertThat(stream.takeProbe(TIMEOUT_MS, 9 * TIMEOUT_MS)).isNull();
+    addBundle(0, 2);
+    assertThat(takeSequences(0)).containsExactly(0L, 2L);
   }
 
   @Test
-  void theLastBundleIsRepeatedIfThereIsNoNext() {
-    addBundle(0);
-    VerifiedBundle last = addBundle(1);
-    assertThat(stream.takeUnsent(false, 0)).hasSize(2);
+  void aBundleThatAnotherCoversIsNotSent() {
+    addBundle(0, 4);
+    addBundle(1, 1);
+    addBundle(3, 3);
 
-    assertThat(stream.takeProbe(TIMEOUT_MS, TIMEOUT_MS)).isSameAs(last);
+    assertThat(takeSequences(0)).containsExactly(0L, 3L);
   }
 
   @Test
-  void aStreamThatTheLaneHasTakenIsNotProbed() {
-    VerifiedBundle bundle = addBundle(0);
-    assertThat(stream.takeUnsent(false, 0)).containsExactly(bundle);
-    stream.onBatched(bundle.getHeader(), 0, 1);
+  void aBacklogRestartsWithOneBundleAndGrowsWithItsAcknowledgements() {
+    IntStream.range(0, 10).forEach(sequence -> addBundle(sequence, 1));
+    assertThat(takeSequences(0)).hasSize(10);
 
-    assertThat(stream.takeProbe(TIMEOUT_MS, 9 * TIMEOUT_MS)).isNull();
+    stream.restartOn(1, 0, 0);
+    assertThat(takeSequences(0)).containsExactly(0L);
+    assertThat(takeSequences(0)).isEmpty();
+
+    stream.acknowledge(1, 0);
+    assertThat(takeSequences(0)).containsExactly(1L, 2L, 3L);
   }
 
   @Test
-  void onlyALeaderThatHasEverythingSentShowsAnotherEntryReplicaAhead() {
-    addBundle(0);
-    addBundle(1);
-    assertThat(stream.takeUnsent(false, 0)).hasSize(2);
-    stream.rewind(0);
+  void aRefusalDoesNotRestartTheTimeout() {
+    addBundle(0, 1);
+    takeSequences(0);
 
-    assertThat(stream.recordDuplicate(1)).isFalse();
-    assertThat(stream.recordDuplicate(1)).isFalse();
-    assertThat(stream.recordDuplicate(2)).isFalse();
-    assertThat(stream.recordDuplicate(3)).isTrue();
+    stream.rewind(0, 200);
+    assertThat(takeSequences(199)).isEmpty();
+    assertThat(takeSequences(200)).containsExactly(0L);
+    assertThat(stream.getUnbatchedMs(500)).isEqualTo(500);
   }
 
   @Test
-  void aBatchAlsoAcknowledgesTheBundlesThatTheLeaderHadAlready() {
-    addBundle(0);
-    VerifiedBundle second = addBundle(1);
-    VerifiedBundle third = addBundle(2);
-    stream.skipTo(2);
-    assertThat(stream.takeUnsent(true, 0)).isEmpty();
+  void anotherReplicasBundlesCanCloseAGap() {
+    addBundle(5, 1);
+    stream.onOrdered(5, 0);
+    assertThat(takeSequences(0)).containsExactly(5L);
 
-    assertThat(stream.onBatched(second.getHeader(), 0, 1)).isTrue();
-
-    assertThat(stream.takeUnsent(true, 1)).containsExactly(third);
+    stream.onOrdered(6, 0);
+    assertThat(stream.getCost()).isZero();
   }
 
-  private VerifiedBundle addBundle(long sequence) {
-    VerifiedBundle bundle = cluster.createBundle(new StreamId(0, 0), sequence, 1, 64 << 10);
-    stream.add(bundle);
-    return bundle;
+  private void addBundle(long firstSequence, int instructionCount) {
+    stream.addBundle(cluster.createBundle(new StreamId(0, 0), firstSequence, instructionCount, 10));
+  }
+
+  private List<Long> takeSequences(long nowMs) {
+    return stream.takeUnsent(LARGE_ALLOWANCE, nowMs).stream()
+        .map(bundle -> bundle.getHeader().firstSequence())
+        .toList();
   }
 }

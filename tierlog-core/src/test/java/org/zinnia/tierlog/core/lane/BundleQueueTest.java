@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -97,13 +98,13 @@ class BundleQueueTest {
   }
 
   @Test
-  void aBundleThatDoesNotFitStaysQueuedUnlessItIsTheFirst() {
+  void aBatchEndsWithTheBundleThatReachesItsLimit() {
     VerifiedBundle first = createBundle(0, 0, 0, Limits.MAX_INSTRUCTION_BYTES);
     VerifiedBundle second = createBundle(0, 0, 1, Limits.MAX_INSTRUCTION_BYTES);
     offerBundle(first);
     offerBundle(second);
 
-    assertThat(takeBundles(2L * first.getByteCount() - 1)).containsExactly(first);
+    assertThat(takeBundles(Cost.computeBundleCost(first))).containsExactly(first);
     assertThat(takeBundles(1)).containsExactly(second);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -16,10 +17,11 @@ class LaneChainTest {
   private final SigningCluster cluster = new SigningCluster(4, 1);
   private final ProposalRef root = cluster.getLaneGenesis(0);
   private final Proposal sample = createBatch(root, -1);
-  private final long batchWeight = HeldBatch.getWeight(sample);
+  private final long batchWeight = HeldBatch.computeSize(sample);
 
   /** A window of one batch, which makes a source's quota three batches. */
-  private final LaneChain chain = new LaneChain(root, (int) batchWeight);
+  private final LaneChain chain =
+      new LaneChain(root, new SourceQuotas(new StepClock(0, 0), (int) batchWeight));
 
   private int batchCount;
 
@@ -67,11 +69,11 @@ class LaneChainTest {
   @Test
   void eachSourceHasItsOwnQuotaWhichDroppedBatchesReturn() {
     IntStream.range(0, 3).forEach(_ -> add(1, root));
-    assertThat(chain.hasRoom(1, sample)).isFalse();
-    assertThat(chain.hasRoom(2, sample)).isTrue();
+    assertThat(chain.getQuotas().hasRoom(1, batchWeight)).isFalse();
+    assertThat(chain.getQuotas().hasRoom(2, batchWeight)).isTrue();
 
     chain.advanceRoot(add(2, root));
-    assertThat(chain.hasRoom(1, sample)).isTrue();
+    assertThat(chain.getQuotas().hasRoom(1, batchWeight)).isTrue();
   }
 
   private ProposalRef add(int source, ProposalRef parent) {

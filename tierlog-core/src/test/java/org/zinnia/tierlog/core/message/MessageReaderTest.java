@@ -23,7 +23,7 @@ import org.zinnia.tierlog.core.message.PeerMessage.InvalidBatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.Subscription;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
@@ -101,7 +101,7 @@ class MessageReaderTest {
           new BatchDelivery(batch, null, true, body.getEncoding()),
           new LaneCommit(commit),
           new EvidenceReport(evidence),
-          new Subscription(LANE, true),
+          new PeerMessage.RelayPause(LANE, true),
           new BatchRequest(LANE, 4, batch.getParent(), ref),
           new PeerMessage.RelayRoster(
               LANE,
@@ -113,11 +113,10 @@ class MessageReaderTest {
                   BitSet.valueOf(new long[] {1}),
                   new BitSet()),
               Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
-          new PeerMessage.PauseRequest(LANE),
-          new PeerMessage.ExemptionRequest(LANE),
-          new PeerMessage.LoadReport(LANE, 70),
+          new PeerMessage.LaneTips(TOP_LAYER, List.of()),
+          new PeerMessage.RelayReport(LANE, 70, true),
           new BatchResponseEnd(LANE),
-          new PeerMessage.OverloadNotice(LANE, true),
+          new PeerMessage.OverloadNotice(LANE),
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
           new PeerMessage.Status(
@@ -175,8 +174,8 @@ class MessageReaderTest {
             new BlockRequest(LANE, 0, ref),
             new BlockResponse(TOP_LAYER, List.of(batch), null),
             new PeerMessage.Status(TOP_LAYER, 0, List.of()),
-            new Subscription(TOP_LAYER, true),
-            new Subscription(new EngineId(0, 2), true))
+            new PeerMessage.RelayPause(TOP_LAYER, true),
+            new PeerMessage.RelayPause(new EngineId(0, 2), true))
         .forEach(message -> assertMalformed(message, "is not valid for"));
   }
 
@@ -205,6 +204,14 @@ class MessageReaderTest {
     assertThat(message.getBundles()).isEmpty();
     assertMalformed(
         new BundleForward(LANE, BundleForward.Route.ENTRY, unauthorisedBundle), "invalid bundle");
+  }
+
+  @Test
+  void aBatchOfTooManyBundlesIsRejectedBeforeAnySignatureIsVerified() {
+    Encoder encoding = new Encoder();
+    Collections.nCopies(Limits.MAX_BATCH_BUNDLES + 1, unauthorisedBundle).forEach(encoding::write);
+
+    assertMalformed(new BatchDelivery(batch, null, false, encoding.toBytes()), "2049 bundles");
   }
 
   private Proposal createBatch(Batch payload) {

@@ -150,7 +150,7 @@ final class Twin extends Behavior implements ReplicaListener {
         context::isHonest,
         message.getTrafficClass() == TrafficClass.BULK
             ? new PeerMessage.BatchResponseEnd(side)
-            : new PeerMessage.Subscription(side, false));
+            : new PeerMessage.RelayPause(side, false));
     multicastExcept(
         members,
         member -> context.isHonest(member) && context.isInSecondHalf(member) != isSecond,

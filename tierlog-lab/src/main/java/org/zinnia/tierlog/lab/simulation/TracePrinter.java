@@ -87,7 +87,7 @@ final class TracePrinter implements Observer {
                   + " B"
                   + (m.pulled() ? " pulled" : "");
           case PeerMessage.LaneCommit m -> " " + m.certificate().getCommitted();
-          case PeerMessage.Subscription m -> " " + m.active();
+          case PeerMessage.RelayPause m -> " " + m.isPaused();
           case PeerMessage.BatchRequest m ->
               " " + m.held() + " to " + m.target() + " from block " + m.blockHeight();
           case PeerMessage.BlockRequest m -> " " + m.blockHeight() + " to " + m.target();

@@ -14,6 +14,13 @@ import org.zinnia.tierlog.protocol.Checks;
  * @param blockTimeoutMs how long tier 2 may go without a commit before replicas complain
  * @param orderReminderMs how long a committed batch stays unordered before the leader is told of it
  * @param orderDeadlineMs how long it stays unordered before replicas complain
+ * @param laneIntervalMs the time between a lane's batches
+ * @param repairDelayMs how long a replica waits for the relay before it fetches a missing batch
+ * @param requestTimeoutMs how long it waits for an answer before it asks another peer
+ * @param overloadDelayMs how long a lane leader has a queue before it announces that
+ * @param batchingTimeoutMs how long an entry replica waits for a batch with its bundle
+ * @param targetDelayMs the time from a batch's proposal to its order, when its lane's window is
+ *     full
  */
 public record Timing(
     int roundTripMs,
@@ -23,7 +30,13 @@ public record Timing(
     int proposalTimeoutMs,
     int blockTimeoutMs,
     int orderReminderMs,
-    int orderDeadlineMs) {
+    int orderDeadlineMs,
+    int laneIntervalMs,
+    int repairDelayMs,
+    int requestTimeoutMs,
+    int overloadDelayMs,
+    int batchingTimeoutMs,
+    int targetDelayMs) {
   public Timing {
     // A commit takes two round trips, and one lost message or missing batch as many again.
     Checks.checkRange("roundTripMs", roundTripMs, 1, Math.min(laneTimeoutMs, blockTimeoutMs) / 4);
@@ -37,12 +50,20 @@ public record Timing(
     // The leader needs a round trip to fetch what it is reminded of, and two to commit it.
     Checks.checkRange(
         "orderReminderMs", orderReminderMs, hubTimeoutMs, orderDeadlineMs - 3L * roundTripMs);
+    // A stream moves only after an overload notice, or its repaired batch, could have arrived.
+    Checks.checkRange(
+        "batchingTimeoutMs",
+        batchingTimeoutMs,
+        Math.max(overloadDelayMs, repairDelayMs) + (long) requestTimeoutMs,
+        targetDelayMs);
   }
 
   /** Derives the timeouts. All valid {@code parameters} give a valid order. */
   public static Timing derive(Parameters parameters) {
     int roundTripMs = parameters.roundTripMs();
     int blockTimeoutMs = parameters.blockTimeoutMs();
+    int laneIntervalMs = parameters.laneIntervalMs();
+    int batchingTimeoutMs = 3 * roundTripMs + 2 * laneIntervalMs;
     return new Timing(
         roundTripMs,
         parameters.laneTimeoutMs(),
@@ -51,6 +72,12 @@ public record Timing(
         /* proposalTimeoutMs= */ blockTimeoutMs * 3 / 4,
         blockTimeoutMs,
         /* orderReminderMs= */ blockTimeoutMs,
-        /* orderDeadlineMs= */ blockTimeoutMs + 3 * roundTripMs);
+        /* orderDeadlineMs= */ blockTimeoutMs + 3 * roundTripMs,
+        laneIntervalMs,
+        /* repairDelayMs= */ roundTripMs / 2 + laneIntervalMs,
+        /* requestTimeoutMs= */ 2 * roundTripMs,
+        /* overloadDelayMs= */ roundTripMs + laneIntervalMs,
+        batchingTimeoutMs,
+        /* targetDelayMs= */ batchingTimeoutMs + roundTripMs + 2 * parameters.blockIntervalMs());
   }
 }

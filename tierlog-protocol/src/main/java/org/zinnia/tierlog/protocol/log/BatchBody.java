@@ -38,11 +38,13 @@ public final class BatchBody {
    * @throws InvalidBundleException if a bundle is not authorised
    */
   public static BatchBody verify(Bytes encoding, Epoch epoch) {
+    return verify(encoding, parseBundles(encoding), epoch);
+  }
+
+  /** Checks every signature of a body that {@link #parseBundles} has split into {@code bundles}. */
+  public static BatchBody verify(Bytes encoding, List<Bundle> bundles, Epoch epoch) {
     return new BatchBody(
-        encoding,
-        parseBundles(encoding).stream()
-            .map(bundle -> VerifiedBundle.verify(bundle, epoch))
-            .toList());
+        encoding, bundles.stream().map(bundle -> VerifiedBundle.verify(bundle, epoch)).toList());
   }
 
   /** Parses a body without hashing it or checking signatures. */

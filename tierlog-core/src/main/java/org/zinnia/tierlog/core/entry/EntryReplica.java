@@ -1,0 +1,189 @@
+package org.zinnia.tierlog.core.entry;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.StreamCounters;
+import org.zinnia.tierlog.core.flow.Cost;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.lane.HeldBatch;
+import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Accepts clients' bundles, and holds them until they are ordered, through any number of epochs.
+ */
+public final class EntryReplica {
+  /** A stream that makes no progress for this many target delays is dropped. Its client resends. */
+  private static final int EXPIRY_TARGET_DELAYS = 120;
+
+  private final ReplicaContext context;
+  private final StreamCounters counters;
+  private final EntryQuotas quotas;
+  private final LogProgress progress;
+  private final Deadline nextCheck;
+  private final Map<StreamId, PendingStream> streams = new LinkedHashMap<>();
+  private Timing timing;
+  private int memberCount;
+  private StreamRouter router;
+  private List<LaneCursor> cursors;
+
+  public EntryReplica(
+      ReplicaContext context,
+      Epoch epoch,
+      List<Lane> lanes,
+      FlowControl flow,
+      StreamCounters counters) {
+    this.context = context;
+    this.counters = counters;
+    this.quotas = new EntryQuotas(context.getSelf());
+    this.progress = new LogProgress(context.clock());
+    this.nextCheck = context.createDeadline();
+    startEpoch(epoch, lanes, flow);
+  }
+
+  /** Resends everything that is still authorised to the lanes of {@code epoch}. */
+  public void startEpoch(Epoch epoch, List<Lane> lanes, FlowControl flow) {
+    timing = epoch.getTiming();
+    memberCount = epoch.getValidators().getSize();
+    router = new StreamRouter(context, epoch, lanes, flow, progress, counters);
+    cursors = lanes.stream().map(LaneCursor::new).toList();
+    removeStreams(stream -> !stream.isAuthorized(epoch));
+    streams.forEach(router::adoptStream);
+  }
+
+  public boolean hasPendingBundles() {
+    return !streams.isEmpty();
+  }
+
+  /** Lists the lanes that were given bundles, and whose ordered tip has not moved since. */
+  public List<Integer> listStalledLanes() {
+    return router.listStalledLanes();
+  }
+
+  public LogCondition getLogCondition() {
+    return router.getLogCondition();
+  }
+
+  public Admission submit(VerifiedBundle bundle) {
+    BundleHeader header = bundle.getHeader();
+    if (counters.isOrdered(header)) {
+      return new Admission.AlreadyOrdered();
+    }
+
+    StreamId id = header.stream();
+    PendingStream stream =
+        Objects.requireNonNullElseGet(streams.get(id), () -> router.createStream(id));
+    boolean followsGap = stream.followsGap(header);
+    if (!quotas.hasRoom(id.member(), Cost.computeBundleCost(bundle), followsGap, memberCount)) {
+      return new Admission.Refused(
+          "the replica already holds %d unordered bytes of member %d%s"
+              .formatted(
+                  quotas.getCost(id.member()),
+                  id.member(),
+                  followsGap ? ", and lacks a sequence below " + header.firstSequence() : ""),
+          timing.roundTripMs());
+    }
+
+    long previousCost = stream.getCost();
+    streams.put(id, stream);
+    stream.addBundle(bundle);
+    quotas.addCost(id.member(), stream.getCost() - previousCost);
+    router.sendUnsent(stream);
+    return new Admission.Accepted();
+  }
+
+  public void onRefusal(int sender, PeerMessage.BundleRefusal refusal) {
+    PendingStream stream = streams.get(refusal.stream());
+    if (stream != null) {
+      router.onRefusal(sender, refusal, stream);
+    }
+  }
+
+  /**
+   * Drops ordered bundles. {@code isCurrent} is false for a block that is only part of catching up.
+   */
+  public void onCommitted(CommittedBlock block, boolean isCurrent) {
+    progress.onCommitted(isCurrent, timing.proposalTimeoutMs());
+    if (streams.isEmpty()) {
+      return;
+    }
+
+    for (StoredRun stored : block.runs()) {
+      StreamId id = stored.run().bundle().stream();
+      PendingStream stream = streams.get(id);
+      if (stream != null) {
+        onOrdered(id, stream, block.batches().get(stored.batchIndex()).lane());
+      }
+    }
+  }
+
+  public void poll() {
+    cursors.forEach(this::followLane);
+    if (!streams.isEmpty() && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
+      long expiryMs = (long) EXPIRY_TARGET_DELAYS * timing.targetDelayMs();
+      removeStreams(
+          stream ->
+              progress.limitToRunningMs(stream.getUnorderedMs(context.getNowMs())) > expiryMs);
+      streams.forEach(router::checkTimeouts);
+    }
+  }
+
+  private void followLane(LaneCursor cursor) {
+    Lane lane = cursor.getLane();
+    if (cursor.takeLeaderChange()) {
+      streams.forEach(
+          (id, stream) -> {
+            if (stream.getLane() == lane.getIndex()) {
+              stream.onLeaderChange(counters.getNextSequence(id), context.getNowMs());
+              router.sendUnsent(stream);
+            }
+          });
+    }
+
+    for (HeldBatch batch : cursor.takeNewBatches()) {
+      for (HeldBatch.Slot slot : batch.bundles()) {
+        PendingStream stream = streams.get(slot.header().stream());
+        if (stream != null && stream.getLane() == lane.getIndex()) {
+          stream.onBatched(slot.header(), context.getNowMs());
+          router.sendUnsent(stream);
+        }
+      }
+    }
+  }
+
+  private void onOrdered(StreamId id, PendingStream stream, int lane) {
+    long previousCost = stream.getCost();
+    boolean wasProbing = stream.getFailureCount() > 1;
+    stream.onOrdered(counters.getNextSequence(id), context.getNowMs());
+    quotas.addCost(id.member(), stream.getCost() - previousCost);
+    if (stream.isEmpty()) {
+      streams.remove(id);
+    } else {
+      router.onOrdered(id, stream, lane, wasProbing);
+    }
+  }
+
+  private void removeStreams(Predicate<PendingStream> isObsolete) {
+    for (Iterator<Map.Entry<StreamId, PendingStream>> iterator = streams.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<StreamId, PendingStream> entry = iterator.next();
+      if (isObsolete.test(entry.getValue())) {
+        quotas.addCost(entry.getKey().member(), -entry.getValue().getCost());
+        iterator.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.zinnia.tierlog.core.entry;
+
+import java.util.List;
+import org.zinnia.tierlog.core.lane.HeldBatch;
+import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.lane.LaneChain;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+
+/**
+ * How far an entry replica has read one lane. A batch acknowledges its bundles without a message.
+ */
+final class LaneCursor {
+  private final Lane lane;
+  private int leader;
+  private ProposalRef newest;
+
+  LaneCursor(Lane lane) {
+    this.lane = lane;
+    this.leader = lane.getLeader();
+    this.newest = lane.getChain().getNewest();
+  }
+
+  Lane getLane() {
+    return lane;
+  }
+
+  /** Returns whether the lane's leader has changed since the last call. */
+  boolean takeLeaderChange() {
+    int previous = leader;
+    leader = lane.getLeader();
+    return leader != previous;
+  }
+
+  /** Returns the batches that have arrived since the last call. */
+  List<HeldBatch> takeNewBatches() {
+    LaneChain chain = lane.getChain();
+    ProposalRef previous = newest;
+    newest = chain.getNewest();
+    if (newest.equals(previous)) {
+      return List.of();
+    }
+    return chain.getPath(chain.isAncestor(previous, newest) ? previous.height() : 0, newest);
+  }
+}

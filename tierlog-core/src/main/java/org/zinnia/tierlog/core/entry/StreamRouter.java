@@ -1,0 +1,187 @@
+package org.zinnia.tierlog.core.entry;
+
+import java.util.List;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.StreamCounters;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/** Keeps each pending stream on one lane of an epoch, and moves it when that lane fails it. */
+final class StreamRouter {
+  /**
+   * A stream of which nothing is ordered for this many target delays moves, whatever the excuse.
+   */
+  private static final int MAX_UNORDERED_TARGET_DELAYS = 4;
+
+  private final ReplicaContext context;
+  private final Timing timing;
+  private final List<Lane> lanes;
+  private final FlowControl flow;
+  private final LogProgress progress;
+  private final StreamCounters counters;
+  private final LaneSelector selector;
+
+  StreamRouter(
+      ReplicaContext context,
+      Epoch epoch,
+      List<Lane> lanes,
+      FlowControl flow,
+      LogProgress progress,
+      StreamCounters counters) {
+    this.context = context;
+    this.timing = epoch.getTiming();
+    this.lanes = lanes;
+    this.flow = flow;
+    this.progress = progress;
+    this.counters = counters;
+    this.selector = new LaneSelector(context, epoch, lanes, flow, progress);
+  }
+
+  /** Lists the unsuspended lanes that hold bundles, and whose ordered tip does not move. */
+  List<Integer> listStalledLanes() {
+    return lanes.stream()
+        .filter(lane -> !lane.isSuspended() && !selector.isHealthy(lane))
+        .filter(lane -> selector.isStalled(lane) || lane.getSilenceMs() > timing.targetDelayMs())
+        .map(Lane::getIndex)
+        .toList();
+  }
+
+  LogCondition getLogCondition() {
+    if (progress.limitToRunningMs(Long.MAX_VALUE) < timing.targetDelayMs()) {
+      return LogCondition.STALLED;
+    }
+    return flow.isClusterOverloaded() ? LogCondition.OVERLOADED : LogCondition.NORMAL;
+  }
+
+  PendingStream createStream(StreamId id) {
+    return new PendingStream(
+        selector.chooseLane(id).getIndex(),
+        counters.getNextSequence(id),
+        timing.targetDelayMs(),
+        context.getNowMs());
+  }
+
+  /** Takes over a stream from the previous epoch, whose unordered batches are gone. */
+  void adoptStream(StreamId id, PendingStream stream) {
+    moveStream(id, stream, selector.chooseLane(id));
+  }
+
+  /** Sends the stream to the lane's current leader, from its first unordered bundle. */
+  private void moveStream(StreamId id, PendingStream stream, Lane lane) {
+    stream.restartOn(lane.getIndex(), counters.getNextSequence(id), context.getNowMs());
+    sendUnsent(stream);
+  }
+
+  /** Sends what the stream's window allows. A burst may use half of the lane's free window. */
+  void sendUnsent(PendingStream stream) {
+    Lane lane = lanes.get(stream.getLane());
+    long freeCost =
+        flow.isLaneOverloaded(lane.getIndex())
+            ? 0
+            : Math.max(0, flow.getWindow(lane.getIndex()) - lane.getBacklogCost());
+    for (VerifiedBundle bundle : stream.takeUnsent(freeCost / 2, context.getNowMs())) {
+      sendBundle(List.of(lane.getLeader()), lane, Route.ENTRY, bundle);
+      int forwarder = selector.getForwarder(lane);
+      if (forwarder != lane.getLeader()) {
+        sendCopies(List.of(forwarder), lane, Route.ENTRY, bundle);
+      }
+    }
+  }
+
+  void onRefusal(int sender, PeerMessage.BundleRefusal refusal, PendingStream stream) {
+    Lane lane = lanes.get(refusal.engine().lane());
+    if (stream.getLane() != lane.getIndex() || sender != lane.getLeader()) {
+      return;
+    }
+
+    long nowMs = context.getNowMs();
+    if (refusal.isDuplicate()) {
+      // The batch may have arrived before the bundle did. The leader's word alone counts for
+      // nothing.
+      long heldSequence = lane.getChain().findEndSequence(refusal.stream());
+      stream.acknowledge(Math.min(refusal.sequence(), heldSequence), nowMs);
+    } else {
+      long sequence = Math.max(refusal.sequence(), counters.getNextSequence(refusal.stream()));
+      stream.rewind(sequence, nowMs + timing.laneIntervalMs());
+    }
+  }
+
+  /** Continues a stream that {@code laneIndex} has ordered. After probes, that lane wins it. */
+  void onOrdered(StreamId id, PendingStream stream, int laneIndex, boolean wasProbing) {
+    Lane lane = lanes.get(laneIndex);
+    if (wasProbing && stream.getLane() != laneIndex && selector.isHealthy(lane)) {
+      moveStream(id, stream, lane);
+    } else {
+      sendUnsent(stream);
+    }
+  }
+
+  /** Moves the stream if its lane has failed it, or if another would serve it much sooner. */
+  void checkTimeouts(StreamId id, PendingStream stream) {
+    if (stream.followsGap(stream.getFirstBundle().getHeader())) {
+      return;
+    }
+
+    Lane lane = lanes.get(stream.getLane());
+    long nowMs = context.getNowMs();
+    long assignedMs = progress.limitToRunningMs(stream.getAssignedMs(nowMs));
+    long unbatchedMs = Math.min(assignedMs, stream.getUnbatchedMs(nowMs));
+    long unorderedMs = Math.min(assignedMs, stream.getUnorderedMs(nowMs));
+    boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex());
+    boolean isLate = unbatchedMs > timing.batchingTimeoutMs();
+
+    if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * timing.targetDelayMs()
+        || (isLate
+            && !isOverloaded
+            // If no lane does better, the cause is more likely this replica or the network.
+            && (unbatchedMs > 2L * timing.batchingTimeoutMs() || selector.hasBetterLane(lane)))) {
+      onFailure(id, stream, lane);
+    } else if (lane.isSuspended()
+        || (selector.isStalled(lane) && selector.hasRoom(selector.chooseOtherLane(lane)))
+        || (isLate
+            && !flow.isClusterOverloaded()
+            && selector.hasBetterLane(lane)
+            && flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex()))))) {
+      moveStream(id, stream, selector.chooseOtherLane(lane));
+    } else {
+      sendUnsent(stream);
+    }
+  }
+
+  /**
+   * Hands the oldest bundle to the lane's members, who replace a leader that leaves it out. From
+   * the second failure on, it also goes to every healthy lane as a probe, which finds an honest
+   * committee in one step.
+   */
+  private void onFailure(StreamId id, PendingStream stream, Lane lane) {
+    VerifiedBundle oldest = stream.getFirstBundle();
+    selector.suspectLeader(lane);
+    stream.recordFailure();
+    moveStream(id, stream, selector.chooseOtherLane(lane));
+
+    if (stream.getFailureCount() > 1) {
+      lanes.stream()
+          .filter(other -> other.getIndex() != stream.getLane() && selector.isHealthy(other))
+          .forEach(other -> sendCopies(List.of(other.getLeader()), other, Route.ENTRY, oldest));
+    }
+    if (!selector.isStalled(lane)) {
+      sendCopies(lane.getCommittee().getMembers(), lane, Route.ESCALATED, oldest);
+    }
+  }
+
+  private void sendCopies(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {
+    if (flow.tryChargeRepair((long) members.size() * bundle.getByteCount())) {
+      sendBundle(members, lane, route, bundle);
+    }
+  }
+
+  private void sendBundle(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {
+    context.outbox().forwardBundle(members, lane.getCommittee().getEngine(), route, bundle);
+  }
+}

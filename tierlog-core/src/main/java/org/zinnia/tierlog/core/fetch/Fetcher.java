@@ -1,0 +1,160 @@
+package org.zinnia.tierlog.core.fetch;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+
+/**
+ * Fetches one missing chain from one peer at a time. A peer whose answer does not complete the
+ * chain is avoided for a multiple of the time that it took, so dead and lying peers waste a small,
+ * fixed share of the time, and a long transfer is spread over many peers.
+ */
+public final class Fetcher {
+  private static final int NONE = -1;
+  private static final int AVOIDANCE_FACTOR = 32;
+
+  /** After this many requests in a row have brought nothing, they are a request timeout apart. */
+  private static final int MAX_QUICK_RETRIES = 8;
+
+  /** An answer that is slower than this times out although its parts keep arriving. */
+  private static final int MIN_ANSWER_BYTES_PER_MS = 200;
+
+  /** An answer ends with the batch that takes it past the size of the largest. */
+  private static final long MAX_ANSWER_BYTES = 3L * Limits.MAX_BATCH_BYTES;
+
+  private static final int PART_OVERHEAD_BYTES = 1024;
+
+  private final ReplicaContext context;
+  private final Timing timing;
+  private final FlowControl flow;
+  private final List<Integer> committee;
+  private final List<Integer> members;
+  private final Deadline answerTimeout;
+  private final Deadline nextRequest;
+  private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
+
+  /** How much more each asked peer may send. A late answer is still used. */
+  private final Map<Integer, Long> allowances = new HashMap<>();
+
+  private int source = NONE;
+  private int lastHelpfulPeer = NONE;
+  private long requestedMs;
+  private int failureCount;
+
+  /** Creates a fetcher of a chain that the members of {@code committee} are likely to hold. */
+  public Fetcher(ReplicaContext context, Epoch epoch, FlowControl flow, ValidatorSet committee) {
+    this.context = context;
+    this.timing = epoch.getTiming();
+    this.flow = flow;
+    this.committee = committee.getMembers();
+    this.members = epoch.getValidators().getMembers();
+    this.answerTimeout = context.createDeadline();
+    this.nextRequest = context.createDeadline();
+  }
+
+  /** Ends a request that has timed out, and returns whether another may be sent. */
+  public boolean pollReady() {
+    if (source != NONE && answerTimeout.hasExpired()) {
+      avoidSource();
+    }
+    return source == NONE && (failureCount < MAX_QUICK_RETRIES || nextRequest.hasExpired());
+  }
+
+  /**
+   * Sends {@code request} to the first of {@code likelyHolders} that is not avoided, or to the peer
+   * that helped last. Failing that, members of the committee alternate with members of the cluster,
+   * since a committee may be corrupted.
+   */
+  public void sendRequest(List<Integer> likelyHolders, PeerMessage request) {
+    List<Integer> pool = failureCount % 2 == 0 ? committee : members;
+    requestedMs = context.getNowMs();
+    source =
+        Stream.of(
+                likelyHolders,
+                List.of(lastHelpfulPeer, drawPeer(pool), drawPeer(pool), drawPeer(members)))
+            .flatMap(List::stream)
+            .filter(peer -> peer != NONE && peer != context.getSelf())
+            .min(Comparator.comparingLong(this::getRemainingAvoidanceMs))
+            .orElseThrow();
+    failureCount++;
+    lastHelpfulPeer = NONE;
+    allowances.put(source, MAX_ANSWER_BYTES);
+    nextRequest.restart(timing.requestTimeoutMs());
+    answerTimeout.restart(getTimeoutMs());
+    context.outbox().send(source, request);
+  }
+
+  public boolean isAvoided(int peer) {
+    return getRemainingAvoidanceMs(peer) > 0;
+  }
+
+  /** Avoids a peer as if a request to it had timed out. */
+  public void avoidPeer(int peer) {
+    recordWastedTime(peer, timing.requestTimeoutMs());
+  }
+
+  /** Returns whether {@code peer} has been asked, and has not finished its answer. */
+  public boolean isExpected(int peer) {
+    return allowances.getOrDefault(peer, 0L) > 0;
+  }
+
+  /** Reports a part of an expected answer, new or not. */
+  public void onAnswerPart(int peer, int byteCount) {
+    allowances.merge(peer, (long) -(byteCount + PART_OVERHEAD_BYTES), Long::sum);
+    if (peer == source) {
+      answerTimeout.extend(
+          byteCount / MIN_ANSWER_BYTES_PER_MS, Math.max(getTimeoutMs(), timing.targetDelayMs()));
+    }
+  }
+
+  /** Reports that an answer has brought something new. */
+  public void onProgress(int peer) {
+    lastHelpfulPeer = peer;
+    failureCount = 0;
+  }
+
+  /** Reports the end of an answer, and whether this replica now holds what it asked for. */
+  public void onAnswerEnd(int peer, boolean isComplete) {
+    allowances.remove(peer);
+    if (peer == source && isComplete) {
+      source = NONE;
+      failureCount = 0;
+    } else if (peer == source) {
+      avoidSource();
+    }
+  }
+
+  /** A second request may duplicate a slow answer, so it waits longer once that is unaffordable. */
+  private long getTimeoutMs() {
+    return flow.hasRepairCredit() ? timing.requestTimeoutMs() : 2L * timing.targetDelayMs();
+  }
+
+  private void avoidSource() {
+    recordWastedTime(
+        source, Math.clamp(context.getNowMs() - requestedMs, 1, timing.requestTimeoutMs()));
+    source = NONE;
+  }
+
+  private void recordWastedTime(int peer, long wastedMs) {
+    avoidedUntilMs.put(peer, context.getNowMs() + AVOIDANCE_FACTOR * wastedMs);
+  }
+
+  private long getRemainingAvoidanceMs(int peer) {
+    return Math.max(0, avoidedUntilMs.getOrDefault(peer, 0L) - context.getNowMs());
+  }
+
+  private int drawPeer(List<Integer> peers) {
+    int index = context.random().nextInt(peers.size());
+    return peers.get(peers.get(index) == context.getSelf() ? (index + 1) % peers.size() : index);
+  }
+}

@@ -1,0 +1,149 @@
+package org.zinnia.tierlog.core.flow;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+
+/**
+ * A replica's view of the load in one epoch. It alone decides how fast a lane may run, whether the
+ * cluster is overloaded, and how much redundant traffic is affordable.
+ *
+ * <p>Each lane has a window of unordered batches, and the excess waits in its leader's fair queue.
+ * Every replica keeps all windows, so a new leader starts at its predecessor's rate.
+ *
+ * <p>Lateness may slow a sender or change its destination. Anything that sends the same bytes twice
+ * draws on the <em>repair budget</em>, a small share of the rate that the log is known to carry.
+ */
+public final class FlowControl {
+  private static final int MIN_WINDOW_COST = 256 << 10;
+  private static final int INITIAL_COST_PER_MS = 2500;
+
+  /** The full repair budget is the sum of the lanes' windows, divided by this. */
+  private static final int REPAIR_SHARE_DIVISOR = 8;
+
+  private static final int REPAIR_REFILL_TARGET_DELAYS = 2;
+  private static final int CPU_SAMPLE_INTERVAL_MS = 1000;
+  private static final int SATURATED_CPU_PERCENT = 95;
+
+  private final ReplicaContext context;
+  private final Timing timing;
+  private final TargetDelay targetDelay;
+  private final List<DelayWindow> windows;
+  private final TokenBucket repairBudget;
+
+  /** By lane: until when its leader's last overload notice applies. */
+  private final long[] noticeExpiriesMs;
+
+  private OptionalInt cpuPercent = OptionalInt.empty();
+  private long cpuSampledMs;
+
+  public FlowControl(ReplicaContext context, Parameters parameters, int laneCount) {
+    this.context = context;
+    this.timing = Timing.derive(parameters);
+    int targetDelayMs = timing.targetDelayMs();
+    int maxCost = parameters.laneWindowBytes();
+    this.targetDelay = new TargetDelay(targetDelayMs);
+    this.windows =
+        Stream.generate(() -> new DelayWindow(MIN_WINDOW_COST, maxCost, context.getNowMs()))
+            .limit(laneCount)
+            .toList();
+    windows.forEach(window -> window.setCost((double) INITIAL_COST_PER_MS * targetDelayMs));
+    this.repairBudget = new TokenBucket((long) REPAIR_REFILL_TARGET_DELAYS * targetDelayMs);
+    this.noticeExpiriesMs = new long[laneCount];
+    this.cpuSampledMs = context.getNowMs();
+  }
+
+  /** Shares the previous epoch's windows equally: a reshuffle does not change the capacity. */
+  public void inheritWindows(FlowControl previous) {
+    double share = (double) previous.getTotalWindow() / windows.size();
+    windows.forEach(window -> window.setCost(share));
+  }
+
+  /** Reports the highest heights that tier 2 is known to have certified and committed. */
+  public void onTopLayerProgress(long certifiedHeight, long committedHeight) {
+    targetDelay.onProgress(certifiedHeight, committedHeight, context.getNowMs());
+  }
+
+  /** Reports a batch that this replica now holds. */
+  public void onBatch(int lane, long height, boolean hasBundles) {
+    windows.get(lane).onSent(height, hasBundles);
+  }
+
+  /** Reports a committed block that orders {@code cost} of {@code lane}, up to {@code height}. */
+  public void onBlock(int lane, long height, long cost) {
+    long nowMs = context.getNowMs();
+    windows
+        .get(lane)
+        .onAcknowledged(height, cost, targetDelay.getDelayMs(), isLaneOverloaded(lane), nowMs);
+    if (nowMs - cpuSampledMs >= CPU_SAMPLE_INTERVAL_MS) {
+      cpuSampledMs = nowMs;
+      cpuPercent = context.listener().measureCpuPercent();
+    }
+  }
+
+  /** Returns the lane's window. None is below the mean, so lanes with one bottleneck converge. */
+  public long getWindow(int lane) {
+    return Math.max(windows.get(lane).getCost(), getTotalWindow() / windows.size());
+  }
+
+  public int getTargetDelayMs() {
+    return targetDelay.getDelayMs();
+  }
+
+  /** Reports that the lane's leader has said that bundles wait in its queue. Nothing proves it. */
+  public void onOverloadNotice(int lane) {
+    noticeExpiriesMs[lane] = context.getNowMs() + timing.batchingTimeoutMs();
+  }
+
+  public boolean isLaneOverloaded(int lane) {
+    return context.getNowMs() < noticeExpiriesMs[lane];
+  }
+
+  /** Returns whether half of the lanes are overloaded, which a few liars cannot bring about. */
+  public boolean isClusterOverloaded() {
+    return 2 * countOverloadedLanes() >= windows.size();
+  }
+
+  /** Returns the machine's CPU load in the last second, if the shell knows it. */
+  public OptionalInt getCpuPercent() {
+    return cpuPercent;
+  }
+
+  /** Returns whether bytes are likely to be late because they are queued, and not lost. */
+  public boolean isOverloaded() {
+    return cpuPercent.orElse(0) >= SATURATED_CPU_PERCENT || isClusterOverloaded();
+  }
+
+  public boolean hasRepairCredit() {
+    return repairBudget.hasCredit(context.getNowMs());
+  }
+
+  /**
+   * Charges {@code byteCount} to the repair budget if it has credit, and returns whether it had.
+   */
+  public boolean tryChargeRepair(long byteCount) {
+    boolean hasCredit = hasRepairCredit();
+    if (hasCredit) {
+      repairBudget.chargeCost(
+          byteCount, getTotalWindow() / REPAIR_SHARE_DIVISOR, context.getNowMs());
+    }
+    return hasCredit;
+  }
+
+  public LoadState getLoadState() {
+    return new LoadState(
+        getTotalWindow(), countOverloadedLanes(), isOverloaded(), hasRepairCredit());
+  }
+
+  private int countOverloadedLanes() {
+    return (int) IntStream.range(0, windows.size()).filter(this::isLaneOverloaded).count();
+  }
+
+  private long getTotalWindow() {
+    return windows.stream().mapToLong(DelayWindow::getCost).sum();
+  }
+}

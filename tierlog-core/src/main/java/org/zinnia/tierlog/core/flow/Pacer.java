@@ -1,0 +1,88 @@
+package org.zinnia.tierlog.core.flow;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+
+/**
+ * The size of a lane leader's batches in one view. Besides the lane's window, it keeps a shorter
+ * one over the batches that await their votes, since a leader that outran its own uplink would lose
+ * its view.
+ */
+public final class Pacer {
+  /** The vote window's share of the target delay. Two such rounds fit in a lane's timeout. */
+  private static final double VOTE_SHARE = 0.27;
+
+  /** A leader proposes at up to this multiple of its known rate, which finds spare capacity. */
+  private static final double PACING_GAIN = 2;
+
+  /** A batch may make up for this many lane intervals, which covers a late proposal. */
+  private static final int MAX_BATCH_INTERVALS = 2;
+
+  private static final int MIN_VOTE_WINDOW_COST = 64 << 10;
+
+  private final FlowControl flow;
+  private final int lane;
+  private final int laneIntervalMs;
+  private final DelayWindow voteWindow;
+
+  /** The costs of the batches that have no certificate, by height. */
+  private final NavigableMap<Long, Long> uncertifiedCosts = new TreeMap<>();
+
+  private long uncertifiedCost;
+  private long lastBatchMs;
+
+  /** When a batch was last certified, or proposed after all earlier ones had been. */
+  private long awaitedSinceMs;
+
+  public Pacer(FlowControl flow, int lane, Parameters parameters, long nowMs) {
+    this.flow = flow;
+    this.lane = lane;
+    this.laneIntervalMs = parameters.laneIntervalMs();
+    this.voteWindow = new DelayWindow(MIN_VOTE_WINDOW_COST, parameters.laneWindowBytes(), nowMs);
+    voteWindow.setCost(VOTE_SHARE * flow.getWindow(lane));
+    this.lastBatchMs = nowMs - laneIntervalMs;
+  }
+
+  /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
+  public long getBatchLimit(long unorderedCost, long nowMs) {
+    long window = flow.getWindow(lane);
+    long room = Math.min(window - unorderedCost, voteWindow.getCost() - uncertifiedCost);
+    double costPerMs =
+        Math.min((double) window, voteWindow.getCost() / VOTE_SHARE) / flow.getTargetDelayMs();
+    long pacedMs = Math.min(nowMs - lastBatchMs, (long) MAX_BATCH_INTERVALS * laneIntervalMs);
+    return Math.min(room, (long) (PACING_GAIN * costPerMs * pacedMs));
+  }
+
+  public void onProposed(long height, long cost, long nowMs) {
+    if (uncertifiedCosts.isEmpty()) {
+      awaitedSinceMs = nowMs;
+      voteWindow.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
+    }
+    voteWindow.onSent(height, true);
+    uncertifiedCosts.put(height, cost);
+    uncertifiedCost += cost;
+    lastBatchMs = nowMs;
+  }
+
+  public void onCertified(long height, long nowMs) {
+    long certifiedCost = 0;
+    while (!uncertifiedCosts.isEmpty() && uncertifiedCosts.firstKey() <= height) {
+      certifiedCost += uncertifiedCosts.pollFirstEntry().getValue();
+    }
+    if (certifiedCost > 0) {
+      uncertifiedCost -= certifiedCost;
+      awaitedSinceMs = nowMs;
+      voteWindow.onAcknowledged(height, certifiedCost, getVoteDelayMs(), false, nowMs);
+    }
+  }
+
+  /** Returns for how long batches have awaited their votes without any being certified. */
+  public long getVoteWaitMs(long nowMs) {
+    return uncertifiedCosts.isEmpty() ? 0 : nowMs - awaitedSinceMs;
+  }
+
+  private int getVoteDelayMs() {
+    return (int) Math.ceil(VOTE_SHARE * flow.getTargetDelayMs());
+  }
+}

@@ -1,0 +1,96 @@
+package org.zinnia.tierlog.core.lane;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.flow.Cost;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.flow.Pacer;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+
+/** A lane leader's choice of its next batch, within the lane's window and pace. */
+final class BatchBuilder {
+  private final ReplicaContext context;
+  private final Epoch epoch;
+  private final Timing timing;
+  private final FlowControl flow;
+  private final Lane lane;
+  private final LaneIntake intake;
+  private final Deadline nextNotice;
+  private boolean hasQuorum;
+  private @Nullable View view;
+  private @Nullable Pacer pacer;
+
+  BatchBuilder(
+      ReplicaContext context, Epoch epoch, FlowControl flow, Lane lane, LaneIntake intake) {
+    this.context = context;
+    this.epoch = epoch;
+    this.timing = epoch.getTiming();
+    this.flow = flow;
+    this.lane = lane;
+    this.intake = intake;
+    this.nextNotice = context.createDeadline();
+  }
+
+  /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
+  @Nullable BatchBody takeBody(ProposalRef parent) {
+    long nowMs = context.getNowMs();
+    if (pacer == null || intake.isEmpty()) {
+      return null;
+    }
+    long limit = pacer.getBatchLimit(lane.getChain().getCost(parent), nowMs);
+    if (limit <= 0) {
+      return null;
+    }
+
+    BatchBody body = intake.takeBatch(limit, lane.getChain(), parent);
+    pacer.onProposed(
+        parent.height() + 1,
+        Cost.computeBatchCost(body.getBatch(), body.getBundles().size()),
+        nowMs);
+    return body;
+  }
+
+  /** Follows the view that this replica leads, and the engine's highest certificate. */
+  void followVotes(View ledView, Rank certified) {
+    if (pacer == null || !ledView.equals(view)) {
+      view = ledView;
+      pacer = new Pacer(flow, lane.getIndex(), epoch.getParameters(), context.getNowMs());
+    }
+    hasQuorum = certified.view().equals(view);
+    if (hasQuorum) {
+      pacer.onCertified(certified.height(), context.getNowMs());
+    }
+  }
+
+  /** Empty batches are exempt from the window, but stop at what one block can still order. */
+  boolean hasRoomForEmptyBatch(ProposalRef parent) {
+    return lane.getChain().getWeight(parent) + Limits.MAX_BATCH_BYTES / 64
+        < 2L * epoch.getParameters().laneWindowBytes();
+  }
+
+  /**
+   * Only the leader sees its queue. Its notice arrives before any entry replica's timeout. A leader
+   * without a quorum sends none, so that its streams leave.
+   */
+  void announceOverload() {
+    if (pacer != null
+        && hasQuorum
+        && pacer.getVoteWaitMs(context.getNowMs()) < timing.laneTimeoutMs()
+        && intake.getQueuedMs() > timing.overloadDelayMs()
+        && nextNotice.restartIfExpired(timing.batchingTimeoutMs() / 2)) {
+      context
+          .outbox()
+          .multicast(
+              epoch.getValidators().getMembers(),
+              new PeerMessage.OverloadNotice(lane.getCommittee().getEngine()));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.zinnia.tierlog.core.lane;
+
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.relay.Relay;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+
+/** Stores one lane's batches in the order of their chain, and passes them on. */
+final class BatchReceiver {
+  private final ReplicaContext context;
+  private final LaneEnvironment environment;
+  private final Lane lane;
+  private final LaneChain chain;
+  private final OrphanBuffer orphans;
+  private final Relay relay;
+
+  BatchReceiver(
+      ReplicaContext context,
+      LaneEnvironment environment,
+      Lane lane,
+      OrphanBuffer orphans,
+      Relay relay) {
+    this.context = context;
+    this.environment = environment;
+    this.lane = lane;
+    this.chain = lane.getChain();
+    this.orphans = orphans;
+    this.relay = relay;
+  }
+
+  /** Puts back a batch that an earlier incarnation stored. */
+  void restoreBatch(StoredBatch stored) {
+    BatchRecord batch = context.store().readBatch(stored.position());
+    if (chain.holds(batch.proposal().getParent()) && !chain.holds(stored.ref())) {
+      BatchBody body = BatchBody.verify(batch.body(), environment.start().epoch());
+      lane.addBatch(context.getSelf(), batch.proposal(), stored.position(), body.getBundles());
+    }
+  }
+
+  void addBatch(Arrival arrival) {
+    Proposal proposal = arrival.proposal();
+    if (chain.holds(proposal.getParent())) {
+      storeBatch(arrival);
+      connectOrphans();
+      return;
+    }
+
+    // It may be of another branch or follow an invalid batch, which its certificate would prove.
+    lane.offerCertificate(arrival.sender(), true, proposal.getJustify());
+    if (!chain.hasReached(proposal.getParent())) {
+      orphans.add(arrival);
+    }
+  }
+
+  private void connectOrphans() {
+    for (Arrival orphan = orphans.takeConnected(chain);
+        orphan != null;
+        orphan = orphans.takeConnected(chain)) {
+      storeBatch(orphan);
+    }
+  }
+
+  private void storeBatch(Arrival arrival) {
+    Proposal proposal = arrival.proposal();
+    int sender = arrival.sender();
+
+    if (chain.holds(proposal.getRef())
+        || (sender != context.getSelf()
+            && !chain.getQuotas().hasRoom(sender, HeldBatch.computeSize(proposal)))) {
+      return;
+    }
+
+    long position = context.store().appendBatch(proposal, arrival.body());
+    lane.addBatch(sender, proposal, position, arrival.bundles());
+    if (!environment.isCatchingUp().getAsBoolean()) {
+      environment
+          .flow()
+          .onBatch(lane.getIndex(), proposal.getHeight(), !arrival.bundles().isEmpty());
+      relay.pushBatch(new BatchDelivery(proposal, null, false, arrival.body()));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package org.zinnia.tierlog.core.relay;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+
+/**
+ * The leader of one view judges its members by their votes. Lag is measured from the certificates,
+ * so a dead or paused member stops relaying, a saturated one relays less, and a lane that is slow
+ * as a whole keeps its roster.
+ */
+final class RosterSelector {
+  private static final long NO_VOTE = -1;
+
+  private final ReplicaContext context;
+  private final Parameters parameters;
+  private final ValidatorSet committee;
+  private final View view;
+  private final @Nullable ViewCertificate viewCertificate;
+  private final RelayWeights weights;
+
+  // Indexed by slot.
+  private final long[] votedHeights;
+  private final long[] exemptUntilMs;
+
+  /** The certified height at the times of the recent proposals. */
+  private final NavigableMap<Long, Long> certifiedHeights = new TreeMap<>();
+
+  /** A member that has not voted up to this height is absent. */
+  private long requiredHeight;
+
+  /** Starts with the signers of {@code viewCertificate}, or with everyone in the first view. */
+  RosterSelector(
+      ReplicaContext context,
+      Epoch epoch,
+      ValidatorSet committee,
+      @Nullable ViewCertificate viewCertificate,
+      List<Integer> inheritedWeights) {
+    this.context = context;
+    this.parameters = epoch.getParameters();
+    this.committee = committee;
+    this.view = viewCertificate == null ? View.FIRST : viewCertificate.statement().view();
+    this.viewCertificate = viewCertificate;
+    this.weights = new RelayWeights(inheritedWeights, context.getNowMs());
+    this.votedHeights = new long[committee.getSize()];
+    this.exemptUntilMs = new long[committee.getSize()];
+    if (viewCertificate != null) {
+      Arrays.setAll(
+          votedHeights, slot -> viewCertificate.signature().signers().get(slot) ? 0 : NO_VOTE);
+    }
+  }
+
+  @Nullable ViewCertificate getViewCertificate() {
+    return viewCertificate;
+  }
+
+  View getView() {
+    return view;
+  }
+
+  /** Takes a vote without verifying it: a member can only put itself on the roster. */
+  void onVote(int member, VoteStatement statement) {
+    int slot = committee.getIndex(member);
+    if (statement.view().equals(view)) {
+      votedHeights[slot] = Math.max(votedHeights[slot], statement.proposal().height());
+    }
+  }
+
+  void onConnectionLost(int member) {
+    votedHeights[committee.getIndex(member)] = NO_VOTE;
+  }
+
+  void onReport(int member, PeerMessage.RelayReport report) {
+    int slot = committee.getIndex(member);
+    if (report.isExempt()) {
+      exemptUntilMs[slot] = context.getNowMs() + Relay.getLeaseMs(parameters);
+    }
+    if (report.cpuPercent() > 0) {
+      weights.onLoadReport(slot, report.cpuPercent());
+    }
+  }
+
+  List<Integer> listWeights() {
+    return weights.listWeights();
+  }
+
+  /**
+   * A member is late if it has not voted for what was certified a round trip ago. After half a
+   * timeout without that vote it is absent.
+   *
+   * @param plan by which the previous batches went
+   */
+  void onProposal(Proposal proposal, RelayPlan plan) {
+    long nowMs = context.getNowMs();
+    if (proposal.getJustify().getView().equals(view)) {
+      certifiedHeights.put(nowMs, proposal.getJustify().getProposal().height());
+    }
+    Long requiredMs = certifiedHeights.floorKey(nowMs - parameters.laneTimeoutMs() / 2);
+    if (requiredMs != null) {
+      certifiedHeights.headMap(requiredMs).clear();
+      requiredHeight = certifiedHeights.firstEntry().getValue();
+    }
+    Map.Entry<Long, Long> due = certifiedHeights.floorEntry(nowMs - parameters.roundTripMs());
+    long dueHeight = due == null ? 0 : due.getValue();
+    weights.onProposal(
+        findLateSlots(slot -> votedHeights[slot] < dueHeight, plan), selectRelays(), nowMs);
+  }
+
+  IntStream streamAbsentMembers() {
+    return streamSlots().filter(this::isAbsent).map(committee.getMembers()::get);
+  }
+
+  /** Leaves out the absent, and then the exempt while enough others remain. */
+  BitSet selectRelays() {
+    long nowMs = context.getNowMs();
+    BitSet relays = new BitSet();
+    streamSlots().forEach(relays::set);
+    for (IntStream slots :
+        List.of(
+            streamSlots().filter(this::isAbsent),
+            streamSlots().filter(slot -> exemptUntilMs[slot] > nowMs))) {
+      slots.forEach(
+          slot -> {
+            if (relays.cardinality() > RelayPlan.getMinRelayCount(committee)) {
+              relays.clear(slot);
+            }
+          });
+    }
+    return relays;
+  }
+
+  /** If several members have one hub and all of them lag, it is the hub that is late. */
+  private BitSet findLateSlots(IntPredicate isLagging, RelayPlan plan) {
+    List<Integer> members = committee.getMembers();
+    Map<Integer, List<Integer>> slotsBySupplier =
+        streamSlots()
+            .filter(slot -> !isAbsent(slot))
+            .boxed()
+            .collect(Collectors.groupingBy(slot -> plan.getSupplier(members.get(slot))));
+    BitSet lateSlots = new BitSet();
+    slotsBySupplier.forEach(
+        (supplier, slots) -> {
+          boolean isHub = supplier != context.getSelf() && committee.contains(supplier);
+          if (isHub && slots.size() > 1 && slots.stream().allMatch(isLagging::test)) {
+            lateSlots.set(committee.getIndex(supplier));
+          } else {
+            slots.stream().filter(isLagging::test).forEach(lateSlots::set);
+          }
+        });
+    return lateSlots;
+  }
+
+  private boolean isAbsent(int slot) {
+    return votedHeights[slot] < requiredHeight;
+  }
+
+  /** Returns the slots of the members other than this leader. */
+  private IntStream streamSlots() {
+    int ownSlot = committee.getIndex(context.getSelf());
+    return IntStream.range(0, committee.getSize()).filter(slot -> slot != ownSlot);
+  }
+}

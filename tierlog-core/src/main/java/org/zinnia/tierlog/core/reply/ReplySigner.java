@@ -1,0 +1,78 @@
+package org.zinnia.tierlog.core.reply;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.log.Reply;
+
+/**
+ * Signs a reply for each committed checkpoint once it is on disk, for the entry replicas that have
+ * asked.
+ */
+public final class ReplySigner {
+  /** How long one request keeps replies coming. */
+  static final int LEASE_MS = 5000;
+
+  private static final int RECENT_COUNT = 32;
+
+  private final ReplicaContext context;
+
+  private final Map<Integer, Long> leaseExpiriesMs = new TreeMap<>();
+  private final NavigableMap<Long, Checkpoint> durableCheckpoints = new TreeMap<>();
+  private long certifiedLogSize;
+
+  public ReplySigner(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Syncs the block. It then replies if the block certifies new instructions and is not only part
+   * of catching up.
+   */
+  public void onCommitted(CommittedBlock block, boolean isCurrent) {
+    Checkpoint checkpoint = block.getCheckpoint();
+    boolean isNews = block.certificate() != null && checkpoint.logSize() > certifiedLogSize;
+    if (isNews) {
+      certifiedLogSize = checkpoint.logSize();
+    }
+    context
+        .syncQueue()
+        .runAfterSync(
+            () -> {
+              durableCheckpoints.put(checkpoint.height(), checkpoint);
+              durableCheckpoints.headMap(checkpoint.height() - RECENT_COUNT).clear();
+              leaseExpiriesMs.values().removeIf(expiryMs -> expiryMs < context.getNowMs());
+              if (isCurrent && isNews && !leaseExpiriesMs.isEmpty()) {
+                sendReply(leaseExpiriesMs.keySet(), checkpoint);
+              }
+            });
+  }
+
+  public void onRequest(int sender, PeerMessage.ReplyRequest request) {
+    leaseExpiriesMs.put(sender, context.getNowMs() + LEASE_MS);
+    Checkpoint checkpoint = durableCheckpoints.get(request.height());
+    if (checkpoint != null) {
+      sendReply(List.of(sender), checkpoint);
+    }
+  }
+
+  private void sendReply(Collection<Integer> members, Checkpoint checkpoint) {
+    Epoch epoch = context.epochs().getEpoch(checkpoint.epoch());
+    Bytes signature =
+        context
+            .getKeys(epoch)
+            .replySigner()
+            .sign(Reply.createMessage(epoch.getClusterId(), checkpoint));
+    context
+        .outbox()
+        .multicast(members, new PeerMessage.ReplyDelivery(checkpoint.height(), signature));
+  }
+}

@@ -1,0 +1,73 @@
+package org.zinnia.tierlog.core.entry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.LaneFixture;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+class EntryReplicaTest {
+  private static final int LARGE_BYTES = 1_000_000;
+
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(7, 1), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final EntryReplica entry =
+      new EntryReplica(
+          fixture.context,
+          epoch,
+          fixture.lanes,
+          new FlowControl(fixture.context, epoch.getParameters(), 1),
+          fixture.counters);
+
+  @Test
+  void bundlesThatFillGapsCountAgainstTheirMembersQuota() {
+    int streamCount = 64;
+    IntStream.range(0, streamCount).forEach(stream -> isAccepted(1, stream, 5, 0));
+
+    long acceptedCount =
+        IntStream.range(0, streamCount)
+            .filter(stream -> isAccepted(1, stream, 0, LARGE_BYTES))
+            .count();
+
+    assertThat(acceptedCount * LARGE_BYTES).isBetween(40L << 20, 49L << 20);
+  }
+
+  @Test
+  void bundlesAfterAGapLeaveRoomForTheOneThatFillsIt() {
+    assertThat(fillQuota(1, 1, 100_000)).isPositive();
+
+    assertThat(isAccepted(1, 0, 0, LARGE_BYTES)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void membersThatFillTheirQuotasBlockNobodysFailover(long firstSequence) {
+    IntStream.rangeClosed(1, 5).forEach(member -> fillQuota(member, firstSequence, LARGE_BYTES));
+
+    assertThat(fillQuota(6, 0, LARGE_BYTES)).isGreaterThan(10);
+    assertThat(isAccepted(0, 0, 0, LARGE_BYTES)).isTrue();
+  }
+
+  /** Submits consecutive bundles until one is refused, and returns how many were accepted. */
+  private int fillQuota(int member, long firstSequence, int byteCount) {
+    int count = 0;
+    while (isAccepted(member, 0, firstSequence + count, byteCount)) {
+      count++;
+    }
+    return count;
+  }
+
+  private boolean isAccepted(int member, int stream, long sequence, int byteCount) {
+    return entry.submit(
+            fixture.cluster.createBundle(new StreamId(member, stream), sequence, 1, byteCount))
+        instanceof Admission.Accepted;
+  }
+}

@@ -1,0 +1,77 @@
+package org.zinnia.tierlog.core.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.LaneFixture;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+
+class FetcherTest {
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final int timeoutMs = epoch.getTiming().requestTimeoutMs();
+  private final FlowControl flow = new FlowControl(fixture.context, epoch.getParameters(), 2);
+  private final Fetcher fetcher =
+      new Fetcher(fixture.context, epoch, flow, epoch.getCommittees().getFirst());
+
+  @Test
+  void aSilentPeerCostsOneTimeoutAndIsThenAvoided() {
+    sendRequest();
+    assertThat(isReadyAt(timeoutMs - 1)).isFalse();
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+
+    sendRequest();
+    assertThat(fetcher.isExpected(2)).isTrue();
+    assertThat(fetcher.isAvoided(1)).isTrue();
+  }
+
+  @Test
+  void aPeerThatTricklesTimesOut() {
+    sendRequest();
+    for (int nowMs = 0; nowMs < timeoutMs; nowMs++) {
+      assertThat(isReadyAt(nowMs)).isFalse();
+      fetcher.onAnswerPart(1, 100);
+    }
+
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+  }
+
+  @Test
+  void oneRequestAdmitsABoundedAnswerFromOnePeer() {
+    sendRequest();
+    assertThat(fetcher.isExpected(1)).isTrue();
+    assertThat(fetcher.isExpected(2)).isFalse();
+
+    IntStream.range(0, 3).forEach(_ -> fetcher.onAnswerPart(1, Limits.MAX_BATCH_BYTES));
+    assertThat(fetcher.isExpected(1)).isFalse();
+  }
+
+  @Test
+  void withoutRepairCreditASlowAnswerIsNotRequestedAgain() {
+    flow.tryChargeRepair(Limits.MAX_BATCH_BYTES);
+    sendRequest();
+
+    assertThat(isReadyAt(4L * timeoutMs)).isFalse();
+  }
+
+  private void sendRequest() {
+    ProposalRef root = fixture.cluster.getLaneGenesis(0);
+    fetcher.sendRequest(
+        List.of(1, 2), new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root));
+  }
+
+  private boolean isReadyAt(long nowMs) {
+    fixture.context.clock().setTime(nowMs, 0);
+    return fetcher.pollReady();
+  }
+}

@@ -1,0 +1,58 @@
+package org.zinnia.tierlog.core.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.LaneFixture;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.relay.RelayPlan;
+import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+class SourceQuotasTest {
+  private static final int JUNK_BYTES = 250_000;
+  private static final int DURATION_MS = 60_000;
+
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
+  private final LaneRuntime runtime = fixture.createRuntime(lane.getIndex());
+
+  /** Each block discards the supplier's branch, which frees its quota of unordered batches. */
+  @Test
+  void aSupplierOfBatchesThatAreNeverOrderedCannotFillTheDisk() {
+    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    BatchBody junk =
+        BatchBody.concatenate(
+            List.of(fixture.cluster.createBundle(new StreamId(supplier, 0), 5, 1, JUNK_BYTES)));
+
+    long storedBytes = 0;
+    for (int nowMs = 0; nowMs < DURATION_MS; nowMs += 500) {
+      fixture.context.clock().setTime(nowMs, 0);
+      ProposalRef root = lane.getChain().getRoot();
+      for (int count = 0;
+          count < 20 && lane.getChain().getNewest().height() == root.height() + count;
+          count++) {
+        Proposal batch =
+            fixture.cluster.createBatch(
+                lane.getIndex(), lane.getChain().getNewest(), junk.getBatch());
+        runtime.onMessage(
+            supplier,
+            new PeerMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
+            junk.getBundles());
+      }
+      storedBytes += lane.getBacklogWeight();
+      lane.onCommitted(fixture.addBatch(lane.getIndex(), root));
+    }
+
+    long windowBytes = epoch.getParameters().laneWindowBytes();
+    assertThat(storedBytes).isBetween(windowBytes, 2 * windowBytes);
+  }
+}
