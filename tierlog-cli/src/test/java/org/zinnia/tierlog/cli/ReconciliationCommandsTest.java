@@ -10,7 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.tierlog.lab.json.Json;
+import org.zinnia.tierlog.protocol.json.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the commands of docs/receipts.md and docs/reconciliation.md on replicas, across epochs. */
