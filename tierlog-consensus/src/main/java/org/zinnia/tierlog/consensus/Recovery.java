@@ -35,7 +35,7 @@ final class Recovery {
   private boolean needsEndorsements;
 
   /** The first round in which an assumed certificate lets this validator sign. */
-  private long firstAssumedRound = Long.MAX_VALUE;
+  private long firstAssumedRound = 1;
 
   /** Starts a recovery at the {@code stage} that this incarnation reached in the previous epoch. */
   Recovery(
@@ -79,11 +79,11 @@ final class Recovery {
    * rounds fail, and their timeout grow, without a quorum of voters.
    */
   boolean mayComplain() {
-    return host.isDiskTrusted() || needsEndorsements || firstAssumedRound < Long.MAX_VALUE;
+    return host.isDiskTrusted() || needsEndorsements || isCertificateAssumed();
   }
 
   boolean mayLead() {
-    return isRecovered() || getRound() >= firstAssumedRound;
+    return isRecovered() || (isCertificateAssumed() && getRound() >= firstAssumedRound);
   }
 
   /**
@@ -91,7 +91,7 @@ final class Recovery {
    */
   boolean maySign(Statement statement) {
     return isRecovered()
-        || safety.getState().view().round() >= firstAssumedRound
+        || (isCertificateAssumed() && safety.getState().view().round() >= firstAssumedRound)
         || endorsements.isEndorsed(statement);
   }
 
@@ -114,6 +114,10 @@ final class Recovery {
    */
   long getResumedMs() {
     return resumedMs;
+  }
+
+  private boolean isCertificateAssumed() {
+    return stage == RecoveryStage.CERTIFICATE_ASSUMED;
   }
 
   private boolean isNonceCommitted() {
@@ -158,7 +162,8 @@ final class Recovery {
    * commits.
    */
   void assumeCertificate(QuorumCertificate certificate) {
-    if (!host.isDiskTrusted() && firstAssumedRound == Long.MAX_VALUE) {
+    if (!host.isDiskTrusted() && !isCertificateAssumed()) {
+      stage = RecoveryStage.CERTIFICATE_ASSUMED;
       safety.raiseTo(certificate);
       firstAssumedRound = getRound() + 1;
     }

@@ -14,6 +14,12 @@ public enum RecoveryStage {
    */
   RESUMED_FROM_DISK,
 
+  /**
+   * Its disk is not trusted, but it assumes that nothing was committed above some certificate, and
+   * so nothing in the next epoch, which may start before the nonce commits.
+   */
+  CERTIFICATE_ASSUMED,
+
   /** Its nonce has committed, so no earlier incarnation can have signed anything later. */
   NONCE_COMMITTED
 }

@@ -61,7 +61,14 @@ final class SimulatedOperators {
   }
 
   RecoveryCertificate signPlan() {
-    Epoch epoch = cluster.getLatestEpoch();
+    Epoch epoch =
+        cluster.getEpoch(
+            cluster.getHonestMachines().stream()
+                .mapToLong(
+                    machine ->
+                        machine.createRecoveryReport().highest().statement().engine().epoch())
+                .max()
+                .orElseThrow());
     RecoveryPlan plan =
         RecoveryPlan.draft(
             epoch,

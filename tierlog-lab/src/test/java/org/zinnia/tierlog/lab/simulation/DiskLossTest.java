@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 
@@ -73,16 +74,25 @@ class DiskLossTest {
     long height = leaderLog.getCommittedHeight() + 1;
     cluster.getScheduler().runUntil(() -> leaderLog.getCommittedHeight() >= height, STALL_MS);
     Proposal block = leaderLog.readBlock(height).proposal();
-    survivor.killProcess();
-    cluster.getMachines().stream()
-        .filter(machine -> !machine.equals(survivor))
-        .forEach(Machine::wipeDisk);
-    cluster.getScheduler().runFor(1000);
-    cluster.getMachines().forEach(Machine::startProcess);
+    wipeAllDisksExcept(survivor);
     assertThat(survivor.getLog().getCommittedHeight()).isLessThan(height);
 
     operators.recoverTopLayer();
     assertThat(survivor.getLog().readBlock(height).proposal()).isEqualTo(block);
+  }
+
+  @Test
+  void aPlanStillAppliesIfItsEpochEndsBeforeTheNoncesCommit() {
+    startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL).withEpochDurationMs(3000));
+    Machine leader =
+        cluster.getMachines().get(cluster.getEpoch(0).getValidators().getLeader(View.FIRST));
+    Machine survivor = cluster.getMachines().get((leader.getMember() + 1) % 4);
+    cluster.getScheduler().runUntil(() -> cluster.getLatestEpoch().getNumber() == 1, STALL_MS);
+    wipeAllDisksExcept(survivor);
+    assertThat(survivor.getStatus().epoch()).isZero();
+
+    operators.recoverTopLayer();
+    assertThat(survivor.getStatus().epoch()).isPositive();
   }
 
   @Test
@@ -135,7 +145,10 @@ class DiskLossTest {
   }
 
   private void startCluster(int memberCount, int committeeCount) {
-    ClusterSpec spec = ClusterSpec.create(memberCount, committeeCount, NetworkProfile.LOCAL);
+    startCluster(ClusterSpec.create(memberCount, committeeCount, NetworkProfile.LOCAL));
+  }
+
+  private void startCluster(ClusterSpec spec) {
     cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants, 0, 1, 2);
     operators = new SimulatedOperators(cluster);
     assertProgress();
@@ -148,6 +161,16 @@ class DiskLossTest {
   private static void restartMachines(List<Machine> machines, Consumer<Machine> fault) {
     machines.forEach(fault);
     machines.forEach(Machine::startProcess);
+  }
+
+  /** All stay down until the messages in flight are lost. */
+  private void wipeAllDisksExcept(Machine survivor) {
+    survivor.killProcess();
+    cluster.getMachines().stream()
+        .filter(machine -> !machine.equals(survivor))
+        .forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().forEach(Machine::startProcess);
   }
 
   private void waitUntilActive() {

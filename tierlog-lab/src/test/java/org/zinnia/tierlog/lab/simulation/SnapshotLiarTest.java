@@ -64,6 +64,7 @@ class SnapshotLiarTest {
     SnapshotCluster run = new SnapshotCluster(spec, 11);
     Machine wiped = run.getMachine(WIPED_MEMBER);
     run.commitBlocks(300);
+    run.waitUntil(() -> run.cluster.getLatestEpoch().getNumber() > 0, "a boundary to falsify");
 
     // The order of sources is drawn at each start, and the honest one may come first.
     for (int attempt = 0; attempt < 5 && lieCount == 0; attempt++) {

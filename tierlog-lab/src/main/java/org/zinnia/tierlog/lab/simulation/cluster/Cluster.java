@@ -42,7 +42,7 @@ public final class Cluster {
   private final List<Machine> machines = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<EngineId, Boolean> corruptedEngines = new HashMap<>();
-  private final Set<EngineId> plannedEngines = new HashSet<>();
+  private final Set<Long> plannedEpochs = new HashSet<>();
   private final SimulatedNetwork network;
 
   private @Nullable BatchCache batchCache;
@@ -173,22 +173,23 @@ public final class Cluster {
   }
 
   /**
-   * Returns whether the engine has had a recovery plan, or is a lane that has lost its quorum of
+   * Returns whether a recovery plan covers the engine, or it is a lane that has lost its quorum of
    * disks.
    */
   public boolean mayAssumeCertificate(EngineId engine) {
     ValidatorSet validators = getValidators(engine);
-    return engine.isTopLayer()
-        ? plannedEngines.contains(engine)
-        : validators.getMembers().stream()
-                .map(machines::get)
-                .filter(machine -> machine.isHonest() && !machine.hasLostDisk())
-                .count()
-            < validators.getQuorum();
+    return plannedEpochs.contains(engine.epoch())
+        || plannedEpochs.contains(engine.epoch() - 1)
+        || (!engine.isTopLayer()
+            && validators.getMembers().stream()
+                    .map(machines::get)
+                    .filter(machine -> machine.isHonest() && !machine.hasLostDisk())
+                    .count()
+                < validators.getQuorum());
   }
 
   void onRecoveryPlan(RecoveryPlan plan) {
-    plannedEngines.add(plan.engine());
+    plannedEpochs.add(plan.engine().epoch());
   }
 
   void onCommitted(CommittedBlock block) {
