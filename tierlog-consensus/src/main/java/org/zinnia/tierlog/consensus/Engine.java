@@ -102,6 +102,10 @@ public final class Engine {
         new Report(new Progress(highest, highest.isCommit() ? highest : null, null)));
   }
 
+  public EngineConfig getConfig() {
+    return config;
+  }
+
   public View getView() {
     return safety.getState().view();
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.consensus;
 
 import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
@@ -9,8 +10,6 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
  * What distinguishes one engine instance from another.
  *
  * @param self this replica's member id
- * @param mayIdle true for a lane, whose leader sends heartbeats when it has no work; false for tier
- *     2, whose leader always commits and announces each commit at once
  * @param witnesses the other validators, in the order in which a restarted one asks them how far
  *     they are
  * @param witnessQuorum how many answers, counting its own, let it resume a stalled engine from its
@@ -21,13 +20,46 @@ public record EngineConfig(
     int self,
     Signer signer,
     int proposalIntervalMs,
-    int baseTimeoutMs,
-    int roundTripMs,
-    boolean mayIdle,
+    Timing timing,
     List<Integer> witnesses,
     int witnessQuorum) {
   /** How far a proposal may be above its {@code justify}. */
   public static final int PIPELINE_DEPTH = 6;
+
+  /** Returns whether the leader is too slow to address every validator in each interval. */
+  public boolean usesHubs() {
+    return isTopLayer() && getFanOutMs() > proposalIntervalMs / 2;
+  }
+
+  /**
+   * Returns true for a lane, whose leader sends heartbeats when it has no work. Tier 2's leader
+   * always commits, and announces each commit at once.
+   */
+  boolean mayIdle() {
+    return !isTopLayer();
+  }
+
+  int baseTimeoutMs() {
+    return isTopLayer() ? timing.blockTimeoutMs() : timing.laneTimeoutMs();
+  }
+
+  int roundTripMs() {
+    return timing.roundTripMs();
+  }
+
+  /** Further proposals would only delay the late certificate of a leader that needs hubs. */
+  int getMaxUncertifiedCount() {
+    return usesHubs() ? 1 : PIPELINE_DEPTH;
+  }
+
+  /** Returns how long the leader waits for a vote before it repeats the proposal. */
+  int getRetransmissionMs() {
+    return usesHubs() ? timing.hubTimeoutMs() : baseTimeoutMs() / 2;
+  }
+
+  private boolean isTopLayer() {
+    return validators.getEngine().isTopLayer();
+  }
 
   int getFanOutMs() {
     return Parameters.computeFanOutMs(validators.getSize());

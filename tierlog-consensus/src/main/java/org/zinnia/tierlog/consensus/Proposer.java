@@ -28,7 +28,6 @@ final class Proposer {
   private final NoncePool nonces;
   private final View view;
   private final Deadline nextProposal;
-  private final Deadline nextPipelinedProposal;
 
   /**
    * A certificate that forms before this gets an empty proposal at once, so that the commit does
@@ -79,7 +78,7 @@ final class Proposer {
     this.contentHeight = tip.height() + 1;
     this.coveredHeight = tip.height();
     this.nextProposal = new Deadline(clock);
-    this.nextPipelinedProposal = new Deadline(clock);
+
     this.earlyCommitDeadline = new Deadline(clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
@@ -107,7 +106,7 @@ final class Proposer {
     justify = new QuorumCertificate(pending.statement(), signature);
     viewCertificate = null;
     uncertified.headMap(height, true).clear();
-    nextRetransmission.restart(config.baseTimeoutMs() / 2);
+    nextRetransmission.restart(config.getRetransmissionMs());
     // A busy lane's members learn of a commit from the next proposal, one interval later at most.
     if (justify.isCommit()
         && (!config.mayIdle() || justify.getCommitted().height() >= contentHeight)) {
@@ -117,7 +116,7 @@ final class Proposer {
   }
 
   void poll() {
-    if (tip.height() - justify.getProposal().height() < EngineConfig.PIPELINE_DEPTH
+    if (tip.height() - justify.getProposal().height() < config.getMaxUncertifiedCount()
         && chain.holds(tip)) {
       tryPropose();
     }
@@ -125,7 +124,7 @@ final class Proposer {
       if (config.mayIdle() && justify.getView().equals(view) && nextHeartbeat.hasExpired()) {
         sendHeartbeat();
       }
-    } else if (nextRetransmission.restartIfExpired(config.baseTimeoutMs() / 2)) {
+    } else if (nextRetransmission.restartIfExpired(config.getRetransmissionMs())) {
       // A certificate for the newest proposal covers the others, which a voter can fetch.
       Uncertified newest = uncertified.lastEntry().getValue();
       peers.multicast(member -> !newest.votes().hasShare(member), newest.message());
@@ -135,15 +134,13 @@ final class Proposer {
   private void tryPropose() {
     boolean isCommitOwed =
         coveredHeight < contentHeight && coveredHeight < justify.getProposal().height();
-    // A leader of many validators waits for its last certificate, or it would fall further behind.
-    if (nextProposal.hasExpired()
-        && (uncertified.isEmpty() || nextPipelinedProposal.hasExpired())) {
+    if (nextProposal.hasExpired()) {
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
       if (payload != null) {
         nextProposal.restart(config.proposalIntervalMs());
-        nextPipelinedProposal.restart(config.proposalIntervalMs() + (long) config.getFanOutMs());
+
         earlyCommitDeadline.restart(
             config.proposalIntervalMs() * 2L / 3 - config.getFanOutMs() / 2);
         propose(payload, nonces.takeAll());
@@ -161,7 +158,7 @@ final class Proposer {
     EngineMessage.Propose message = new EngineMessage.Propose(proposal, viewCertificate);
     VoteStatement statement = proposal.createVoteStatement();
     if (uncertified.isEmpty()) {
-      nextRetransmission.restart(config.baseTimeoutMs() / 2);
+      nextRetransmission.restart(config.getRetransmissionMs());
     }
     tip = proposal.getRef();
     coveredHeight = justify.getProposal().height();

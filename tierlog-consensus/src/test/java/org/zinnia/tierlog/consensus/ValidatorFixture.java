@@ -19,7 +19,9 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
@@ -58,9 +60,7 @@ final class ValidatorFixture {
             self,
             cluster.getVoteSigner(self),
             INTERVAL_MS,
-            TIMEOUT_MS,
-            ROUND_TRIP_MS,
-            tier == Tier.LANE,
+            Timing.derive(Parameters.derive(ROUND_TRIP_MS, 2, 1)),
             others,
             validators.getQuorum());
     host = new ScriptedHost(validators, () -> cluster.createPayload(validators.getEngine()));

@@ -89,9 +89,7 @@ final class LaneValidator extends TierHost {
             context.getSelf(),
             context.getKeys(start.epoch()).voteSigner(),
             parameters.laneIntervalMs(),
-            parameters.laneTimeoutMs(),
-            parameters.roundTripMs(),
-            true,
+            epoch.getTiming(),
             committee.getMembers().stream().filter(member -> member != context.getSelf()).toList(),
             committee.getQuorum());
     this.engine = createEngine(config, chain, start);

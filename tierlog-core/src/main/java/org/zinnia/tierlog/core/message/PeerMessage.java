@@ -302,7 +302,10 @@ public sealed interface PeerMessage extends Encodable {
       EngineId engine, Map<Integer, EngineMessage.Vote> votes, Map<Integer, Status> statuses)
       implements Scoped {}
 
-  /** Asks tier 2's leader to bypass the sender's hub. */
+  /**
+   * Asks the receiver to bypass the hub between it and the sender. A member asks tier 2's leader
+   * for proposals, and the leader asks a member for its status.
+   */
   record DirectRouteRequest(EngineId engine) implements Scoped {}
 
   /** A client's bundle on its way to a lane leader. */

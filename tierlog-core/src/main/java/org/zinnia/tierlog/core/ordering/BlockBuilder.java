@@ -1,21 +1,17 @@
 package org.zinnia.tierlog.core.ordering;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.lane.Lane;
-import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
@@ -47,10 +43,9 @@ final class BlockBuilder {
   private final ExecutedStates executedStates;
   private final Deadline nextEmptyBlock;
 
-  /** For each lane, when to tell lagging replicas of a committed batch that too few report. */
-  private final List<Deadline> announcements;
+  /** Whether the last attempt left out a batch that too few replicas report. */
+  private boolean isAnyLaneBlocked;
 
-  private final BitSet blockedLanes = new BitSet();
   private long nextAttemptMs = Long.MIN_VALUE;
 
   BlockBuilder(
@@ -73,13 +68,11 @@ final class BlockBuilder {
     this.governancePool = governancePool;
     this.executedStates = executedStates;
     this.nextEmptyBlock = context.createDeadline();
-    this.announcements =
-        Stream.generate(context::createDeadline).limit(epoch.getLaneCount()).toList();
   }
 
   /** Returns the next block, or null if it would be empty and no empty one is due. */
   @Nullable Block createBlock(HeldBlock parent, boolean isRequired) {
-    Parameters parameters = epoch.getParameters();
+
     // An idle log still commits, which keeps the followers' timers running and shows readers that
     // it is fresh.
     boolean isDue = isRequired || nextEmptyBlock.hasExpired();
@@ -91,9 +84,10 @@ final class BlockBuilder {
             ? BlockRules.createBoundaryDescendant(parent)
             : build(parent, isDue);
     if (block != null) {
-      nextEmptyBlock.restart(parameters.blockTimeoutMs() / 2);
-    } else if (!blockedLanes.isEmpty()) {
-      nextAttemptMs = context.getNowMs() + parameters.blockIntervalMs() / ATTEMPTS_PER_INTERVAL;
+      nextEmptyBlock.restart(epoch.getTiming().idleBlockIntervalMs());
+    } else if (isAnyLaneBlocked) {
+      nextAttemptMs =
+          context.getNowMs() + epoch.getParameters().blockIntervalMs() / ATTEMPTS_PER_INTERVAL;
     }
     return block;
   }
@@ -179,6 +173,7 @@ final class BlockBuilder {
   private List<LaneTip> selectCut(List<LaneTip> skippingCut) {
     List<LaneTip> cut = new ArrayList<>(skippingCut);
     Map<Integer, QuorumCertificate> chosen = new TreeMap<>();
+    isAnyLaneBlocked = false;
     for (int lane = 0; lane < lanes.size(); lane++) {
       QuorumCertificate certificate = selectCertificate(lane, cut.get(lane));
       if (certificate != null) {
@@ -212,12 +207,10 @@ final class BlockBuilder {
             : lane.getCertificates()
                 .findHighest(batch -> rules.mayAdvance(index, parentTip, batch));
     if (highest == null) {
-      blockedLanes.clear(index);
       return null;
     }
     ProposalRef tip = highest.getCommitted();
-    long[] heldHeights = statuses.getHeldHeights(index, lane.getChain(), tip);
-    long quorumHeight = statuses.getQuorumValue(heldHeights);
+    long quorumHeight = statuses.getQuorumHeight(index, lane.getChain(), tip);
     QuorumCertificate selected =
         lane.getCertificates()
             .findHighest(
@@ -225,29 +218,7 @@ final class BlockBuilder {
                     batch.height() > parentTip.height()
                         && batch.height() <= quorumHeight
                         && lane.getChain().isAncestor(batch, tip));
-    if (selected != null) {
-      blockedLanes.clear(index);
-    } else {
-      announceIfBlocked(index, highest, heldHeights);
-    }
+    isAnyLaneBlocked |= selected == null;
     return selected;
-  }
-
-  /**
-   * A replica whose supplier is dead does not know that it lags, until it is shown a certificate.
-   */
-  private void announceIfBlocked(int index, QuorumCertificate certificate, long[] heldHeights) {
-    int roundTripMs = epoch.getParameters().roundTripMs();
-    if (!blockedLanes.get(index)) {
-      blockedLanes.set(index);
-      announcements.get(index).restart(roundTripMs + epoch.getParameters().blockIntervalMs());
-    } else if (announcements.get(index).restartIfExpired(epoch.getParameters().blockTimeoutMs())
-        && lanes.get(index).verifyCertificate(certificate)) {
-      List<Integer> lagging =
-          epoch.getValidators().getMembers().stream()
-              .filter(member -> heldHeights[member] < certificate.getCommitted().height())
-              .toList();
-      context.outbox().multicast(lagging, new PeerMessage.LaneCommit(certificate));
-    }
   }
 }

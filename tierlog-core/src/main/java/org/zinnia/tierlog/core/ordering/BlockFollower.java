@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
  * Keeps a replica current while the leader commits without sending it anything. Its complaints
@@ -13,35 +13,27 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  */
 final class BlockFollower {
   private final ReplicaContext context;
-  private final Parameters parameters;
-  private final Deadline leaderSilence;
+  private final Timing timing;
   private final Deadline peerSilence;
   private final Deadline nextRequest;
   private int peer = -1;
 
-  BlockFollower(ReplicaContext context, Parameters parameters) {
+  BlockFollower(ReplicaContext context, Timing timing) {
     this.context = context;
-    this.parameters = parameters;
-    this.leaderSilence = context.createDeadline();
+    this.timing = timing;
     this.peerSilence = context.createDeadline();
     this.nextRequest = context.createDeadline();
   }
 
-  /** Even an idle leader proposes every half timeout. */
-  void onProposal() {
-    leaderSilence.restart(parameters.blockTimeoutMs() * 3L / 4);
-  }
-
   void onCommittedBlocks(int sender) {
     peer = sender;
-    peerSilence.restart(parameters.blockTimeoutMs());
+    peerSilence.restart(timing.blockTimeoutMs());
   }
 
-  /** Called in each poll in which no block is known to be missing. */
+  /** Called in each poll in which the leader is silent and no block is known to be missing. */
   void poll(Supplier<PeerMessage> request) {
-    if (!peerSilence.hasExpired()
-        && leaderSilence.hasExpired()
-        && nextRequest.restartIfExpired(parameters.roundTripMs())) {
+    if (!peerSilence.hasExpired() && nextRequest.restartIfExpired(timing.roundTripMs())) {
+
       context.outbox().send(peer, request.get());
     }
   }

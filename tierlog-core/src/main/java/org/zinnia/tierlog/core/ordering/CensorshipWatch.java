@@ -26,7 +26,7 @@ final class CensorshipWatch {
 
   private final List<Lane> lanes;
   private final Map<Lane, Watch> watches = new HashMap<>();
-  private final Runnable onReminder;
+
   private int watchedLeader = -1;
 
   private record Watch(
@@ -40,9 +40,9 @@ final class CensorshipWatch {
     }
   }
 
-  CensorshipWatch(ReplicaContext context, Epoch epoch, List<Lane> lanes, Runnable onReminder) {
+  CensorshipWatch(ReplicaContext context, Epoch epoch, List<Lane> lanes) {
     this.context = context;
-    this.onReminder = onReminder;
+
     this.timeoutMs = epoch.getParameters().blockTimeoutMs();
     int fanOutMs = Parameters.computeFanOutMs(epoch.getValidators().getSize());
     this.skipTimeoutMs = Math.max(3L * timeoutMs / 2, 2L * (timeoutMs - fanOutMs));
@@ -87,7 +87,6 @@ final class CensorshipWatch {
         return false;
       }
       context.outbox().send(leader, new PeerMessage.LaneCommit(watch.certificate()));
-      onReminder.run();
     }
     return watch.overdue().hasExpired() || (watch.isSkipped(lane) && !Lane.hasLargeBacklog(lanes));
   }

@@ -1,54 +1,57 @@
 package org.zinnia.tierlog.core.ordering;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.zinnia.tierlog.core.context.RegionGroups;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
- * The hubs through which one leader of tier 2 reaches the other replicas. It cannot tell a lying
- * hub from a lying member, so it blames nobody: when anything goes wrong in a group, it addresses
- * that group directly for a while, and then tries its next member as the hub.
+ * The hubs through which one leader of tier 2 reaches the other replicas.
+ *
+ * <p>A member that had to bypass its hub becomes the next hub. The leader cannot tell which of the
+ * two is lying, so it blames neither, and prefers the one that it has replaced less often. Liars
+ * can therefore take the role only as often as the correct members of their group lose it.
  */
 final class HubTable {
   static final int NO_HUB = -1;
 
-  private static final int STALL_TIMEOUTS = 4;
-
-  /** Each invalid vote costs the leader pairings. */
-  private static final int INVALID_VOTE_TIMEOUTS = 16;
-
   private final ReplicaContext context;
-  private final Parameters parameters;
-  private final IntPredicate isBusy;
+  private final int hubTimeoutMs;
+  private final IntPredicate isLaneLeader;
   private final List<Group> groups = new ArrayList<>();
   private final Map<Integer, Group> groupsByMember = new HashMap<>();
-  private final Map<Integer, Long> lastHeardMs = new HashMap<>();
+  private final int[] replacementCounts;
 
-  private long certifiedHeight = -1;
-  private long certifiedMs;
+  /** Random, so that answering first does not make a member the hub. */
+  private final int[] tieBreakers;
 
   /** The leader sends to {@code hub}, or with {@link #NO_HUB} to each of {@code members}. */
   record Route(int hub, List<Integer> members) {}
 
   private static final class Group {
     final List<Integer> members;
+
+    /** The members for which the hub has passed on an invalid vote. */
+    final Set<Integer> ignoredMembers = new HashSet<>();
+
     int hub = NO_HUB;
-    int nextHubIndex;
-    long directUntilMs = Long.MIN_VALUE;
+    int nextHub = NO_HUB;
+    long appointedMs;
 
-    /** When the hub's next report is overdue. */
-    long reportDueMs = Long.MAX_VALUE;
+    /** When the first proposal since the hub's last report was sent. */
+    long unansweredSinceMs = Long.MAX_VALUE;
 
-    Group(List<Integer> members, int firstHubIndex) {
+    Group(List<Integer> members) {
       this.members = members;
-      this.nextHubIndex = firstHubIndex;
     }
 
     Route getRoute() {
@@ -56,13 +59,16 @@ final class HubTable {
     }
   }
 
-  /** Creates a table without hubs. A member for which {@code isBusy} holds does not become one. */
-  HubTable(ReplicaContext context, Epoch epoch, IntPredicate isBusy) {
+  /** Creates a table without hubs. */
+  HubTable(ReplicaContext context, Epoch epoch, IntPredicate isLaneLeader) {
     this.context = context;
-    this.parameters = epoch.getParameters();
-    this.isBusy = isBusy;
+    this.hubTimeoutMs = epoch.getTiming().hubTimeoutMs();
+    this.isLaneLeader = isLaneLeader;
+    this.replacementCounts = new int[epoch.getMembers().size()];
+    this.tieBreakers = new int[replacementCounts.length];
+    Arrays.setAll(tieBreakers, _ -> context.random().nextInt());
     for (List<Integer> members : listGroups(epoch, context.getSelf())) {
-      Group group = new Group(members, context.random().nextInt(members.size()));
+      Group group = new Group(members);
       groups.add(group);
       members.forEach(member -> groupsByMember.put(member, group));
     }
@@ -75,24 +81,17 @@ final class HubTable {
     return RegionGroups.splitMembers(epoch, others, (int) Math.ceil(Math.sqrt(others.size())));
   }
 
-  /** Updates the routes for a new proposal whose {@code justify} is at {@code justifyHeight}. */
-  void onProposal(long justifyHeight) {
+  /**
+   * Updates the routes for a new proposal. A group whose hub has gone silent is addressed directly,
+   * and its answers then yield the next hub.
+   */
+  void onProposal() {
     long nowMs = context.getNowMs();
-    if (justifyHeight != certifiedHeight) {
-      certifiedHeight = justifyHeight;
-      certifiedMs = nowMs;
-    }
-    // Hubs that report and still withhold a quorum cannot be identified.
-    boolean isStalled = nowMs - certifiedMs > parameters.blockTimeoutMs() / 2;
     for (Group group : groups) {
-      if (group.hub == NO_HUB) {
-        selectHub(group);
-      } else if (isStalled || nowMs >= group.reportDueMs) {
-        bypassHub(group, isStalled ? STALL_TIMEOUTS : 1);
+      if (group.nextHub != NO_HUB || nowMs - group.unansweredSinceMs > hubTimeoutMs) {
+        replaceHub(group);
       }
-      if (group.hub != NO_HUB) {
-        group.reportDueMs = Math.min(group.reportDueMs, nowMs + 2L * parameters.roundTripMs());
-      }
+      group.unansweredSinceMs = Math.min(group.unansweredSinceMs, nowMs);
     }
   }
 
@@ -100,19 +99,17 @@ final class HubTable {
     return groups.stream().map(Group::getRoute).toList();
   }
 
-  /** Returns how many peers the leader must read answers from in each round. */
-  int countSenders() {
-    return groups.stream()
-        .mapToInt(
-            group ->
-                group.hub == NO_HUB
-                    ? (int) group.members.stream().filter(this::isAlive).count()
-                    : 1)
-        .sum();
-  }
-
-  void onDirectVote(int member) {
-    lastHeardMs.put(member, context.getNowMs());
+  /** Reports that {@code member} has sent directly what no hub has delivered. */
+  void onBypass(int member) {
+    Group group = groupsByMember.get(member);
+    if (group == null || group.members.size() == 1 || !mayReplaceHub(group, member)) {
+      return;
+    }
+    Comparator<Integer> preference =
+        Comparator.comparingInt(this::getPenalty).thenComparingInt(other -> tieBreakers[other]);
+    if (group.nextHub == NO_HUB || preference.compare(member, group.nextHub) < 0) {
+      group.nextHub = member;
+    }
   }
 
   /** Returns the members that {@code sender} may report for: none unless it is a hub. */
@@ -121,54 +118,47 @@ final class HubTable {
     if (group == null || group.hub != sender) {
       return List.of();
     }
-    group.reportDueMs = Long.MAX_VALUE;
-    return group.members;
+    group.unansweredSinceMs = Long.MAX_VALUE;
+    return group.members.stream().filter(member -> !group.ignoredMembers.contains(member)).toList();
   }
 
-  void onConnectionLost(int member) {
-    Group group = groupsByMember.get(member);
-    if (group != null && group.hub == member) {
-      bypassHub(group, 1);
-    }
+  /** Returns whether the next proposal will replace {@code hub}. */
+  boolean isBypassed(int hub) {
+    return getGroup(hub).nextHub != NO_HUB;
   }
 
-  void onDirectRequest(int member) {
-    Group group = groupsByMember.get(member);
-    if (group != null) {
-      bypassHub(group, 1);
-    }
-  }
-
+  /**
+   * Stops taking {@code member}'s votes from its hub, because each invalid one costs pairings. If
+   * the member is correct and its vote is needed, it will bypass the hub.
+   */
   void onInvalidVote(int member) {
-    bypassHub(Objects.requireNonNull(groupsByMember.get(member)), INVALID_VOTE_TIMEOUTS);
+    getGroup(member).ignoredMembers.add(member);
   }
 
-  private void bypassHub(Group group, int timeoutCount) {
-    group.hub = NO_HUB;
-    group.reportDueMs = Long.MAX_VALUE;
-    group.directUntilMs =
-        Math.max(
-            group.directUntilMs,
-            context.getNowMs() + (long) timeoutCount * parameters.blockTimeoutMs());
+  /** What was sent before a new hub's first proposal arrived is not held against that hub. */
+  private boolean mayReplaceHub(Group group, int member) {
+    return group.hub == NO_HUB
+        || (member != group.hub
+            && context.getNowMs() - group.appointedMs > hubTimeoutMs
+            && getPenalty(member) <= getPenalty(group.hub));
   }
 
-  private void selectHub(Group group) {
-    int size = group.members.size();
-    if (size == 1 || context.getNowMs() < group.directUntilMs) {
-      return;
+  private void replaceHub(Group group) {
+    if (group.hub != NO_HUB) {
+      replacementCounts[group.hub]++;
     }
-    for (int count = 0; count < size && group.hub == NO_HUB; count++) {
-      int member = group.members.get(group.nextHubIndex);
-      group.nextHubIndex = (group.nextHubIndex + 1) % size;
-      if (isAlive(member) && !isBusy.test(member)) {
-        group.hub = member;
-      }
-    }
+    group.hub = group.nextHub;
+    group.nextHub = NO_HUB;
+    group.appointedMs = context.getNowMs();
+    group.unansweredSinceMs = Long.MAX_VALUE;
+    group.ignoredMembers.clear();
   }
 
-  /** Even an idle leader proposes every half timeout. */
-  private boolean isAlive(int member) {
-    return lastHeardMs.getOrDefault(member, Long.MIN_VALUE)
-        > context.getNowMs() - parameters.blockTimeoutMs() * 3L / 4;
+  private int getPenalty(int member) {
+    return replacementCounts[member] + (isLaneLeader.test(member) ? 1 : 0);
+  }
+
+  private Group getGroup(int member) {
+    return Objects.requireNonNull(groupsByMember.get(member));
   }
 }

@@ -16,7 +16,6 @@ import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
  * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
@@ -29,9 +28,10 @@ final class LeaderLink {
   private final Engine engine;
   private final StatusTable statuses;
   private final View view;
+  private final boolean usesHubs;
   private final int leader;
   private final GroupHub groupHub;
-  private final Deadline nextProposal;
+
   private final Deadline leaderSilence;
   private final Deadline nextDirectRequest;
 
@@ -48,14 +48,15 @@ final class LeaderLink {
   private int upstream;
 
   private long proposedHeight;
+  private @Nullable EngineMessage lastVote;
 
-  /** Creates the link of the current view. A member for which {@code isBusy} holds is no hub. */
+  /** Creates the link of the current view. */
   LeaderLink(
       ReplicaContext context,
       Epoch epoch,
       Engine engine,
       StatusTable statuses,
-      IntPredicate isBusy) {
+      IntPredicate isLaneLeader) {
     this.context = context;
     this.epoch = epoch;
     this.engine = engine;
@@ -63,11 +64,12 @@ final class LeaderLink {
     this.view = engine.getView();
     this.leader = engine.getLeader();
     this.groupHub = new GroupHub(context, epoch.getValidators().getEngine());
-    this.nextProposal = context.createDeadline();
+
     this.leaderSilence = context.createDeadline();
     this.nextDirectRequest = context.createDeadline();
-    this.hubs = usesHubs() && isLeader() ? new HubTable(context, epoch, isBusy) : null;
-    this.groupPeers = usesHubs() ? listGroupPeers() : List.of();
+    this.usesHubs = engine.getConfig().usesHubs();
+    this.hubs = usesHubs && isLeader() ? new HubTable(context, epoch, isLaneLeader) : null;
+    this.groupPeers = usesHubs ? listGroupPeers() : List.of();
     onProposal(leader);
   }
 
@@ -75,30 +77,39 @@ final class LeaderLink {
     return view;
   }
 
-  /** Returns false while a leader that bypasses many hubs needs its time for other work. */
-  boolean mayPropose() {
-    return nextProposal.hasExpired();
+  /** Returns whether a proposal is overdue, even for an idle log. */
+  boolean isLeaderSilent() {
+    return leaderSilence.hasExpired();
   }
 
-  /** Returns whether this replica's answers go to the leader itself. */
-  boolean isDirect() {
-    return upstream == leader;
-  }
-
-  /** Sends a message of the engine. A retransmitted proposal goes directly. */
+  /** Sends a message of the engine. A proposal or vote that is sent again bypasses the hubs. */
   void multicast(Collection<Integer> members, EngineMessage message) {
     switch (message) {
       case EngineMessage.Propose(Proposal proposal, _)
           when hubs != null && proposal.getHeight() > proposedHeight -> {
         proposedHeight = proposal.getHeight();
-        hubs.onProposal(proposal.getJustify().getProposal().height());
-        nextProposal.restart(Parameters.computeFanOutMs(hubs.countSenders()));
+        hubs.onProposal();
         hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
       }
-      case EngineMessage.Heartbeat _ when hubs != null -> sendAnnouncement(hubs, message);
-      case EngineMessage.Vote _ when members.contains(leader) ->
-          sendAnswer(new PeerMessage.Agreement(message));
+      case EngineMessage.Heartbeat _ when hubs != null ->
+          hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
+      case EngineMessage.Vote _ when members.contains(leader) && !message.equals(lastVote) -> {
+        lastVote = message;
+        sendAnswer(new PeerMessage.Agreement(message));
+      }
       default -> context.outbox().multicast(members, new PeerMessage.Agreement(message));
+    }
+  }
+
+  /** Sends a status to the leader itself. */
+  void sendDirectly(PeerMessage.Status status) {
+    context.outbox().send(leader, status);
+  }
+
+  /** Asks {@code members} to repeat their statuses, which their hubs may have withheld. */
+  void requestStatuses(Collection<Integer> members) {
+    if (usesHubs) {
+      context.outbox().multicast(members, createDirectRequest());
     }
   }
 
@@ -113,8 +124,8 @@ final class LeaderLink {
 
   void onVote(int sender, EngineMessage.Vote vote) {
     groupHub.addAnswer(sender, new PeerMessage.Agreement(vote));
-    if (hubs != null) {
-      hubs.onDirectVote(sender);
+    if (!statuses.hasVoted(sender, vote.statement().proposal().height())) {
+      onBypass(sender);
     }
     recordVote(sender, vote);
     engine.onMessage(sender, vote);
@@ -123,7 +134,9 @@ final class LeaderLink {
   /** A replica keeps the statuses that reach it early, for a view that it is about to lead. */
   void onStatus(int sender, PeerMessage.Status status) {
     groupHub.addAnswer(sender, status);
-    statuses.update(sender, status);
+    if (statuses.update(sender, status)) {
+      onBypass(sender);
+    }
   }
 
   void onReport(int sender, GroupReport report) {
@@ -132,7 +145,8 @@ final class LeaderLink {
     }
     for (int member : hubs.onReport(sender)) {
       PeerMessage.Status status = report.statuses().get(member);
-      if (status != null) {
+      // A bypassed hub must not overwrite what its members have sent directly.
+      if (status != null && !hubs.isBypassed(sender)) {
         statuses.update(member, status);
       }
       EngineMessage.Vote vote = report.votes().get(member);
@@ -170,63 +184,41 @@ final class LeaderLink {
     }
   }
 
-  /** Reports a proposal that came through {@code hub}, which is the leader for a direct one. */
+  /** Reports a new proposal that came through {@code hub}, which is the leader for a direct one. */
   void onProposal(int hub) {
-    // A proposal that crossed the request for a direct route must not return the answers to the
-    // hub.
-    upstream = nextDirectRequest.hasExpired() ? hub : leader;
-    leaderSilence.restart(epoch.getParameters().blockTimeoutMs() * 3L / 4);
+    upstream = hub;
+    leaderSilence.restart(epoch.getTiming().proposalTimeoutMs());
   }
 
-  void onDirectRequest(int sender) {
-    if (hubs != null) {
-      hubs.onDirectRequest(sender);
-    }
-  }
-
-  void onConnectionLost(int member) {
-    if (hubs != null) {
-      hubs.onConnectionLost(member);
+  void onBypass(int member) {
+    if (hubs != null && engine.isAccepted(member)) {
+      hubs.onBypass(member);
     }
   }
 
   void onInvalidForwardedVote(int member) {
+    statuses.onVote(member, 0);
     Objects.requireNonNull(hubs).onInvalidVote(member);
-  }
-
-  /**
-   * Asks the leader to bypass this replica's hub, which may be withholding or altering messages.
-   */
-  void requestDirectRoute() {
-    if (usesHubs()
-        && !isLeader()
-        && nextDirectRequest.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
-      upstream = leader;
-      context
-          .outbox()
-          .send(leader, new PeerMessage.DirectRouteRequest(epoch.getValidators().getEngine()));
-    }
   }
 
   void poll() {
     groupHub.poll(leader);
-    if (leaderSilence.hasExpired()) {
-      requestDirectRoute();
+    if (usesHubs
+        && !isLeader()
+        && isLeaderSilent()
+        && nextDirectRequest.restartIfExpired(epoch.getTiming().proposalTimeoutMs())) {
+      context.outbox().send(leader, createDirectRequest());
     }
+  }
+
+  private PeerMessage createDirectRequest() {
+    return new PeerMessage.DirectRouteRequest(epoch.getValidators().getEngine());
   }
 
   private void recordVote(int member, EngineMessage.Vote vote) {
     if (engine.isAccepted(member)) {
       statuses.onVote(member, vote.statement().proposal().height());
     }
-  }
-
-  /** The next proposal carries the certificate too, so a busy leader tells only its hubs. */
-  private void sendAnnouncement(HubTable table, EngineMessage message) {
-    boolean isBusy = exceedsFanOutBudget(table.countSenders());
-    table.listRoutes().stream()
-        .filter(route -> !isBusy || route.hub() != HubTable.NO_HUB)
-        .forEach(route -> sendOnRoute(route, message));
   }
 
   private void sendOnRoute(HubTable.Route route, EngineMessage message) {
@@ -241,15 +233,7 @@ final class LeaderLink {
     }
   }
 
-  private boolean usesHubs() {
-    return exceedsFanOutBudget(epoch.getValidators().getSize());
-  }
-
-  private boolean exceedsFanOutBudget(int peerCount) {
-    return Parameters.computeFanOutMs(peerCount) > epoch.getParameters().blockIntervalMs() / 2;
-  }
-
-  private boolean isLeader() {
+  boolean isLeader() {
     return leader == context.getSelf();
   }
 

@@ -9,24 +9,22 @@ import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
  * Tells tier 2's leader what this replica holds: with each vote, or alone once a change has waited
  * an interval.
  */
 final class StatusReporter {
-
   private final Epoch epoch;
   private final List<Lane> lanes;
   private final ExecutedStates executedStates;
   private final Deadline nextReport;
-  private List<LaneStatus> reportedLanes = List.of();
+  private PeerMessage.@Nullable Status reported;
   private @Nullable View reportedView;
+  private boolean isRepeatRequested;
 
   StatusReporter(
       ReplicaContext context, Epoch epoch, List<Lane> lanes, ExecutedStates executedStates) {
-
     this.epoch = epoch;
     this.lanes = lanes;
     this.executedStates = executedStates;
@@ -34,46 +32,50 @@ final class StatusReporter {
   }
 
   /**
+   * Has the last status repeated directly, just before the next one. A correct hub has delivered it
+   * by then, so the leader learns whether this replica's hub is one.
+   */
+  void onRepeatRequest() {
+    isRepeatRequested = true;
+  }
+
+  /**
    * Sends a status in the same flush as a vote. The next vote is given a little slack to carry the
    * next one.
    */
   void reportWithVote(LeaderLink link) {
-    report(link, getLaneStatuses(), epoch.getParameters().blockIntervalMs() * 5 / 4);
+    report(link, epoch.getParameters().blockIntervalMs() * 5 / 4);
   }
 
   void poll(LeaderLink link) {
-    boolean isNewView = !link.getView().equals(reportedView);
-    if (isNewView || nextReport.hasExpired()) {
-      List<LaneStatus> statuses = getLaneStatuses();
-      if (isNewView || !statuses.equals(reportedLanes)) {
-        report(link, statuses, epoch.getParameters().blockIntervalMs());
-      }
+    if (reported == null
+        || !link.getView().equals(reportedView)
+        || (nextReport.hasExpired()
+            && (isRepeatRequested || !getLaneStatuses().equals(reported.lanes())))) {
+      report(link, epoch.getParameters().blockIntervalMs());
     }
-  }
-
-  /**
-   * Votes are cast in the first two round trips of an interval. In a longer one, the next block
-   * would otherwise be cut from statuses that are most of an interval old.
-   */
-  private int getPauseMs(LeaderLink link, int shortIntervalPauseMs) {
-    Parameters parameters = epoch.getParameters();
-    if (parameters.blockIntervalMs() > 2 * parameters.roundTripMs()) {
-      return parameters.roundTripMs();
-    }
-    return shortIntervalPauseMs
-        + (link.isDirect() ? Parameters.computeFanOutMs(epoch.getValidators().getSize()) : 0);
   }
 
   private List<LaneStatus> getLaneStatuses() {
     return lanes.stream().map(Lane::getStatus).toList();
   }
 
-  private void report(LeaderLink link, List<LaneStatus> statuses, int shortIntervalPauseMs) {
+  private void report(LeaderLink link, int pauseMs) {
+    if (isRepeatRequested && reported != null) {
+      link.sendDirectly(reported);
+    }
+    isRepeatRequested = false;
     reportedView = link.getView();
-    reportedLanes = statuses;
-    nextReport.restart(getPauseMs(link, shortIntervalPauseMs));
-    link.sendAnswer(
+    reported =
         new PeerMessage.Status(
-            epoch.getValidators().getEngine(), executedStates.getExecutedHeight(), statuses));
+            epoch.getValidators().getEngine(),
+            executedStates.getExecutedHeight(),
+            getLaneStatuses());
+    link.sendAnswer(reported);
+    // Votes are cast in the first two round trips of an interval. In a longer one, the next block
+    // would otherwise be cut from statuses that are most of an interval old.
+    int roundTripMs = epoch.getTiming().roundTripMs();
+    nextReport.restart(
+        epoch.getParameters().blockIntervalMs() > 2 * roundTripMs ? roundTripMs : pauseMs);
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.ordering;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,35 @@ final class StatusTable {
     votedHeights[member] = height;
   }
 
-  void update(int member, PeerMessage.Status status) {
-    if (validators.contains(member)) {
+  boolean hasVoted(int member, long height) {
+    return validators.contains(member) && votedHeights[member] == height;
+  }
+
+  /** Stores a status, and returns whether it differs from the member's previous one. */
+  boolean update(int member, PeerMessage.Status status) {
+    boolean hasChanged = validators.contains(member) && !status.equals(statuses[member]);
+    if (hasChanged) {
       statuses[member] = status;
     }
+    return hasChanged;
+  }
+
+  /** Returns the voters that lack the committed batch {@code tip}, or none if a quorum holds it. */
+  List<Integer> listBlockingMembers(int lane, LaneChain chain, ProposalRef tip) {
+    long[] heldHeights = getHeldHeights(lane, chain, tip);
+    long minVotedHeight = getMinVotedHeight();
+    return getQuorumValue(heldHeights) >= tip.height()
+        ? List.of()
+        : validators.getMembers().stream()
+            .filter(
+                member ->
+                    votedHeights[member] >= minVotedHeight && heldHeights[member] < tip.height())
+            .toList();
+  }
+
+  /** Returns the height up to which a quorum holds the chain of the committed batch {@code tip}. */
+  long getQuorumHeight(int lane, LaneChain chain, ProposalRef tip) {
+    return getQuorumValue(getHeldHeights(lane, chain, tip));
   }
 
   /** Returns the height that a quorum has executed. */
@@ -53,7 +79,7 @@ final class StatusTable {
    * Returns, by member, the greatest height up to which it holds the chain of the committed batch
    * {@code tip}.
    */
-  long[] getHeldHeights(int lane, LaneChain chain, ProposalRef tip) {
+  private long[] getHeldHeights(int lane, LaneChain chain, ProposalRef tip) {
     Map<ProposalRef, Long> sharedHeights = new HashMap<>();
     chain
         .getPath(0, tip)
@@ -75,12 +101,16 @@ final class StatusTable {
    * Returns the greatest value that a quorum of the voting replicas reaches. If those that report
    * and do not vote counted, each block would wait for the slowest replica to pull its batches.
    */
-  long getQuorumValue(long[] values) {
-    long minVotedHeight = selectQuorumValue(votedHeights) - MAX_VOTE_LAG;
+  private long getQuorumValue(long[] values) {
+    long minVotedHeight = getMinVotedHeight();
     long[] voterValues = new long[values.length];
     Arrays.setAll(
         voterValues, member -> votedHeights[member] >= minVotedHeight ? values[member] : 0);
     return selectQuorumValue(voterValues);
+  }
+
+  private long getMinVotedHeight() {
+    return selectQuorumValue(votedHeights) - MAX_VOTE_LAG;
   }
 
   private long selectQuorumValue(long[] values) {

@@ -50,6 +50,7 @@ public final class TopLayer extends TierHost {
   private final GovernancePool governancePool;
   private final BlockBuilder builder;
   private final StatusReporter reporter;
+  private final StatusProbe probe;
   private final CensorshipWatch censorship;
   private final Puller puller;
   private final BlockFollower follower;
@@ -92,9 +93,9 @@ public final class TopLayer extends TierHost {
             governancePool,
             executedStates);
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
-    this.follower = new BlockFollower(context, parameters);
-    this.censorship =
-        new CensorshipWatch(context, epoch, lanes, () -> getLink().requestDirectRoute());
+    this.probe = new StatusProbe(context, epoch, lanes, statuses);
+    this.follower = new BlockFollower(context, epoch.getTiming());
+    this.censorship = new CensorshipWatch(context, epoch, lanes);
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
     this.puller =
@@ -105,9 +106,7 @@ public final class TopLayer extends TierHost {
             context.getSelf(),
             context.getKeys(epoch).voteSigner(),
             parameters.blockIntervalMs(),
-            parameters.blockTimeoutMs(),
-            parameters.roundTripMs(),
-            false,
+            epoch.getTiming(),
             epoch.getCommitteesFrom(context.getSelf()).stream()
                 .flatMap(set -> set.getMembers().stream())
                 .filter(member -> member != context.getSelf())
@@ -171,7 +170,9 @@ public final class TopLayer extends TierHost {
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
       case GroupReport report -> getLink().onReport(sender, report);
-      case PeerMessage.DirectRouteRequest _ -> getLink().onDirectRequest(sender);
+      case PeerMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
+          reporter.onRepeatRequest();
+      case PeerMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
       case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
       case PeerMessage.Status status -> getLink().onStatus(sender, status);
@@ -182,7 +183,6 @@ public final class TopLayer extends TierHost {
 
   public void onConnectionLost(int member) {
     engine.onConnectionLost(member);
-    getLink().onConnectionLost(member);
   }
 
   private void onBroadcast(int sender, GroupBroadcast broadcast) {
@@ -198,17 +198,13 @@ public final class TopLayer extends TierHost {
     }
   }
 
-  /**
-   * Returns whether the proposal is new. A retransmission, which is direct, is answered directly.
-   */
+  /** Returns whether the proposal is new. */
   private boolean acceptProposal(int author, int hub, EngineMessage.Propose propose) {
-    if (hub == author && author == engine.getLeader()) {
-      getLink().onProposal(author);
-    }
+
     boolean isNew = engine.acceptProposal(author, propose);
     if (isNew) {
       inbox.addProposed(propose.proposal());
-      follower.onProposal();
+
       getLink().onProposal(hub);
     }
     return isNew;
@@ -279,13 +275,16 @@ public final class TopLayer extends TierHost {
     engine.poll();
     if (!isCatchingUp()) {
       reporter.poll(getLink());
+      probe.poll(getLink());
     }
     getLink().poll();
     ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
     pullTarget = missing == null ? null : inbox.findGap(missing);
     if (pullTarget == null) {
       puller.reset();
-      follower.poll(this::createBlockRequest);
+      if (getLink().isLeaderSilent()) {
+        follower.poll(this::createBlockRequest);
+      }
     } else {
       puller.pull(engine.getLeader(), this::createBlockRequest);
     }
@@ -293,7 +292,7 @@ public final class TopLayer extends TierHost {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    return getLink().mayPropose() ? builder.createBlock(chain.getBlock(parent), isRequired) : null;
+    return builder.createBlock(chain.getBlock(parent), isRequired);
   }
 
   @Override
