@@ -46,7 +46,7 @@ public final class Engine {
   private final Peers peers;
   private final SafetyRules safety;
   private final Pacemaker pacemaker;
-  private final CommitDelayWatch delayWatch;
+
   private final Recovery recovery;
   private final NoncePool nonces;
 
@@ -89,7 +89,7 @@ public final class Engine {
     long startDelayMs =
         stage == RecoveryStage.WAITING ? Recovery.getTimeoutMs(config) : 2L * config.roundTripMs();
     this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
-    this.delayWatch = new CommitDelayWatch(clock, config.baseTimeoutMs(), host::isBacklogged);
+
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
     this.highest = state.lock();
@@ -264,7 +264,7 @@ public final class Engine {
 
     voter.addProposal(message);
     if (proposal.needsCommit() && proposal.getHeight() > getCommittedHeight()) {
-      delayWatch.onProposal(proposal.getHeight());
+      pacemaker.onProposal(proposal.getHeight());
     }
     return true;
   }
@@ -303,13 +303,12 @@ public final class Engine {
     enterView(certificate.getView());
     if (certificate.isAbove(highest)) {
       highest = certificate;
-      pacemaker.onCertificate(certificate.getView());
+
       clock.requestPoll();
     }
     if (isNewCommit(certificate)) {
       highestCommit = certificate;
-      pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
-      delayWatch.onCommit(getCommittedHeight());
+      pacemaker.onCommit(certificate.getView(), getCommittedHeight(), recovery.isRecovered());
       recovery.onNewCommit();
       host.onCommit(certificate);
       clock.requestPoll();
@@ -354,7 +353,7 @@ public final class Engine {
         // The first leader may start later, so it has two timeouts.
         handover.isLeaderSilent(pacemaker.getRound())
             && (!isFirstViewUnused() || !recovery.isStarting()),
-        isNonceOverdue || host.isLeaderCensoring() || delayWatch.isLeaderSlow(),
+        isNonceOverdue || host.isLeaderCensoring(),
         this::getProgress);
   }
 
@@ -438,8 +437,8 @@ public final class Engine {
   private void noteLeaderAlive() {
     handover.onLeaderAlive();
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
-    if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
-      pacemaker.onIdleLeader(getView());
+    if (config.mayIdle() && hasCommitInView) {
+      pacemaker.onLeaderAlive(getView());
     }
   }
 
@@ -529,7 +528,7 @@ public final class Engine {
       proposer = null;
       recovery.onViewChange();
       nonces.onViewChange();
-      delayWatch.onViewChange();
+      pacemaker.onViewChange();
       clock.requestPoll();
     }
   }

@@ -43,6 +43,16 @@ public record EngineConfig(
     return isTopLayer() ? timing.blockTimeoutMs() : timing.laneTimeoutMs();
   }
 
+  /** Returns a new leader's time for its first commit. It first addresses every validator. */
+  int getFirstTimeoutMs() {
+    return baseTimeoutMs() + 2 * getFanOutMs();
+  }
+
+  /** Returns the delay from which a commit is slow. It takes two round trips and an interval. */
+  int getSlowCommitMs() {
+    return baseTimeoutMs() - roundTripMs();
+  }
+
   int roundTripMs() {
     return timing.roundTripMs();
   }

@@ -55,11 +55,6 @@ public interface EngineHost {
   /** Returns whether the leader has left out something that it should have included by now. */
   boolean isLeaderCensoring();
 
-  /** Returns whether so many bytes await their order that queues may delay a correct leader. */
-  default boolean isBacklogged() {
-    return false;
-  }
-
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 

@@ -65,8 +65,14 @@ final class Handover {
     }
   }
 
+  /**
+   * A higher view that is alive replaces this one within the claim period, and needs no new round.
+   */
   void onConflict(EngineMessage.ViewConflict conflict) {
-    isConflictReported |= conflict.view().round() == view.round() && conflict.view().isAbove(view);
+    isConflictReported |=
+        claimPeriod.hasExpired()
+            && conflict.view().round() == view.round()
+            && conflict.view().isAbove(view);
   }
 
   /**

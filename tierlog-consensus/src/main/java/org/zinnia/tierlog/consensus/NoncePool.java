@@ -41,6 +41,7 @@ final class NoncePool {
   }
 
   void onViewChange() {
+    watchDeadline.restart(3L * config.baseTimeoutMs());
     nextForward.expire();
   }
 

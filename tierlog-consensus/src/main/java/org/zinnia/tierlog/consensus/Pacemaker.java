@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
@@ -11,51 +13,48 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
 /**
- * Keeps the round and its timer, complains when the leader fails, and collects others' complaints.
+ * Keeps the round, complains when the leader is late, and collects others' complaints.
+ *
+ * <p>One rule covers a dead, a slow and a censoring leader: it is late when it has shown no
+ * progress for a timeout, when its commits are repeatedly slow, or when the host has work that is
+ * overdue. A slow network looks the same, so each new leader has a grace period, which grows while
+ * leaders keep failing.
  */
 final class Pacemaker {
-  /** The timeout stays at its base for as many failed rounds as fit in this time. */
+  /** The grace period stays at its base for as many failed rounds as fit in this time. */
   private static final int BASE_TIMEOUT_PERIOD_MS = 5000;
 
   private static final int MIN_BASE_TIMEOUT_ROUNDS = 3;
-  private static final int MAX_TIMEOUT_FACTOR = 8;
+  private static final int MAX_GRACE_FACTOR = 8;
 
-  /** While commits continue, collected complaints are dropped after this many base timeouts. */
-  private static final int COMPLAINT_LIFETIME_TIMEOUTS = 4;
-
-  /**
-   * How often the next round's first candidate is contacted, which keeps a connection to it open.
-   */
-  private static final int STANDBY_CONTACT_INTERVAL_MS = 10_000;
+  /** After this many base timeouts of progress, earlier failures and complaints are forgotten. */
+  private static final int STABLE_TIMEOUTS = 4;
 
   private final EngineConfig config;
   private final SafetyRules safety;
   private final Peers peers;
   private final StepClock clock;
-  private final Deadline timer;
-
-  /**
-   * Runs from a round's first commit. Until it expires, the leader is not blamed for what its
-   * predecessor left out. Before that commit only the timer judges it, so that the timeout can
-   * grow.
-   */
-  private final Deadline censorshipGrace;
+  private final Deadline progressTimer;
+  private final Deadline roundGrace;
 
   /** Until it expires, validators that started together may not have had the time to commit. */
   private final Deadline startGrace;
 
-  private final Deadline nextStandbyContact;
+  /** The proposals of this view that await their commit. The pipeline depth bounds them. */
+  private final Deque<Arrival> uncommitted = new ArrayDeque<>();
 
   private long round;
-  private long lastCertifiedRound = -1;
   private long roundStartMs;
-  private long lastCommitRound = -1;
   private long firstFailedRound;
+  private long timelySinceMs;
+  private long firstSlowCommitMs = Long.MAX_VALUE;
   private @Nullable Bytes complaintSignature;
   private @Nullable CandidateSweep complaintSweep;
   private @Nullable CandidateSweep roundStartSweep;
   private @Nullable SignatureCollector complaints;
   private long complaintsStartMs;
+
+  private record Arrival(long height, long timeMs) {}
 
   /** Creates a pacemaker whose first timeout is longer by {@code startDelayMs}. */
   Pacemaker(
@@ -64,15 +63,14 @@ final class Pacemaker {
     this.safety = safety;
     this.peers = peers;
     this.clock = clock;
-    this.timer = new Deadline(clock);
-    this.censorshipGrace = new Deadline(clock);
+    this.progressTimer = new Deadline(clock);
+    this.roundGrace = new Deadline(clock);
     this.startGrace = new Deadline(clock);
-    this.nextStandbyContact = new Deadline(clock);
     ComplaintCertificate stored = safety.getState().complaints();
     round = Math.max(safety.getState().view().round(), stored == null ? 0 : stored.getNextRound());
     firstFailedRound = round;
-    roundStartMs = clock.getNowMs();
-    startGrace.restart(startDelayMs + config.baseTimeoutMs());
+    startRound();
+    startGrace.restart(startDelayMs + config.getFirstTimeoutMs());
   }
 
   long getRound() {
@@ -87,80 +85,77 @@ final class Pacemaker {
   void enterRound(long nextRound) {
     if (nextRound > round) {
       round = nextRound;
-
-      roundStartMs = clock.getNowMs();
-      complaintSignature = null;
-      complaintSweep = null;
-      roundStartSweep = null;
-      complaints = null;
-      timer.restart(getTimeoutMs());
+      startRound();
     }
   }
 
-  /** Rounds advance only by quorum, so the timeout does not grow while a quorum is absent. */
-  private long getTimeoutMs() {
+  /** Rounds advance only by quorum, so the grace period does not grow while a quorum is absent. */
+  private void startRound() {
     int baseRoundCount =
-        Math.max(MIN_BASE_TIMEOUT_ROUNDS, BASE_TIMEOUT_PERIOD_MS / config.baseTimeoutMs());
-    long factor = Math.clamp(round - firstFailedRound - baseRoundCount + 1, 1, MAX_TIMEOUT_FACTOR);
-    return factor * config.baseTimeoutMs();
+        Math.max(MIN_BASE_TIMEOUT_ROUNDS, BASE_TIMEOUT_PERIOD_MS / config.getFirstTimeoutMs());
+    long factor = Math.clamp(round - firstFailedRound - baseRoundCount + 1, 1, MAX_GRACE_FACTOR);
+    roundGrace.restart(factor * config.getFirstTimeoutMs());
+    roundStartMs = clock.getNowMs();
+    timelySinceMs = roundStartMs;
+    complaintSignature = null;
+    complaintSweep = null;
+    roundStartSweep = null;
+    complaints = null;
   }
 
-  /**
-   * After the round's first, a commit earns only part of a timeout. A leader that commits just
-   * inside each timeout therefore runs out of time, while one that is late now and then does not.
-   */
-  void onCommit(View view, boolean isRecovered) {
+  void onViewChange() {
+    uncommitted.clear();
+    firstSlowCommitMs = Long.MAX_VALUE;
+  }
+
+  /** Reports a proposal of the current view that needs a commit. Heights ascend. */
+  void onProposal(long height) {
+    uncommitted.add(new Arrival(height, clock.getNowMs()));
+  }
+
+  void onCommit(View view, long committedHeight, boolean isRecovered) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= committedHeight) {
+      if (isSlow(uncommitted.removeFirst())) {
+        firstSlowCommitMs = Math.min(firstSlowCommitMs, clock.getNowMs());
+        timelySinceMs = clock.getNowMs();
+      }
+    }
     if (view.round() < round) {
       return;
     }
     if (isRecovered) {
       startGrace.expire();
     }
-    firstFailedRound = round;
-    if (lastCommitRound < round) {
-      lastCommitRound = round;
-      timer.restart(config.baseTimeoutMs());
-      censorshipGrace.restart(config.baseTimeoutMs());
-      // Spread out, since each first contact costs the candidate a handshake.
-      nextStandbyContact.restart(
-          2L * config.baseTimeoutMs()
-              + (long) config.baseTimeoutMs()
-                  * config.validators().getIndex(config.self())
-                  / CandidateSweep.WIDTH
-                  / 4);
-    } else {
-      timer.extend(
-          config.baseTimeoutMs() / 2 + config.proposalIntervalMs(), config.baseTimeoutMs());
+    recordProgress();
+  }
+
+  /**
+   * Reports a message of a leader that may idle. It counts as progress if nothing awaits a commit.
+   */
+  void onLeaderAlive(View view) {
+    if (view.round() == round && uncommitted.isEmpty()) {
+      recordProgress();
     }
-    if (clock.getNowMs() - complaintsStartMs
-        > (long) COMPLAINT_LIFETIME_TIMEOUTS * config.baseTimeoutMs()) {
+  }
+
+  private void recordProgress() {
+    progressTimer.restart(config.baseTimeoutMs());
+    long stableSinceMs = clock.getNowMs() - (long) STABLE_TIMEOUTS * config.baseTimeoutMs();
+    if (timelySinceMs <= stableSinceMs) {
+      firstFailedRound = round;
+      firstSlowCommitMs = Long.MAX_VALUE;
+      roundGrace.expire();
+      complaintSweep = null;
+    }
+    if (complaintsStartMs <= stableSinceMs) {
       complaints = null;
-    }
-  }
-
-  /**
-   * Restarts the timer, because the leader is alive and this validator sees nothing left to commit.
-   */
-  void onIdleLeader(View view) {
-    if (view.round() == round) {
-      timer.restart(config.baseTimeoutMs());
-    }
-  }
-
-  /**
-   * Adds half a timeout for a round's first certificate. A new leader runs its code for the first
-   * time, and this is the first step that a faulty one cannot take without a quorum's votes.
-   */
-  void onCertificate(View view) {
-    if (view.round() == round && lastCertifiedRound < round) {
-      lastCertifiedRound = round;
-      timer.extend(getTimeoutMs() / 2, getTimeoutMs());
     }
   }
 
   void onLeaderLost(View view) {
     if (view.round() == round) {
-      timer.expire();
+      progressTimer.expire();
+      roundGrace.expire();
     }
   }
 
@@ -201,23 +196,33 @@ final class Pacemaker {
       }
       roundStartSweep.poll(() -> new EngineMessage.RoundStart(progress.get()));
     }
+    boolean isLate = progressTimer.hasExpired() || isLeaderSlow() || isLeaderCensoring;
+    if (isLate) {
+      timelySinceMs = clock.getNowMs();
+    }
     if (hasLeaderResigned
-        || (timer.hasExpired() && (isLeaderSilent || startGrace.hasExpired()))
-        || (isLeaderCensoring && lastCommitRound == round && censorshipGrace.hasExpired())) {
+        || (isLate && roundGrace.hasExpired() && (isLeaderSilent || startGrace.hasExpired()))) {
       if (complaintSweep == null) {
         complaintSweep = new CandidateSweep(config, peers, clock, round + 1);
       }
       complaintSweep.poll(
           () -> new EngineMessage.Complaint(round, getComplaintSignature(), progress.get()));
-    } else {
-      complaintSweep = null;
-      if (lastCommitRound == round
-          && nextStandbyContact.restartIfExpired(STANDBY_CONTACT_INTERVAL_MS)) {
-        peers.send(
-            config.validators().getLeader(new View(round + 1, 0)),
-            new EngineMessage.Report(progress.get()));
-      }
     }
+  }
+
+  /**
+   * Pipelining keeps commits frequent however long each takes, so each proposal is timed too. One
+   * stall may be anyone's fault. The leader is slow if a proposal that arrived after it is late
+   * again.
+   */
+  private boolean isLeaderSlow() {
+    return !uncommitted.isEmpty()
+        && uncommitted.getFirst().timeMs() >= firstSlowCommitMs
+        && isSlow(uncommitted.getFirst());
+  }
+
+  private boolean isSlow(Arrival arrival) {
+    return clock.isDue(arrival.timeMs() + config.getSlowCommitMs());
   }
 
   private Bytes getComplaintSignature() {

@@ -28,7 +28,7 @@ final class Voter {
 
   private @Nullable QuorumCertificate highestBase;
   private long acceptedHeight;
-  private long contentHeight;
+
   private @Nullable QuorumCertificate requestedBase;
   private EngineMessage.@Nullable Vote lastVote;
 
@@ -49,14 +49,6 @@ final class Voter {
 
   int getLeader() {
     return leader;
-  }
-
-  /**
-   * Returns whether everything in this view that needs a commit is at or below {@code
-   * committedHeight}.
-   */
-  boolean isIdle(long committedHeight) {
-    return contentHeight <= committedHeight;
   }
 
   /** Returns the newest proposal that awaits a vote. */
@@ -94,9 +86,7 @@ final class Voter {
   void addProposal(EngineMessage.Propose message) {
     Proposal proposal = message.proposal();
     acceptedHeight = proposal.getHeight();
-    if (proposal.needsCommit()) {
-      contentHeight = acceptedHeight;
-    }
+
     pending.add(message);
     pending.removeIf(
         other -> other.proposal().getHeight() <= acceptedHeight - EngineConfig.PIPELINE_DEPTH);

@@ -25,10 +25,10 @@ class CandidateSweepTest {
   @Test
   void withoutAnswersItDoublesItsReachEachRoundTripUntilItCoversMoreThanAQuorumExcludes() {
     int start = 0;
-    for (int end : List.of(1, 2, 4, 8, 16, 32, REACH)) {
+    for (int end : List.of(4, 8, 16, 32, REACH)) {
       assertThat(pollRoundTrip()).isEqualTo(candidates.subList(start, end));
       if (start == 0) {
-        assertThat(poll()).as("before the first candidate has had its fan-out time").isEmpty();
+        assertThat(poll()).as("before the first candidates have had their fan-out time").isEmpty();
         fixture.clock.setTime(fixture.clock.getNowMs() + fixture.config.getFanOutMs(), 0);
       }
       start = end;

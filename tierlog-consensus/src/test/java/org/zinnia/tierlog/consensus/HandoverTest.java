@@ -49,6 +49,8 @@ class HandoverTest {
     ValidatorFixture fixture = createFixture(WORKING);
     Handover handover = new Handover(fixture.config, fixture.createPeers(), fixture.clock, WORKING);
 
+    handover.onConflict(new ViewConflict(engine, HIGHER));
+    fixture.clock.setTime(TIMEOUT_MS, 0);
     for (View view : List.of(WORKING, new View(1, 2), new View(2, 0))) {
       handover.onConflict(new ViewConflict(engine, view));
     }

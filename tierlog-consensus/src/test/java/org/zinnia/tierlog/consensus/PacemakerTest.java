@@ -1,13 +1,14 @@
 package org.zinnia.tierlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.tierlog.consensus.ValidatorFixture.INTERVAL_MS;
 import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
@@ -24,7 +25,7 @@ class PacemakerTest {
       new Pacemaker(fixture.config, fixture.createSafetyRules(), peers, fixture.clock, 0);
 
   @Test
-  void theTimeoutHoldsForFiveSecondsOfFailedRoundsAndThenGrowsToEightTimesTheBase() {
+  void theGracePeriodHoldsForFiveSecondsOfFailedRoundsAndThenGrowsToEightTimesTheBase() {
     List<Long> factors = new ArrayList<>();
     for (int round = 0; round < 17; round++) {
       pacemaker.enterRound(round);
@@ -35,28 +36,59 @@ class PacemakerTest {
         .containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 1L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 8L, 8L);
   }
 
-  @Test
-  void aCommitRestoresTheBaseTimeout() {
-    pacemaker.enterRound(Limits.MAX_COUNTER - 2);
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(8 * TIMEOUT_MS);
+  @ParameterizedTest
+  @CsvSource({"1, 8", "9, 1"})
+  void onlyFourTimeoutsOfTimelyCommitsRestoreTheBaseGracePeriod(
+      int commitCount, int expectedFactor) {
+    View view = new View(Limits.MAX_COUNTER - 2, 0);
+    pacemaker.enterRound(view.round());
+    for (int height = 1; height <= commitCount; height++) {
+      pacemaker.onCommit(view, height, true);
+      assertThat(complainsWithin(TIMEOUT_MS / 2, false)).isFalse();
+    }
 
-    pacemaker.onCommit(new View(Limits.MAX_COUNTER - 2, 0), true);
-    pacemaker.enterRound(Limits.MAX_COUNTER - 1);
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
+    pacemaker.enterRound(view.round() + 1);
+
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"599, false", "600, true"})
+  void frequentCommitsDoNotExcuseSlowOnes(int delayMs, boolean isComplaintExpected) {
+    pacemaker.onProposal(1);
+    assertThat(complainsWithin(delayMs, false)).as("after one stall").isFalse();
+    pacemaker.onCommit(View.FIRST, 1, true);
+
+    pacemaker.onProposal(2);
+
+    assertThat(complainsWithin(delayMs, false)).isEqualTo(isComplaintExpected);
   }
 
   @Test
-  void aLeaderThatCommitsJustInsideEachTimeoutRunsOutOfTime() {
-    pacemaker.onCommit(View.FIRST, true);
+  void oneStallOfAFullPipelineIsTolerated() {
+    IntStream.rangeClosed(1, EngineConfig.PIPELINE_DEPTH).forEach(pacemaker::onProposal);
+    for (int height = 1; height <= EngineConfig.PIPELINE_DEPTH; height++) {
+      assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+      pacemaker.onCommit(View.FIRST, height, true);
+    }
+  }
+
+  @Test
+  void heartbeatsDoNotExcuseAProposalThatAwaitsItsCommit() {
+    pacemaker.onProposal(1);
     assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
-    pacemaker.onCommit(View.FIRST, true);
 
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(1 + TIMEOUT_MS / 2 + INTERVAL_MS);
+    pacemaker.onLeaderAlive(View.FIRST);
+
+    assertThat(measureTimeUntilComplaintMs()).isOne();
   }
 
   @Test
-  void frequentCommitsAccumulateAtMostOneTimeout() {
-    IntStream.range(0, 100).forEach(_ -> pacemaker.onCommit(View.FIRST, true));
+  void aCommitOfEveryProposalRestartsTheTimer() {
+    pacemaker.onProposal(1);
+    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+
+    pacemaker.onCommit(View.FIRST, 1, true);
 
     assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
   }
@@ -65,50 +97,32 @@ class PacemakerTest {
   void commitsAndHeartbeatsOfAnEarlierRoundDoNotRestartTheTimer() {
     pacemaker.enterRound(1);
     assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
-    pacemaker.onCommit(View.FIRST, true);
-    pacemaker.onIdleLeader(View.FIRST);
+
+    pacemaker.onCommit(View.FIRST, 1, true);
+    pacemaker.onLeaderAlive(View.FIRST);
 
     assertThat(measureTimeUntilComplaintMs()).isOne();
   }
 
-  @Test
-  void aNewLeaderIsBlamedForCensorshipOneTimeoutAfterItsFirstCommit() {
-    pacemaker.enterRound(1);
-    assertThat(complainsWithin(TIMEOUT_MS - 1, true)).isFalse();
-    for (int step = 0; step < 2; step++) {
-      pacemaker.onCommit(new View(1, 0), true);
-      assertThat(complainsWithin(TIMEOUT_MS / 2, true)).as("step %d", step).isEqualTo(step == 1);
-    }
-  }
+  @ParameterizedTest
+  @CsvSource({"1, 1", "100, 8"})
+  void aCensorThatCommitsLastsExactlyItsGracePeriod(int round, int graceFactor) {
+    pacemaker.enterRound(round);
+    assertThat(complainsWithin(graceFactor * TIMEOUT_MS - 1, true)).isFalse();
 
-  @Test
-  void anOverdueBundleDoesNotShortenAGrownTimeout() {
-    pacemaker.enterRound(100);
+    pacemaker.onCommit(new View(round, 0), 1, true);
 
-    assertThat(complainsWithin(8 * TIMEOUT_MS - 1, true)).isFalse();
     assertThat(complainsWithin(1, true)).isTrue();
   }
 
   @Test
-  void onlyTheFirstCertificateOfARoundAddsHalfATimeout() {
-    pacemaker.enterRound(1);
-    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
-
-    pacemaker.onCertificate(new View(1, 0));
-    pacemaker.onCertificate(new View(1, 0));
-
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(1 + TIMEOUT_MS / 2);
-  }
-
-  @Test
   void aLostLeaderIsComplainedAboutUntilItCommits() {
-    pacemaker.onCommit(View.FIRST, true);
-
+    pacemaker.onCommit(View.FIRST, 1, true);
     pacemaker.onLeaderLost(View.FIRST);
     assertThat(measureTimeUntilComplaintMs()).isOne();
 
-    pacemaker.onCommit(View.FIRST, true);
-    assertThat(complainsWithin(TIMEOUT_MS / 2, false)).isFalse();
+    pacemaker.onCommit(View.FIRST, 2, true);
+    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
   }
 
   @Test

@@ -20,13 +20,11 @@ final class EvidencePool {
   private final List<Lane> lanes;
   private final Map<Integer, LaneEvidence> verifiedByLane = new TreeMap<>();
   private final BitSet faultySenders = new BitSet();
-  private final InclusionWatch watch;
 
   EvidencePool(ReplicaContext context, Epoch epoch, List<Lane> lanes) {
     this.context = context;
     this.epoch = epoch;
     this.lanes = lanes;
-    this.watch = new InclusionWatch(context, epoch);
   }
 
   void onReport(int sender, LaneEvidence evidence) {
@@ -49,19 +47,17 @@ final class EvidencePool {
         .orElse(null);
   }
 
-  /** Returns whether the leader has had evidence for two timeouts without recording any. */
-  boolean poll(int leader) {
+  /** Returns a report for each corrupted lane that is not suspended yet. */
+  List<PeerMessage> listReports() {
     for (Lane lane : lanes) {
       LaneEvidence found = lane.getUnrecordedEvidence();
       if (found != null) {
         verifiedByLane.putIfAbsent(found.getEngine().lane(), found);
       }
     }
-    List<PeerMessage> reports =
-        verifiedByLane.values().stream()
-            .filter(evidence -> !lanes.get(evidence.getEngine().lane()).isSuspended())
-            .<PeerMessage>map(PeerMessage.EvidenceReport::new)
-            .toList();
-    return watch.poll(leader, reports);
+    return verifiedByLane.values().stream()
+        .filter(evidence -> !lanes.get(evidence.getEngine().lane()).isSuspended())
+        .<PeerMessage>map(PeerMessage.EvidenceReport::new)
+        .toList();
   }
 }

@@ -16,14 +16,13 @@ import org.zinnia.tierlog.protocol.log.Checkpoint;
 final class GovernancePool {
   private final ReplicaContext context;
   private final Epoch epoch;
-  private final InclusionWatch watch;
+
   private final BitSet faultySenders = new BitSet();
   private @Nullable GovernanceRecord pending;
 
   GovernancePool(ReplicaContext context, Epoch epoch) {
     this.context = context;
     this.epoch = epoch;
-    this.watch = new InclusionWatch(context, epoch);
   }
 
   /**
@@ -51,16 +50,12 @@ final class GovernancePool {
   }
 
   /**
-   * Returns whether the leader has had a record for two timeouts. {@code committed} is the last
-   * checkpoint.
+   * Returns the record's report, unless it has expired. {@code committed} is the last checkpoint.
    */
-  boolean poll(int leader, Checkpoint committed) {
+  List<PeerMessage> listReports(Checkpoint committed) {
     pending = findRecord(Math.max(committed.timestampMs(), context.clock().getWallClockMs()));
-    return watch.poll(
-        leader,
-        pending == null
-            ? List.of()
-            : List.of(
-                new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), pending)));
+    return pending == null
+        ? List.of()
+        : List.of(new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), pending));
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.ordering;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,15 +52,13 @@ public final class TopLayer extends TierHost {
   private final BlockBuilder builder;
   private final StatusReporter reporter;
   private final StatusProbe probe;
-  private final CensorshipWatch censorship;
+  private final InclusionMonitor monitor;
   private final Puller puller;
   private final BlockFollower follower;
   private final Engine engine;
   private LeaderLink link;
   private @Nullable ProposalRef pullTarget;
-  private boolean isLaneOverdue;
-  private boolean isEvidenceOverdue;
-  private boolean isGovernanceOverdue;
+  private boolean isWorkOverdue;
   private boolean isTimestampStale;
 
   /** Creates tier 2 over {@code lanes}, a list that the caller may still be filling. */
@@ -95,7 +94,7 @@ public final class TopLayer extends TierHost {
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.probe = new StatusProbe(context, epoch, lanes, statuses);
     this.follower = new BlockFollower(context, epoch.getTiming());
-    this.censorship = new CensorshipWatch(context, epoch, lanes);
+    this.monitor = new InclusionMonitor(context, epoch, lanes);
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
     this.puller =
@@ -264,14 +263,7 @@ public final class TopLayer extends TierHost {
     if (commit == null) {
       processor.validateBlocks();
     }
-    boolean isExcused =
-        isCatchingUp()
-            || BlockRules.isExecutionLagging(
-                chain.getRoot().height(), executedStates.getExecutedHeight());
-    isLaneOverdue = censorship.poll(engine.getLeader(), isExcused);
-    isEvidenceOverdue = !isCatchingUp() && evidencePool.poll(engine.getLeader());
-    isGovernanceOverdue =
-        !isCatchingUp() && governancePool.poll(engine.getLeader(), getCheckpoint());
+    isWorkOverdue = pollMonitor();
     engine.poll();
     if (!isCatchingUp()) {
       reporter.poll(getLink());
@@ -288,6 +280,23 @@ public final class TopLayer extends TierHost {
     } else {
       puller.pull(engine.getLeader(), this::createBlockRequest);
     }
+  }
+
+  /** Returns whether the leader is overdue with something that this replica holds. */
+  private boolean pollMonitor() {
+    monitor.setView(engine.getView());
+    if (isCatchingUp()
+        || BlockRules.isExecutionLagging(
+            chain.getRoot().height(), executedStates.getExecutedHeight())) {
+      monitor.resetBatches();
+    }
+    List<PeerMessage> reports = new ArrayList<>();
+    if (!isCatchingUp()) {
+      reports.addAll(governancePool.listReports(getCheckpoint()));
+      reports.addAll(evidencePool.listReports());
+    }
+    boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
+    return monitor.pollReports(engine.getLeader(), reports) || isBatchOverdue;
   }
 
   @Override
@@ -355,15 +364,7 @@ public final class TopLayer extends TierHost {
   }
 
   @Override
-  public boolean isBacklogged() {
-    return Lane.hasLargeBacklog(lanes);
-  }
-
-  @Override
   public boolean isLeaderCensoring() {
-    return isLaneOverdue
-        || isEvidenceOverdue
-        || isGovernanceOverdue
-        || (isTimestampStale && inbox.getCommitLag() == 0);
+    return isWorkOverdue || (isTimestampStale && inbox.getCommitLag() == 0);
   }
 }

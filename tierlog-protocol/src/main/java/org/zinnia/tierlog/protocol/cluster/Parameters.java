@@ -102,17 +102,18 @@ public record Parameters(
 
   /**
    * Adapts derived parameters to a large membership. Each of the four rounds that order a bundle
-   * takes longer, a change of leader addresses every replica directly, and every replica verifies
-   * the bundles of more members.
+   * takes longer, and every replica verifies the bundles of more members.
    */
   public Parameters scaleForMembers(int memberCount) {
     int fanOutMs = computeFanOutMs(memberCount);
+    int scaledLaneIntervalMs = laneIntervalMs + fanOutMs / 10;
+    int scaledBlockIntervalMs = Math.max(blockIntervalMs, fanOutMs / 4);
     return new Parameters(
         roundTripMs,
-        laneIntervalMs + fanOutMs / 10,
-        Math.max(blockIntervalMs, fanOutMs / 4),
-        laneTimeoutMs + 2 * fanOutMs,
-        blockTimeoutMs + 2 * fanOutMs,
+        scaledLaneIntervalMs,
+        scaledBlockIntervalMs,
+        Math.max(laneTimeoutMs, 4 * roundTripMs + scaledLaneIntervalMs),
+        blockTimeoutMs + scaledBlockIntervalMs - blockIntervalMs,
         resendTimeoutMs + 4 * fanOutMs,
         bundleLingerMs + fanOutMs / 5,
         laneWindowBytes,
