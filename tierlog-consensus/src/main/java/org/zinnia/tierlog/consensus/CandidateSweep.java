@@ -8,10 +8,10 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
- * Delivers a message to a round's candidates without addressing them all. A pass starts at
- * candidate 0 and doubles its reach each round trip, until {@link #ENOUGH_ANSWERS} candidates have
- * answered or it has covered more than a quorum can exclude. Dead candidates therefore cost round
- * trips, and not timeouts.
+ * Delivers a message to a round's candidates without addressing them all. A pass starts with the
+ * first {@link #ENOUGH_ANSWERS} and doubles its reach each round trip, until that many have
+ * answered or it has covered more than a quorum can exclude. Dead candidates therefore cost nothing
+ * or round trips, and never timeouts.
  *
  * <p>Passes repeat, so that both sides of a healed partition meet at the same candidates. Each
  * repeat adds one further candidate in rotation, in case all those that answer are faulty.
@@ -20,10 +20,7 @@ final class CandidateSweep {
   /** The most candidates that one step addresses. */
   static final int WIDTH = 16;
 
-  /**
-   * Kept low because each further candidate costs every validator a connection, just when the
-   * machines are slow.
-   */
+  /** With a third of the validators dead, this many candidates all are in one round of 81. */
   private static final int ENOUGH_ANSWERS = 4;
 
   private final EngineConfig config;
@@ -66,12 +63,13 @@ final class CandidateSweep {
       nextIndex = 0;
       unanswered.clear();
     }
-    int width = passCount > 0 ? WIDTH : Math.clamp(nextIndex, 1, WIDTH);
+    int width = passCount > 0 ? WIDTH : Math.clamp(nextIndex, ENOUGH_ANSWERS, WIDTH);
     for (int end = Math.min(nextIndex + width, candidates.size()); nextIndex < end; nextIndex++) {
       unanswered.add(candidates.get(nextIndex));
       peers.send(candidates.get(nextIndex), message);
     }
-    // The first candidate is given the time to answer everyone.
-    nextStep.restart(config.roundTripMs() + (nextIndex == 1 ? (long) config.getFanOutMs() : 0));
+    // The first candidates are given the time to answer everyone.
+    nextStep.restart(
+        config.roundTripMs() + (nextIndex == ENOUGH_ANSWERS ? (long) config.getFanOutMs() : 0));
   }
 }

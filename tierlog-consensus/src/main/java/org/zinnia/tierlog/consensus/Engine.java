@@ -379,8 +379,9 @@ public final class Engine {
 
   /**
    * Candidate 0 claims a round until the round has a certified proposal. Another claims only a
-   * round that nobody has claimed: at once if it assembled the complaints, else after 1 + log2(k)
-   * round trips if it is among the first. A claim is a broadcast, so not everyone may make one.
+   * round that nobody has claimed, and first waits for the earlier candidates that have complained
+   * and so are alive. A claim is a broadcast, so only the first candidates and the complaints'
+   * assembler may make one.
    */
   private void tryClaimView() {
     long round = pacemaker.getRound();
@@ -395,17 +396,18 @@ public final class Engine {
       return;
     }
     View view = new View(round, candidate);
-    long waitMs =
-        (long) (Integer.SIZE - Integer.numberOfLeadingZeros(candidate)) * config.roundTripMs()
-            + config.getFanOutMs();
+    long rivalCount =
+        validators.getCandidates(round).stream()
+            .limit(candidate)
+            .filter(member -> validators.hasSigned(member, complaints))
+            .count();
+    long waitMs = rivalCount * config.roundTripMs() + (rivalCount > 0 ? config.getFanOutMs() : 0);
     boolean isDue =
         candidate == 0
             || (getView().round() < round
-                && (assembledRound == round
-                    || (candidate < CandidateSweep.WIDTH
-                        && clock.isDue(
-                            Math.max(pacemaker.getRoundStartMs(), recovery.getResumedMs())
-                                + waitMs))));
+                && (assembledRound == round || candidate < CandidateSweep.WIDTH)
+                && clock.isDue(
+                    Math.max(pacemaker.getRoundStartMs(), recovery.getResumedMs()) + waitMs));
     if (isDue && view.isAbove(getView())) {
       enterView(view);
       claim = new ViewClaim(config, peers, clock, view, complaints);
