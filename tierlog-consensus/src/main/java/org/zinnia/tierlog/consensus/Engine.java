@@ -540,8 +540,7 @@ public final class Engine {
    * that has not, and that must not stop its correct members, which also vote in tier 2.
    */
   private boolean isUsable(View view) {
-    return view.round() < Limits.MAX_COUNTER
-        && view.candidate() < validators.getCandidates(0).size();
+    return view.round() < Limits.MAX_COUNTER && view.candidate() < validators.getCandidateCount();
   }
 
   private boolean isNewCommit(QuorumCertificate certificate) {

@@ -1,13 +1,9 @@
 package org.zinnia.tierlog.protocol.cluster;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -20,31 +16,20 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.governance.MemberChange;
 
 /** The replicas that run one engine, with their leader schedule and keys. Thread-safe. */
 public final class ValidatorSet {
   private final EngineId engine;
   private final Hash clusterId;
-  private final Hash seed;
+
   private final List<Integer> members;
 
-  /** The members that may lead: those that are not barred, or all if every one is. */
-  private final List<Integer> eligibleLeaders;
-
-  /** The candidates of the first rounds, by round. */
-  private final List<List<Integer>> firstCandidates;
+  private final LeaderSchedule schedule;
 
   private final int[] indexByMember;
   private final BlsScheme bls;
   private final BlsScheme.KeySet keys;
   private final QuorumCertificate genesisCertificate;
-
-  /** The most recently used schedule; a shuffle costs a hash per validator. */
-  private volatile Schedule schedule = new Schedule(-1, List.of());
-
-  private record Schedule(long round, List<Integer> candidates) {}
 
   /** Creates a set whose first two rounds are not led by {@code busyMembers}, which lead tier 2. */
   ValidatorSet(
@@ -55,14 +40,9 @@ public final class ValidatorSet {
       List<Integer> busyMembers) {
     this.engine = engine;
     this.clusterId = epoch.getClusterId();
-    this.seed = epoch.getSeed();
+
     this.members = members;
-    List<Integer> unbarred =
-        members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
-    this.eligibleLeaders = unbarred.isEmpty() ? members : unbarred;
-    List<Integer> first = orderCandidates(epoch, 0, busyMembers);
-    List<Integer> used = Stream.concat(busyMembers.stream(), Stream.of(first.getFirst())).toList();
-    this.firstCandidates = List.of(first, orderCandidates(epoch, 1, used));
+    this.schedule = new LeaderSchedule(epoch, engine, members, busyMembers);
     this.indexByMember = new int[epoch.getMembers().size()];
     Arrays.fill(indexByMember, -1);
     for (int index = 0; index < members.size(); index++) {
@@ -74,38 +54,6 @@ public final class ValidatorSet {
     this.genesisCertificate =
         new QuorumCertificate(
             new VoteStatement(engine, View.FIRST, genesis, null), AggregateSignature.NONE);
-  }
-
-  /**
-   * An epoch's first leaders normally stay, and a cluster's start often costs one round. So the
-   * first candidate of two rounds is from the region that is nearest to a quorum. All others are
-   * uniform, so that a faulty or lost region costs no more than that.
-   */
-  private List<Integer> orderCandidates(Epoch epoch, long round, List<Integer> busyMembers) {
-    String region = epoch.getParameters().leaderRegion();
-    GovernanceRecord record = epoch.getStartCheckpoint().getGovernanceRecord();
-    // A replica that the record has added or changed is still catching up or reconnecting.
-    List<Integer> changedMembers =
-        record == null
-            ? List.of()
-            : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
-    Comparator<Integer> changedLast = Comparator.comparing(changedMembers::contains);
-    List<Integer> candidates = new ArrayList<>(shuffleCandidates(round));
-    candidates.sort(changedLast);
-    Integer leader =
-        Collections.min(
-            candidates,
-            changedLast
-                .thenComparing(busyMembers::contains)
-                .thenComparing(
-                    member -> !epoch.getConfiguration().getMember(member).region().equals(region)));
-    candidates.removeIf(leader::equals);
-    candidates.addFirst(leader);
-    return List.copyOf(candidates);
-  }
-
-  private List<Integer> shuffleCandidates(long round) {
-    return Shuffle.shuffleMembers(eligibleLeaders, seed, out -> out.write(engine).writeLong(round));
   }
 
   public EngineId getEngine() {
@@ -141,22 +89,16 @@ public final class ValidatorSet {
 
   /** Returns the members that may lead {@code round}, in the order of their candidacy. */
   public List<Integer> getCandidates(long round) {
-    if (round < firstCandidates.size()) {
-      return firstCandidates.get((int) round);
-    }
-    Schedule cached = schedule;
-    if (cached.round() != round) {
-      cached = new Schedule(round, shuffleCandidates(round));
-      schedule = cached;
-    }
-    return cached.candidates();
+    return schedule.getCandidates(round);
+  }
+
+  public int getCandidateCount() {
+    return schedule.getCandidateCount();
   }
 
   /** Returns the leader of {@code view}, or -1 if this set has no such candidate. */
   public int getLeader(View view) {
-    return view.candidate() < eligibleLeaders.size()
-        ? getCandidates(view.round()).get(view.candidate())
-        : -1;
+    return schedule.getLeader(view);
   }
 
   /** Returns the bytes that a validator signs for {@code statement}. */

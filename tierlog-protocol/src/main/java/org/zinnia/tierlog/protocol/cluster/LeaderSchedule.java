@@ -1,0 +1,121 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.governance.MemberChange;
+
+/**
+ * The candidates of each round of one engine. Candidate 0 follows a rotation, so a deposed leader
+ * gets its next turn only after everyone else. The other candidates are a shuffle. Thread-safe.
+ *
+ * <p>Round 0 and every odd round go to the region that is nearest to a quorum, while it has members
+ * left. The other rounds are uniform, so that a faulty or lost region costs one round in two.
+ */
+final class LeaderSchedule {
+  private final Hash seed;
+  private final EngineId engine;
+
+  /** The members that may lead: those that are not barred, or all if every one is. */
+  private final List<Integer> eligibleMembers;
+
+  /** Replicas that the epoch's governance record has changed. They are still catching up. */
+  private final List<Integer> changedMembers;
+
+  private final List<Integer> rotation;
+
+  /** The most recently used round; a shuffle costs a hash per validator. */
+  private volatile Round cachedRound = new Round(-1, List.of());
+
+  private record Round(long number, List<Integer> candidates) {}
+
+  /**
+   * Creates a schedule in which {@code busyMembers}, tier 2's first leaders, have the last turns.
+   */
+  LeaderSchedule(Epoch epoch, EngineId engine, List<Integer> members, List<Integer> busyMembers) {
+    this.seed = epoch.getSeed();
+    this.engine = engine;
+    List<Integer> unbarred =
+        members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
+    this.eligibleMembers = unbarred.isEmpty() ? members : unbarred;
+    GovernanceRecord record = epoch.getStartCheckpoint().getGovernanceRecord();
+    this.changedMembers =
+        record == null
+            ? List.of()
+            : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
+    this.rotation = createRotation(epoch.getConfiguration(), busyMembers);
+  }
+
+  int getCandidateCount() {
+    return rotation.size();
+  }
+
+  /** Returns the leader of {@code view}, or -1 if there is no such candidate. */
+  int getLeader(View view) {
+    if (view.candidate() == 0) {
+      return getFirstCandidate(view.round());
+    }
+    return view.candidate() < rotation.size()
+        ? getCandidates(view.round()).get(view.candidate())
+        : -1;
+  }
+
+  List<Integer> getCandidates(long round) {
+    Round cached = cachedRound;
+    if (cached.number() != round) {
+      cached = new Round(round, orderCandidates(round));
+      cachedRound = cached;
+    }
+    return cached.candidates();
+  }
+
+  private int getFirstCandidate(long round) {
+    return rotation.get(Math.floorMod(round, rotation.size()));
+  }
+
+  private List<Integer> orderCandidates(long round) {
+    int first = getFirstCandidate(round);
+    Set<Integer> recentLeaders =
+        LongStream.range(Math.max(0, round - Quorums.getFaultTolerance(rotation.size())), round)
+            .mapToObj(this::getFirstCandidate)
+            .collect(Collectors.toSet());
+    // The complement keeps this shuffle apart from the two that the rotation is drawn from.
+    return shuffleMembers(~round).stream()
+        .sorted(
+            Comparator.comparing((Integer member) -> member != first)
+                .thenComparing(recentLeaders::contains)
+                .thenComparing(changedMembers::contains))
+        .toList();
+  }
+
+  private List<Integer> createRotation(Configuration configuration, List<Integer> busyMembers) {
+    String region = configuration.parameters().leaderRegion();
+    Comparator<Integer> anyRegion =
+        Comparator.<Integer, Boolean>comparing(changedMembers::contains)
+            .thenComparing(busyMembers::contains);
+    Comparator<Integer> leaderRegion =
+        anyRegion.thenComparing(member -> !configuration.getMember(member).region().equals(region));
+    List<Integer> leaders =
+        new ArrayList<>(List.of(Collections.min(shuffleMembers(0), leaderRegion)));
+    Set<Integer> remaining = new LinkedHashSet<>(shuffleMembers(1));
+    remaining.remove(leaders.getFirst());
+    while (!remaining.isEmpty()) {
+      leaders.add(Collections.min(remaining, leaders.size() % 2 == 1 ? leaderRegion : anyRegion));
+      remaining.remove(leaders.getLast());
+    }
+    return List.copyOf(leaders);
+  }
+
+  private List<Integer> shuffleMembers(long salt) {
+    return Shuffle.shuffleMembers(eligibleMembers, seed, out -> out.write(engine).writeLong(salt));
+  }
+}
