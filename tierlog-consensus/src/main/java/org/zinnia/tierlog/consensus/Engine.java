@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
@@ -47,6 +48,7 @@ public final class Engine {
   private final SafetyRules safety;
   private final Pacemaker pacemaker;
 
+  private final CommitTimer commitTimer;
   private final Recovery recovery;
   private final NoncePool nonces;
 
@@ -90,11 +92,11 @@ public final class Engine {
         stage == RecoveryStage.WAITING ? Recovery.getTimeoutMs(config) : 2L * config.roundTripMs();
     this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
 
+    this.commitTimer = new CommitTimer(config, clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
     this.highest = state.lock();
-    this.voter =
-        new Voter(chain, host, peers, safety, recovery, validators.getLeader(state.view()));
+    this.voter = createVoter(state.view());
     this.handover = new Handover(config, peers, clock, state.view());
     // The lock may be the only copy of a commit certificate after a restart of all validators.
     peers.send(
@@ -263,9 +265,7 @@ public final class Engine {
     noteLeaderAlive();
 
     voter.addProposal(message);
-    if (proposal.needsCommit() && proposal.getHeight() > getCommittedHeight()) {
-      pacemaker.onProposal(proposal.getHeight());
-    }
+
     return true;
   }
 
@@ -302,13 +302,17 @@ public final class Engine {
     recovery.checkForRollback(certificate);
     enterView(certificate.getView());
     if (certificate.isAbove(highest)) {
+      if (certificate.getView().round() > highest.getView().round()) {
+        pacemaker.onFirstCertificate(certificate.getView());
+      }
       highest = certificate;
 
       clock.requestPoll();
     }
     if (isNewCommit(certificate)) {
       highestCommit = certificate;
-      pacemaker.onCommit(certificate.getView(), getCommittedHeight(), recovery.isRecovered());
+      pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
+      commitTimer.onCommit(getCommittedHeight());
       recovery.onNewCommit();
       host.onCommit(certificate);
       clock.requestPoll();
@@ -348,13 +352,28 @@ public final class Engine {
     }
     handover.poll(pacemaker.getRound(), proposer != null || claim != null || isFirstViewUnused());
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
+    if (!recovery.mayComplain()) {
+      return;
+    }
     pacemaker.poll(
         handover.hasLeaderResigned(pacemaker.getRound()),
         // The first leader may start later, so it has two timeouts.
         handover.isLeaderSilent(pacemaker.getRound())
             && (!isFirstViewUnused() || !recovery.isStarting()),
-        isNonceOverdue || host.isLeaderCensoring(),
+        isNonceOverdue || host.isLeaderCensoring() || commitTimer.isLeaderSlow(),
         this::getProgress);
+  }
+
+  private Voter createVoter(View view) {
+    return new Voter(
+        chain, host, peers, safety, recovery, this::timeCommit, validators.getLeader(view));
+  }
+
+  /** A vote leaves after its sync, by which time its view may have ended or its commit arrived. */
+  private void timeCommit(VoteStatement vote) {
+    if (vote.view().equals(getView()) && vote.proposal().height() > getCommittedHeight()) {
+      commitTimer.onVote(vote.proposal().height());
+    }
   }
 
   private void pollLeadership() {
@@ -439,8 +458,8 @@ public final class Engine {
   private void noteLeaderAlive() {
     handover.onLeaderAlive();
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
-    if (config.mayIdle() && hasCommitInView) {
-      pacemaker.onLeaderAlive(getView());
+    if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
+      pacemaker.onIdleLeader(getView());
     }
   }
 
@@ -524,13 +543,13 @@ public final class Engine {
     if (view.isAbove(getView()) && isUsable(view)) {
       safety.enterView(view);
       pacemaker.enterRound(view.round());
-      voter = new Voter(chain, host, peers, safety, recovery, validators.getLeader(view));
+      voter = createVoter(view);
       handover = new Handover(config, peers, clock, view);
       claim = null;
       proposer = null;
       recovery.onViewChange();
       nonces.onViewChange();
-      pacemaker.onViewChange();
+      commitTimer.onViewChange();
       clock.requestPoll();
     }
   }

@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
@@ -40,21 +38,16 @@ final class Pacemaker {
   /** Until it expires, validators that started together may not have had the time to commit. */
   private final Deadline startGrace;
 
-  /** The proposals of this view that await their commit. The pipeline depth bounds them. */
-  private final Deque<Arrival> uncommitted = new ArrayDeque<>();
-
   private long round;
   private long roundStartMs;
   private long firstFailedRound;
   private long timelySinceMs;
-  private long firstSlowCommitMs = Long.MAX_VALUE;
+
   private @Nullable Bytes complaintSignature;
   private @Nullable CandidateSweep complaintSweep;
   private @Nullable CandidateSweep roundStartSweep;
   private @Nullable SignatureCollector complaints;
   private long complaintsStartMs;
-
-  private record Arrival(long height, long timeMs) {}
 
   /** Creates a pacemaker whose first timeout is longer by {@code startDelayMs}. */
   Pacemaker(
@@ -103,23 +96,14 @@ final class Pacemaker {
     complaints = null;
   }
 
-  void onViewChange() {
-    uncommitted.clear();
-    firstSlowCommitMs = Long.MAX_VALUE;
-  }
-
-  /** Reports a proposal of the current view that needs a commit. Heights ascend. */
-  void onProposal(long height) {
-    uncommitted.add(new Arrival(height, clock.getNowMs()));
-  }
-
-  void onCommit(View view, long committedHeight, boolean isRecovered) {
-    while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= committedHeight) {
-      if (isSlow(uncommitted.removeFirst())) {
-        firstSlowCommitMs = Math.min(firstSlowCommitMs, clock.getNowMs());
-        timelySinceMs = clock.getNowMs();
-      }
+  /** A round's first certificate shows that its leader has a quorum, and earns it a timeout. */
+  void onFirstCertificate(View view) {
+    if (view.round() == round) {
+      progressTimer.restart(config.baseTimeoutMs());
     }
+  }
+
+  void onCommit(View view, boolean isRecovered) {
     if (view.round() < round) {
       return;
     }
@@ -129,11 +113,9 @@ final class Pacemaker {
     recordProgress();
   }
 
-  /**
-   * Reports a message of a leader that may idle. It counts as progress if nothing awaits a commit.
-   */
-  void onLeaderAlive(View view) {
-    if (view.round() == round && uncommitted.isEmpty()) {
+  /** Reports that the leader is alive, and that this validator sees nothing left to commit. */
+  void onIdleLeader(View view) {
+    if (view.round() == round) {
       recordProgress();
     }
   }
@@ -143,7 +125,7 @@ final class Pacemaker {
     long stableSinceMs = clock.getNowMs() - (long) STABLE_TIMEOUTS * config.baseTimeoutMs();
     if (timelySinceMs <= stableSinceMs) {
       firstFailedRound = round;
-      firstSlowCommitMs = Long.MAX_VALUE;
+
       roundGrace.expire();
       complaintSweep = null;
     }
@@ -188,7 +170,7 @@ final class Pacemaker {
   void poll(
       boolean hasLeaderResigned,
       boolean isLeaderSilent,
-      boolean isLeaderCensoring,
+      boolean isWorkOverdue,
       Supplier<Progress> progress) {
     if (safety.getState().view().round() < round) {
       if (roundStartSweep == null) {
@@ -196,7 +178,7 @@ final class Pacemaker {
       }
       roundStartSweep.poll(() -> new EngineMessage.RoundStart(progress.get()));
     }
-    boolean isLate = progressTimer.hasExpired() || isLeaderSlow() || isLeaderCensoring;
+    boolean isLate = progressTimer.hasExpired() || isWorkOverdue;
     if (isLate) {
       timelySinceMs = clock.getNowMs();
     }
@@ -208,21 +190,6 @@ final class Pacemaker {
       complaintSweep.poll(
           () -> new EngineMessage.Complaint(round, getComplaintSignature(), progress.get()));
     }
-  }
-
-  /**
-   * Pipelining keeps commits frequent however long each takes, so each proposal is timed too. One
-   * stall may be anyone's fault. The leader is slow if a proposal that arrived after it is late
-   * again.
-   */
-  private boolean isLeaderSlow() {
-    return !uncommitted.isEmpty()
-        && uncommitted.getFirst().timeMs() >= firstSlowCommitMs
-        && isSlow(uncommitted.getFirst());
-  }
-
-  private boolean isSlow(Arrival arrival) {
-    return clock.isDue(arrival.timeMs() + config.getSlowCommitMs());
   }
 
   private Bytes getComplaintSignature() {

@@ -21,6 +21,7 @@ final class Voter {
   private final Peers peers;
   private final SafetyRules safety;
   private final Recovery recovery;
+  private final Consumer<VoteStatement> onAwaitingCommit;
   private final int leader;
 
   /** Proposals that await data or recovery, in ascending order. The pipeline depth bounds them. */
@@ -28,6 +29,7 @@ final class Voter {
 
   private @Nullable QuorumCertificate highestBase;
   private long acceptedHeight;
+  private long contentHeight;
 
   private @Nullable QuorumCertificate requestedBase;
   private EngineMessage.@Nullable Vote lastVote;
@@ -38,17 +40,27 @@ final class Voter {
       Peers peers,
       SafetyRules safety,
       Recovery recovery,
+      Consumer<VoteStatement> onAwaitingCommit,
       int leader) {
     this.chain = chain;
     this.host = host;
     this.peers = peers;
     this.safety = safety;
     this.recovery = recovery;
+    this.onAwaitingCommit = onAwaitingCommit;
     this.leader = leader;
   }
 
   int getLeader() {
     return leader;
+  }
+
+  /**
+   * Returns whether everything in this view that needs a commit is at or below {@code
+   * committedHeight}.
+   */
+  boolean isIdle(long committedHeight) {
+    return contentHeight <= committedHeight;
   }
 
   /** Returns the newest proposal that awaits a vote. */
@@ -86,6 +98,9 @@ final class Voter {
   void addProposal(EngineMessage.Propose message) {
     Proposal proposal = message.proposal();
     acceptedHeight = proposal.getHeight();
+    if (proposal.needsCommit()) {
+      contentHeight = acceptedHeight;
+    }
 
     pending.add(message);
     pending.removeIf(
@@ -139,5 +154,8 @@ final class Voter {
     lastVote = vote;
     peers.send(leader, vote);
     host.onVoteSent();
+    if (vote.statement().proposal().height() <= contentHeight) {
+      onAwaitingCommit.accept(vote.statement());
+    }
   }
 }

@@ -5,7 +5,6 @@ import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,7 +42,7 @@ class PacemakerTest {
     View view = new View(Limits.MAX_COUNTER - 2, 0);
     pacemaker.enterRound(view.round());
     for (int height = 1; height <= commitCount; height++) {
-      pacemaker.onCommit(view, height, true);
+      pacemaker.onCommit(view, true);
       assertThat(complainsWithin(TIMEOUT_MS / 2, false)).isFalse();
     }
 
@@ -52,43 +51,13 @@ class PacemakerTest {
     assertThat(measureTimeUntilComplaintMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
   }
 
-  @ParameterizedTest
-  @CsvSource({"599, false", "600, true"})
-  void frequentCommitsDoNotExcuseSlowOnes(int delayMs, boolean isComplaintExpected) {
-    pacemaker.onProposal(1);
-    assertThat(complainsWithin(delayMs, false)).as("after one stall").isFalse();
-    pacemaker.onCommit(View.FIRST, 1, true);
-
-    pacemaker.onProposal(2);
-
-    assertThat(complainsWithin(delayMs, false)).isEqualTo(isComplaintExpected);
-  }
-
   @Test
-  void oneStallOfAFullPipelineIsTolerated() {
-    IntStream.rangeClosed(1, EngineConfig.PIPELINE_DEPTH).forEach(pacemaker::onProposal);
-    for (int height = 1; height <= EngineConfig.PIPELINE_DEPTH; height++) {
-      assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
-      pacemaker.onCommit(View.FIRST, height, true);
-    }
-  }
-
-  @Test
-  void heartbeatsDoNotExcuseAProposalThatAwaitsItsCommit() {
-    pacemaker.onProposal(1);
+  void theFirstCertificateAndEachCommitRestartTheTimer() {
+    pacemaker.enterRound(1);
     assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
-
-    pacemaker.onLeaderAlive(View.FIRST);
-
-    assertThat(measureTimeUntilComplaintMs()).isOne();
-  }
-
-  @Test
-  void aCommitOfEveryProposalRestartsTheTimer() {
-    pacemaker.onProposal(1);
+    pacemaker.onFirstCertificate(new View(1, 0));
     assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
-
-    pacemaker.onCommit(View.FIRST, 1, true);
+    pacemaker.onCommit(new View(1, 0), true);
 
     assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
   }
@@ -98,8 +67,8 @@ class PacemakerTest {
     pacemaker.enterRound(1);
     assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
 
-    pacemaker.onCommit(View.FIRST, 1, true);
-    pacemaker.onLeaderAlive(View.FIRST);
+    pacemaker.onCommit(View.FIRST, true);
+    pacemaker.onIdleLeader(View.FIRST);
 
     assertThat(measureTimeUntilComplaintMs()).isOne();
   }
@@ -110,18 +79,18 @@ class PacemakerTest {
     pacemaker.enterRound(round);
     assertThat(complainsWithin(graceFactor * TIMEOUT_MS - 1, true)).isFalse();
 
-    pacemaker.onCommit(new View(round, 0), 1, true);
+    pacemaker.onCommit(new View(round, 0), true);
 
     assertThat(complainsWithin(1, true)).isTrue();
   }
 
   @Test
   void aLostLeaderIsComplainedAboutUntilItCommits() {
-    pacemaker.onCommit(View.FIRST, 1, true);
+    pacemaker.onCommit(View.FIRST, true);
     pacemaker.onLeaderLost(View.FIRST);
     assertThat(measureTimeUntilComplaintMs()).isOne();
 
-    pacemaker.onCommit(View.FIRST, 2, true);
+    pacemaker.onCommit(View.FIRST, true);
     assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
   }
 
