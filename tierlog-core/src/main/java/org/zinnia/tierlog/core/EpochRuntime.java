@@ -46,7 +46,7 @@ final class EpochRuntime {
         IntStream.range(0, epoch.getLaneCount())
             .mapToObj(lane -> new Lane(context, start, lane))
             .toList();
-    this.topLayer = new TopLayer(context, start, lanes, counters, executedStates);
+    this.topLayer = new TopLayer(context, start, lanes, flow, counters, executedStates);
     this.exemption =
         new RelayExemption(
             epoch.getValidators().getSize(),

@@ -116,12 +116,6 @@ public final class Lane {
     return chain.getWeight(chain.getNewest());
   }
 
-  /** Returns whether {@code lanes} together hold enough unordered bytes to slow every replica. */
-  public static boolean hasLargeBacklog(List<Lane> lanes) {
-    return lanes.stream().filter(lane -> !lane.isSuspended).mapToLong(Lane::getBacklogWeight).sum()
-        >= 8 << 20;
-  }
-
   public long getOrderedByteCount() {
     return orderedByteCount;
   }

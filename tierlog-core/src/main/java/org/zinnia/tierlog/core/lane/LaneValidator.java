@@ -221,11 +221,6 @@ final class LaneValidator extends TierHost {
   }
 
   @Override
-  public boolean isBacklogged() {
-    return Lane.hasLargeBacklog(environment.lanes());
-  }
-
-  @Override
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
   }

@@ -11,12 +11,12 @@ import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.TierHost;
+import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.sync.Puller;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -53,19 +53,18 @@ public final class TopLayer extends TierHost {
   private final StatusReporter reporter;
   private final StatusProbe probe;
   private final InclusionMonitor monitor;
-  private final Puller puller;
-  private final BlockFollower follower;
+  private final BlockFetcher fetcher;
   private final Engine engine;
   private LeaderLink link;
-  private @Nullable ProposalRef pullTarget;
+
   private boolean isWorkOverdue;
   private boolean isTimestampStale;
 
-  /** Creates tier 2 over {@code lanes}, a list that the caller may still be filling. */
   public TopLayer(
       ReplicaContext context,
       EpochStart start,
       List<Lane> lanes,
+      FlowControl flow,
       StreamCounters counters,
       ExecutedStates executedStates) {
     super(context, start.epoch().getValidators().getEngine());
@@ -93,12 +92,11 @@ public final class TopLayer extends TierHost {
             executedStates);
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.probe = new StatusProbe(context, epoch, lanes, statuses);
-    this.follower = new BlockFollower(context, epoch.getTiming());
+
     this.monitor = new InclusionMonitor(context, epoch, lanes);
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
-    this.puller =
-        new Puller(context, epoch, committee.getMembers(), committee.getIndex(context.getSelf()));
+
     EngineConfig config =
         new EngineConfig(
             epoch.getValidators(),
@@ -112,6 +110,7 @@ public final class TopLayer extends TierHost {
                 .toList(),
             committee.getQuorum());
     this.engine = createEngine(config, chain, start);
+    this.fetcher = new BlockFetcher(context, epoch, flow, engine, chain, inbox);
     this.link = createLink();
     CommittedBlock last = start.lastBlock();
     if (last != null && last.certificate() != null) {
@@ -155,10 +154,7 @@ public final class TopLayer extends TierHost {
 
   /** Returns a request for the committed blocks that follow this replica's. */
   public PeerMessage createBlockRequest() {
-    return new PeerMessage.BlockRequest(
-        epoch.getValidators().getEngine(),
-        chain.getRoot().height(),
-        pullTarget == null ? chain.getRoot() : pullTarget);
+    return fetcher.createRequest();
   }
 
   public void onMessage(int sender, PeerMessage.Scoped message) {
@@ -175,7 +171,7 @@ public final class TopLayer extends TierHost {
       case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
       case PeerMessage.Status status -> getLink().onStatus(sender, status);
-      case PeerMessage.BlockResponse response -> onBlocks(sender, response);
+      case PeerMessage.BlockResponse response -> fetcher.onResponse(sender, response);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }
@@ -221,29 +217,6 @@ public final class TopLayer extends TierHost {
     inbox.addCommit(boundary.certificate());
   }
 
-  private void onBlocks(int sender, PeerMessage.BlockResponse response) {
-    QuorumCertificate certificate = response.certificate();
-    ProposalRef tip = pullTarget;
-    if (certificate != null && certificate.isCommit()) {
-      ProposalRef committed = certificate.getCommitted();
-      boolean isConnected = inbox.connectsToRoot(response.blocks(), committed);
-      // Any other old certificate would cost a pairing, and bring the log no further.
-      if ((isConnected || committed.height() > chain.getRoot().height() + getCommitLag())
-          && !inbox.hasCommit(committed)
-          && engine.verifyCertificate(sender, certificate)) {
-        inbox.addCommit(certificate);
-      }
-      if (isConnected && inbox.hasCommit(committed)) {
-        tip = committed;
-        follower.onCommittedBlocks(sender);
-      }
-    }
-    if (tip != null && inbox.addChain(response.blocks(), tip)) {
-      puller.onProgress(sender);
-    }
-    puller.onAnswerEnd(sender);
-  }
-
   /**
    * Appends the next committed block to the log and returns it, or returns null if none is ready.
    */
@@ -259,8 +232,7 @@ public final class TopLayer extends TierHost {
   }
 
   public void poll() {
-    QuorumCertificate commit = inbox.getLowestCommit();
-    if (commit == null) {
+    if (inbox.getLowestCommit() == null) {
       processor.validateBlocks();
     }
     isWorkOverdue = pollMonitor();
@@ -270,16 +242,7 @@ public final class TopLayer extends TierHost {
       probe.poll(getLink());
     }
     getLink().poll();
-    ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
-    pullTarget = missing == null ? null : inbox.findGap(missing);
-    if (pullTarget == null) {
-      puller.reset();
-      if (getLink().isLeaderSilent()) {
-        follower.poll(this::createBlockRequest);
-      }
-    } else {
-      puller.pull(engine.getLeader(), this::createBlockRequest);
-    }
+    fetcher.poll(getLink().isLeaderSilent());
   }
 
   /** Returns whether the leader is overdue with something that this replica holds. */

@@ -72,7 +72,9 @@ public record Timing(
         /* proposalTimeoutMs= */ blockTimeoutMs * 3 / 4,
         blockTimeoutMs,
         /* orderReminderMs= */ blockTimeoutMs,
-        /* orderDeadlineMs= */ blockTimeoutMs + 3 * roundTripMs,
+        /* orderDeadlineMs= */ blockTimeoutMs
+            + 2 * roundTripMs
+            + Math.max(roundTripMs, parameters.blockIntervalMs()),
         laneIntervalMs,
         /* repairDelayMs= */ roundTripMs / 2 + laneIntervalMs,
         /* requestTimeoutMs= */ 2 * roundTripMs,

@@ -1,0 +1,101 @@
+package org.zinnia.tierlog.core.ordering;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.fetch.Fetcher;
+import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+
+/**
+ * Fetches the blocks that this replica lacks into its inbox.
+ *
+ * <p>It also keeps the replica current while the leader commits without sending it anything. One
+ * replica's complaints cannot replace such a leader, so it polls a peer for as long as that helps.
+ */
+final class BlockFetcher {
+  private final Epoch epoch;
+  private final Engine engine;
+  private final BlockChain chain;
+  private final BlockInbox inbox;
+  private final Fetcher fetcher;
+  private final Deadline pollingEnd;
+  private final Deadline nextPoll;
+
+  /** The highest block that is needed and has not been received. */
+  private @Nullable ProposalRef target;
+
+  BlockFetcher(
+      ReplicaContext context,
+      Epoch epoch,
+      FlowControl flow,
+      Engine engine,
+      BlockChain chain,
+      BlockInbox inbox) {
+    this.epoch = epoch;
+    this.engine = engine;
+    this.chain = chain;
+    this.inbox = inbox;
+    this.fetcher =
+        new Fetcher(context, epoch, flow, epoch.getCommitteesFrom(context.getSelf()).getFirst());
+    this.pollingEnd = context.createDeadline();
+    this.nextPoll = context.createDeadline();
+  }
+
+  /** Returns a request for the blocks that follow this replica's committed ones. */
+  PeerMessage createRequest() {
+    return new PeerMessage.BlockRequest(
+        epoch.getValidators().getEngine(),
+        chain.getRoot().height(),
+        target == null ? chain.getRoot() : target);
+  }
+
+  void onResponse(int sender, PeerMessage.BlockResponse response) {
+    QuorumCertificate certificate = response.certificate();
+    ProposalRef tip = target;
+    if (certificate != null && certificate.isCommit()) {
+      ProposalRef committed = certificate.getCommitted();
+      boolean isConnected = inbox.connectsToRoot(response.blocks(), committed);
+      // Any other old certificate would cost a pairing, and bring the log no further.
+      if ((isConnected || committed.height() > getKnownHeight())
+          && !inbox.hasCommit(committed)
+          && engine.verifyCertificate(sender, certificate)) {
+        inbox.addCommit(certificate);
+      }
+      if (isConnected && inbox.hasCommit(committed)) {
+        tip = committed;
+        pollingEnd.restart(epoch.getTiming().blockTimeoutMs());
+      }
+    }
+    boolean isComplete = target == null;
+    if (tip != null && inbox.addChain(response.blocks(), tip)) {
+      fetcher.onProgress(sender);
+      isComplete = tip.height() >= getKnownHeight();
+    }
+    fetcher.onAnswerEnd(sender, isComplete);
+  }
+
+  void poll(boolean isLeaderSilent) {
+    QuorumCertificate commit = inbox.getLowestCommit();
+    ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
+    target = missing == null ? null : inbox.findGap(missing);
+    boolean isDue =
+        target != null || (isLeaderSilent && !pollingEnd.hasExpired() && nextPoll.hasExpired());
+    if (isDue && fetcher.pollReady()) {
+      nextPoll.restart(epoch.getTiming().roundTripMs());
+      // A vote waits for a short gap, and only the leader is known to be alive and to hold it.
+      boolean asksLeader = !isLeaderSilent && inbox.getCommitLag() <= EngineConfig.PIPELINE_DEPTH;
+      fetcher.sendRequest(asksLeader ? List.of(engine.getLeader()) : List.of(), createRequest());
+    }
+  }
+
+  private long getKnownHeight() {
+    return chain.getRoot().height() + inbox.getCommitLag();
+  }
+}
