@@ -20,6 +20,11 @@ final class DelayWindow {
   /** A sample of less than this share of the target delay would measure a burst, not a rate. */
   private static final double MIN_SAMPLE_SHARE = 0.25;
 
+  /**
+   * One sample counts for at most this share of the target delay, so a short stall costs little.
+   */
+  private static final double MAX_STEP_SHARE = 0.4;
+
   private final int minCost;
   private final int maxCost;
 
@@ -65,11 +70,11 @@ final class DelayWindow {
    */
   void onAcknowledged(
       long height, long acknowledgedCost, int targetDelayMs, boolean isSaturated, long nowMs) {
-    // An outage says nothing about the capacity.
-    long elapsedMs =
-        nowMs - progress.timeMs() > (long) DECAY_TARGET_DELAYS * targetDelayMs
-            ? 0
-            : nowMs - progress.timeMs();
+    long gapMs = nowMs - progress.timeMs();
+    if (gapMs > (long) DECAY_TARGET_DELAYS * targetDelayMs) {
+      // An outage says nothing about the capacity.
+      arrivals.clear();
+    }
     progress = new Progress(nowMs, progress.acknowledgedCost() + acknowledgedCost);
     if (arrivals.isEmpty()) {
       return;
@@ -85,7 +90,8 @@ final class DelayWindow {
     if (sample > cost) {
       setCost(sample);
     } else if (delayShare > 1 || isSaturated) {
-      setCost(cost + (sample - cost) * elapsedMs / DECAY_TARGET_DELAYS / targetDelayMs);
+      double gapShare = Math.min((double) gapMs / targetDelayMs, MAX_STEP_SHARE);
+      setCost(cost + (sample - cost) * gapShare / DECAY_TARGET_DELAYS);
     }
   }
 }

@@ -15,6 +15,11 @@ public final class TokenBucket {
     this.refillMs = refillMs;
   }
 
+  /** Creates a bucket that holds one second of its rate. */
+  public static TokenBucket createPerSecond() {
+    return new TokenBucket(1000);
+  }
+
   /** Takes {@code cost} from a bucket that holds {@code capacity} when it is full. */
   public void chargeCost(long cost, long capacity, long nowMs) {
     fullAtMs = Math.max(fullAtMs, (double) nowMs) + (double) cost * refillMs / capacity;

@@ -99,9 +99,7 @@ final class LaneRepair {
   }
 
   void onAnswerEnd(int sender) {
-    boolean isComplete = request == null || chain.hasReached(request.target());
-    isOnOtherBranch &= !isComplete;
-    fetcher.onAnswerEnd(sender, isComplete);
+    fetcher.onAnswerEnd(sender, request == null || chain.hasReached(request.target()));
   }
 
   /**
@@ -178,16 +176,13 @@ final class LaneRepair {
   }
 
   private void sendRequest(ProposalRef target, boolean isForVote) {
-    ProposalRef newest = chain.getNewest();
-    ProposalRef held =
-        lastFetched != null
-                && chain.holds(lastFetched)
-                && (isOnOtherBranch || !chain.isAncestor(lastFetched, newest))
-            ? lastFetched
-            : newest;
+
     request =
         new BatchRequest(
-            lane.getCommittee().getEngine(), context.store().getCommittedHeight(), held, target);
+            lane.getCommittee().getEngine(),
+            context.store().getCommittedHeight(),
+            selectResumePoint(),
+            target);
 
     // A late batch usually means a busy leader, so a voter asks it only as the last resort.
     boolean asksLeader =
@@ -195,6 +190,24 @@ final class LaneRepair {
             && context.getNowMs() - (isRelayBehind ? pushedMs : Math.max(missingSinceMs, pushedMs))
                 >= timing.requestTimeoutMs();
     fetcher.sendRequest(asksLeader ? List.of(lane.getLeader()) : listOfferers(), request);
+  }
+
+  /** Returns the highest held batch that is likely to be an ancestor of the missing one. */
+  private ProposalRef selectResumePoint() {
+    ProposalRef newest = chain.getNewest();
+    if (lastFetched == null || !chain.holds(lastFetched)) {
+      isOnOtherBranch = false;
+      return newest;
+    }
+    if (!isOnOtherBranch && chain.isAncestor(lastFetched, newest)) {
+      return newest;
+    }
+
+    ProposalRef committed = lane.getStatus().committed();
+    return chain.isAncestor(lastFetched, committed)
+            && Objects.requireNonNull(request).target().equals(lastFetched)
+        ? committed
+        : lastFetched;
   }
 
   private void onFetched(int sender, Proposal batch, boolean isDuplicate) {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.core.flow.TokenBucket;
 
 /**
  * The rate of backfill, which follows the machine's spare CPU time. Without a measurement of that,
@@ -19,14 +20,14 @@ final class BackfillPacer {
 
   private final long initialBytesPerSecond;
   private final Supplier<OptionalInt> cpuMeter;
-  private final ByteBudget budget;
+  private final TokenBucket budget = TokenBucket.createPerSecond();
   private long bytesPerSecond;
   private long nextUpdateMs = Long.MIN_VALUE;
 
   BackfillPacer(long initialBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
     this.initialBytesPerSecond = initialBytesPerSecond;
     this.cpuMeter = cpuMeter;
-    this.budget = new ByteBudget(initialBytesPerSecond);
+
     this.bytesPerSecond = initialBytesPerSecond;
   }
 
@@ -35,7 +36,7 @@ final class BackfillPacer {
       nextUpdateMs = nowMs + PERIOD_MS;
       cpuMeter.get().ifPresent(this::updateRate);
     }
-    budget.chargeBytes(byteCount * initialBytesPerSecond / bytesPerSecond, nowMs);
+    budget.chargeCost(byteCount, bytesPerSecond, nowMs);
   }
 
   /** Returns the time from which the next request may be sent. */

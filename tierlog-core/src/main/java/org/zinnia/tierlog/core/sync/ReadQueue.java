@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.flow.TokenBucket;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.Limits;
 
@@ -61,8 +62,8 @@ final class ReadQueue {
   private final SyncOptions options;
   private final int maxRunningCount;
   private final int timeoutMs;
-  private final ByteBudget totalBudget;
-  private final Map<Integer, ByteBudget> budgetsByPeer = new HashMap<>();
+  private final TokenBucket totalBudget = TokenBucket.createPerSecond();
+  private final Map<Integer, TokenBucket> budgetsByPeer = new HashMap<>();
 
   /** In the order of their turns. No queue is empty. */
   private final SequencedMap<Integer, Deque<Read>> queuesByPeer = new LinkedHashMap<>();
@@ -81,7 +82,6 @@ final class ReadQueue {
     this.options = options;
     this.maxRunningCount = maxRunningCount;
     this.timeoutMs = timeoutMs;
-    this.totalBudget = new ByteBudget(options.totalBytesPerSecond());
   }
 
   /** Queues a task that answers {@code peer} and returns how many bytes it read. */
@@ -135,11 +135,11 @@ final class ReadQueue {
   }
 
   private void chargeBytes(int peer, long byteCount) {
-    totalBudget.chargeBytes(byteCount, clock.getNowMs());
-    getBudget(peer).chargeBytes(byteCount, clock.getNowMs());
+    totalBudget.chargeCost(byteCount, options.totalBytesPerSecond(), clock.getNowMs());
+    getBudget(peer).chargeCost(byteCount, options.peerBytesPerSecond(), clock.getNowMs());
   }
 
-  private ByteBudget getBudget(int peer) {
-    return budgetsByPeer.computeIfAbsent(peer, _ -> new ByteBudget(options.peerBytesPerSecond()));
+  private TokenBucket getBudget(int peer) {
+    return budgetsByPeer.computeIfAbsent(peer, _ -> TokenBucket.createPerSecond());
   }
 }
