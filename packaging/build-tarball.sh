@@ -1,25 +1,18 @@
 #!/usr/bin/env bash
-# Writes tierlog-VERSION-linux-x86_64.tar.gz and its checksum. `./tierlog package` runs it.
-# Usage: build-tarball.sh JDK_HOME LIB_DIRECTORY OUTPUT_DIRECTORY [--with-lab]
+# Writes NAME-VERSION-linux-x86_64.tar.gz and its checksum. `./tierlog package` runs it.
+# Usage: build-tarball.sh JDK_HOME NAME LIB_DIRECTORY OUTPUT_DIRECTORY
 set -euo pipefail
 shopt -s inherit_errexit
 
 # All of Java SE, the JDK modules that the jars use, and jcmd for diagnosis.
 readonly MODULES=java.se,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.jcmd
 
-jdk_home=$1 lib_directory=$2 output_directory=$3
+jdk_home=$1 package_name=$2 lib_directory=$3 output_directory=$4
 root_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 
 cli_jars=("$lib_directory"/tierlog-cli-*.jar)
 version=$(basename "${cli_jars[0]}" .jar)
-if [[ ${4:-} == --with-lab ]]; then
-  name=tierlog-lab-${version#tierlog-cli-}
-  jars=("$lib_directory"/*.jar)
-else
-  name=tierlog-${version#tierlog-cli-}
-  mapfile -t jars <"$lib_directory/production-jars.txt"
-  jars=("${jars[@]/#/$lib_directory/}")
-fi
+name=$package_name-${version#tierlog-cli-}
 tarball=$name-linux-x86_64.tar.gz
 
 mkdir -p "$output_directory"
@@ -28,7 +21,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 home_directory=$staging_directory/$name
 
 mkdir -p "$home_directory/lib"
-cp "${jars[@]}" "$home_directory/lib"
+cp "$lib_directory"/*.jar "$home_directory/lib"
 cp -r "$root_directory"/{packaging/bin,deploy,docs,journal,networks,scenarios} \
   "$root_directory"/{README.md,CHANGELOG.md,LICENSE} "$home_directory"
 # The docs link to the API definitions, and the TypeScript example loads one, by these paths.
