@@ -7,6 +7,8 @@ import org.zinnia.tierlog.client.failover.SubmitTransport;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Runs a {@link SubmitFailover} on a client's event loop and connections. */
 final class Submitter implements SubmitTransport {
@@ -50,7 +52,7 @@ final class Submitter implements SubmitTransport {
   }
 
   @Override
-  public void pingReplica(int replica, Runnable onActive) {
+  public void pingReplica(int replica, Consumer<SubmitTransport.Health> onActive) {
     cluster.handleResult(
         cluster
             .getConnections()
@@ -61,7 +63,7 @@ final class Submitter implements SubmitTransport {
                 timeoutMs),
         status -> {
           if (status.getActive()) {
-            onActive.run();
+            onActive.accept(getHealth(status));
           }
         },
         // The failover counts the ping as unanswered.
@@ -69,8 +71,8 @@ final class Submitter implements SubmitTransport {
   }
 
   @Override
-  public void probeReplica(int replica, Consumer<SubmitTransport.LogState> onHealthy) {
-    cluster.probeReplica(replica, status -> onHealthy.accept(getLogState(status)));
+  public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
+    cluster.probeReplica(replica, status -> onHealthy.accept(getHealth(status)));
   }
 
   @Override
@@ -78,6 +80,12 @@ final class Submitter implements SubmitTransport {
     cluster.recordFailure(
         replica,
         new ReplicaFailure(ReplicaFailure.Kind.STALLED, "its Submit call is silent or late"));
+  }
+
+  private static SubmitTransport.Health getHealth(GetStatusResponse status) {
+    return new SubmitTransport.Health(
+        getLogState(status),
+        WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).timestampMs());
   }
 
   private static SubmitTransport.LogState getLogState(GetStatusResponse status) {

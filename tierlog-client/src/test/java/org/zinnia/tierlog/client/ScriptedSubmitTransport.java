@@ -21,6 +21,7 @@ final class ScriptedSubmitTransport implements SubmitTransport {
   final List<Integer> entryReplicas = new ArrayList<>();
   final Set<Integer> silentReplicas = new HashSet<>();
   final SubmitFailover<TestBundle> failover;
+  long ownLagMs;
   SubmitTransport.LogState logState = SubmitTransport.LogState.NORMAL;
 
   /** By the index of a call: how long its results take. */
@@ -100,13 +101,18 @@ final class ScriptedSubmitTransport implements SubmitTransport {
   }
 
   @Override
-  public void pingReplica(int replica, Runnable onActive) {
-    scheduleAnswer(replica, ROUND_TRIP_MS, onActive);
+  public void pingReplica(int replica, Consumer<SubmitTransport.Health> onActive) {
+    probeReplica(replica, onActive);
   }
 
   @Override
-  public void probeReplica(int replica, Consumer<SubmitTransport.LogState> onHealthy) {
-    scheduleAnswer(replica, ROUND_TRIP_MS, () -> onHealthy.accept(logState));
+  public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
+    scheduleAnswer(
+        replica,
+        ROUND_TRIP_MS,
+        () ->
+            onHealthy.accept(
+                new SubmitTransport.Health(logState, nowMs - (replica == 0 ? ownLagMs : 0))));
   }
 
   @Override

@@ -93,6 +93,16 @@ class SubmitFailoverTest {
   }
 
   @Test
+  void replicaThatLagsIsLeftDuringOverload() {
+    transport.logState = LogState.OVERLOADED;
+    transport.ownLagMs = 1000;
+    transport.resultDelayMs = _ -> 20 * transport.sentBundles.size();
+    offerLoad(10_000, BUSY_INTERVAL_MS);
+
+    assertThat(transport.entryReplicas).hasSize(2);
+  }
+
+  @Test
   void movesEndWhenEveryReplicaIsEquallyLate() {
     transport.resultDelayMs = _ -> (int) Math.min(transport.getNowMs(), 3 * TIMEOUT_MS);
     offerLoad(60_000, 100);

@@ -12,11 +12,15 @@ final class EntryMonitor {
    */
   private static final int OVERLOAD_TIMEOUT_FACTOR = 2;
 
+  /** Several blocks, so that the age of the last ping does not count as lag. */
+  private static final int MAX_LAG_MS = 500;
+
   private final SendQueue<?> queue;
   private final long timeoutMs;
   private int unansweredPingCount;
   private long callStartMs;
   private long lastResultMs;
+  private long blockTimeMs;
 
   /** Doubles with each move away from a replica that gave results, until one is punctual. */
   private int backoffFactor = 1;
@@ -31,6 +35,7 @@ final class EntryMonitor {
       backoffFactor = Math.min(2 * backoffFactor, MAX_BACKOFF_FACTOR);
     }
     unansweredPingCount = 0;
+    blockTimeMs = Long.MAX_VALUE;
     callStartMs = nowMs;
     lastResultMs = nowMs;
   }
@@ -39,7 +44,8 @@ final class EntryMonitor {
     unansweredPingCount++;
   }
 
-  void onPingAnswered() {
+  void onPingAnswered(SubmitTransport.Health health) {
+    blockTimeMs = health.blockTimeMs();
     unansweredPingCount = 0;
   }
 
@@ -52,19 +58,22 @@ final class EntryMonitor {
     }
   }
 
-  private boolean isSilent() {
+  boolean isSilent() {
     return unansweredPingCount > MAX_UNANSWERED_PINGS;
   }
 
-  /**
-   * Returns whether to move to a candidate that reports {@code state}. What the entry replica
-   * itself reports is never used, since it could excuse its own censorship.
-   */
-  boolean isMoveUseful(SubmitTransport.LogState state, long nowMs) {
+  boolean isSlow(long nowMs) {
+    return getIdleMs(nowMs) >= timeoutMs || isLate(nowMs);
+  }
+
+  /** The entry replica's own log state is never used, since it could excuse its censorship. */
+  boolean isMoveUseful(SubmitTransport.Health candidate, long nowMs) {
     return isSilent()
-        || switch (state) {
-          case NORMAL -> getIdleMs(nowMs) >= timeoutMs || isLate(nowMs);
-          case OVERLOADED -> getIdleMs(nowMs) >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs;
+        || switch (candidate.logState()) {
+          case NORMAL -> isSlow(nowMs);
+          case OVERLOADED ->
+              getIdleMs(nowMs) >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs
+                  || (isSlow(nowMs) && candidate.blockTimeMs() - MAX_LAG_MS > blockTimeMs);
           case STALLED -> false;
         };
   }

@@ -150,9 +150,9 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       monitor.onPingSent();
       transport.pingReplica(
           pinged.getReplica(),
-          () -> {
+          health -> {
             if (pinged.equals(call)) {
-              monitor.onPingAnswered();
+              monitor.onPingAnswered(health);
             }
           });
     }
@@ -160,40 +160,33 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
 
   private void searchIfDue() {
     long nowMs = transport.getNowMs();
-    boolean isExcused = nowMs < excusedUntilMs;
-    if (nowMs >= nextRoundMs
-        && isMoveUseful(
-            isExcused ? SubmitTransport.LogState.STALLED : SubmitTransport.LogState.NORMAL)) {
+    boolean isUnreachable = queue.getWindowSize() > 0 && (call == null || monitor.isSilent());
+    if (!isUnreachable && !monitor.isSlow(nowMs)) {
+      rounds = new ProbeRounds(ranking);
+    } else if (nowMs >= nextRoundMs && (isUnreachable || nowMs >= excusedUntilMs)) {
       ProbeRounds current = rounds;
       for (int replica : current.startRound(this::isEntryReplica, nowMs)) {
         transport.probeReplica(
             replica,
-            state -> {
+            health -> {
               if (current.equals(rounds)) {
-                onCandidateProbed(replica, state);
+                onCandidateProbed(replica, health);
               }
             });
       }
       nextRoundMs = nowMs + current.getIntervalMs();
-    } else if (!isMoveUseful(SubmitTransport.LogState.NORMAL)) {
-      rounds = new ProbeRounds(ranking);
     }
   }
 
-  private void onCandidateProbed(int replica, SubmitTransport.LogState state) {
-    if (isMoveUseful(state)) {
+  private void onCandidateProbed(int replica, SubmitTransport.Health health) {
+    if (call == null || monitor.isMoveUseful(health, transport.getNowMs())) {
       if (call != null) {
         transport.reportStall(call.getReplica());
       }
       moveTo(replica);
-    } else if (state != SubmitTransport.LogState.NORMAL) {
+    } else if (health.logState() != SubmitTransport.LogState.NORMAL) {
       excusedUntilMs = transport.getNowMs() + timeoutMs / 2;
     }
-  }
-
-  private boolean isMoveUseful(SubmitTransport.LogState state) {
-    return queue.getWindowSize() > 0
-        && (call == null || monitor.isMoveUseful(state, transport.getNowMs()));
   }
 
   private void probePreferred() {
@@ -204,9 +197,10 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     }
   }
 
-  private void onPreferredProbed(SubmitTransport.LogState state) {
+  private void onPreferredProbed(SubmitTransport.Health health) {
     int requiredCount = queue.getWindowSize() > 1 ? BUSY_RETURN_PROBE_COUNT : RETURN_PROBE_COUNT;
-    if (state == SubmitTransport.LogState.NORMAL && ++healthyReturnProbeCount >= requiredCount) {
+    if (health.logState() == SubmitTransport.LogState.NORMAL
+        && ++healthyReturnProbeCount >= requiredCount) {
       moveToPreferred();
     }
   }

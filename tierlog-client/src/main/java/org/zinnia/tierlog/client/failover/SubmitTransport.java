@@ -11,6 +11,13 @@ public interface SubmitTransport {
     STALLED
   }
 
+  /**
+   * The unproven status of a replica that serves clients.
+   *
+   * @param blockTimeMs the timestamp of its last committed block
+   */
+  record Health(LogState logState, long blockTimeMs) {}
+
   /** One Submit call. */
   interface Call {
     int getReplica();
@@ -31,13 +38,13 @@ public interface SubmitTransport {
   Call openCall(int replica);
 
   /** Runs {@code onActive} if the replica answers that it serves clients. */
-  void pingReplica(int replica, Runnable onActive);
+  void pingReplica(int replica, Consumer<Health> onActive);
 
   /**
    * Runs {@code onHealthy} if the replica serves clients and has every entry that this one has
    * seen.
    */
-  void probeReplica(int replica, Consumer<LogState> onHealthy);
+  void probeReplica(int replica, Consumer<Health> onHealthy);
 
   /** Records in the {@link ReplicaRanking} that the replica was silent or late. */
   void reportStall(int replica);

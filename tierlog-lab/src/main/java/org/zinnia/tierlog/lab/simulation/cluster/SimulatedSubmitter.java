@@ -60,18 +60,18 @@ final class SimulatedSubmitter implements SubmitTransport {
   }
 
   @Override
-  public void pingReplica(int replica, Runnable onActive) {
-    fetchActiveStatus(replica, _ -> onActive.run());
+  public void pingReplica(int replica, Consumer<SubmitTransport.Health> onActive) {
+    fetchActiveStatus(replica, status -> onActive.accept(getHealth(status)));
   }
 
   @Override
-  public void probeReplica(int replica, Consumer<SubmitTransport.LogState> onHealthy) {
+  public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
     long minLogSize = floor;
     fetchActiveStatus(
         replica,
         status -> {
           if (status.checkpoint().logSize() >= minLogSize) {
-            onHealthy.accept(SubmitTransport.LogState.valueOf(status.logCondition().name()));
+            onHealthy.accept(getHealth(status));
           }
         });
   }
@@ -79,6 +79,12 @@ final class SimulatedSubmitter implements SubmitTransport {
   @Override
   public void reportStall(int replica) {
     ranking.avoidStalled(replica, getNowMs());
+  }
+
+  private static SubmitTransport.Health getHealth(ReplicaStatus status) {
+    return new SubmitTransport.Health(
+        SubmitTransport.LogState.valueOf(status.logCondition().name()),
+        status.checkpoint().timestampMs());
   }
 
   private void fetchActiveStatus(int replica, Consumer<ReplicaStatus> onActive) {
