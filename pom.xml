@@ -24,8 +24,8 @@
     <module>tierlog-core</module>
     <module>tierlog-storage</module>
     <module>tierlog-ledger</module>
-    <module>tierlog-server</module>
     <module>tierlog-client</module>
+    <module>tierlog-server</module>
     <module>tierlog-gateway</module>
     <module>tierlog-lab</module>
     <module>tierlog-cli</module>

@@ -14,10 +14,15 @@
   <description>The replica process: transport with mutual TLS, gRPC API and wiring.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger,*:tierlog-client</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <!-- A replica is its peers' client when it fetches boundaries. -->
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-client</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-storage</artifactId>

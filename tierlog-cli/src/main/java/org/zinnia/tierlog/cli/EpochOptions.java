@@ -2,12 +2,12 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Address;
-import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Option;
 
 /** A mixin for a command that needs the cluster's current configuration. */

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Command;
 
 /** {@code tierlog governance}. */

@@ -67,8 +67,8 @@ final class TransferOptions {
 
   /** Refuses a transfer that cannot settle under {@code configuration}. */
   static void checkTransfer(Transfer transfer, Configuration configuration) {
-    configuration.checkAccount(transfer.payer());
-    configuration.checkAccount(transfer.payee());
+    transfer.payer().checkExists(configuration);
+    transfer.payee().checkExists(configuration);
     Checks.checkArgument(
         transfer.expiresAtMs() == Transfer.NO_EXPIRY
             || configuration.version() >= ProtocolVersion.TRANSFER_EXPIRY,

@@ -18,15 +18,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * What the clients of one cluster share within a process: threads, TLS contexts and verified

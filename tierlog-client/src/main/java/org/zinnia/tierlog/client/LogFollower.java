@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 
 /**
  * Reads the log from an index on, without gap or repeat, whichever replicas fail. The caller pulls

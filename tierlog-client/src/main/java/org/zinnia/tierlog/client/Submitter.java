@@ -7,7 +7,7 @@ import org.zinnia.tierlog.client.failover.SubmitTransport;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Runs a {@link SubmitFailover} on a client's event loop and connections. */

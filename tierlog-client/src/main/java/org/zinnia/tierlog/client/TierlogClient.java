@@ -20,12 +20,12 @@ import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
@@ -274,7 +274,7 @@ public final class TierlogClient implements AutoCloseable {
     return runForMember(
             account.member(),
             () -> {
-              cluster.getConfiguration().checkAccount(account);
+              account.checkExists(cluster.getConfiguration());
               return reader.getBalancePage(account);
             })
         .thenApply(

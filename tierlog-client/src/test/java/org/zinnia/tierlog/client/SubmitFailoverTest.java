@@ -16,7 +16,7 @@ import org.zinnia.tierlog.client.ScriptedSubmitTransport.TestBundle;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.client.failover.SubmitTransport.LogState;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** The failover of a busy member, in virtual time. */
 class SubmitFailoverTest {

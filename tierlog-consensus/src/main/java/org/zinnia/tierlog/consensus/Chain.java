@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.consensus;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * The proposals that a replica <em>holds</em>: each is valid, has been appended to the store with

@@ -5,9 +5,9 @@ import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Decides when a restarted validator may sign again; docs/recovery.md has the argument.

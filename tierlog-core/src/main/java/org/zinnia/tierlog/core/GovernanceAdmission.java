@@ -11,8 +11,8 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 
 /**
  * Passes a client's governance record to tier 2 only if the replicas that are up can carry the log

@@ -3,8 +3,8 @@ package org.zinnia.tierlog.core;
 import java.util.List;
 import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /**
  * A replica's own view of the cluster, for operators.

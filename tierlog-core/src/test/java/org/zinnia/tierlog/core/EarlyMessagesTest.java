@@ -13,10 +13,10 @@ import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.InvalidBatchDelivery;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 class EarlyMessagesTest {
   private final EarlyMessages messages = new EarlyMessages();

@@ -10,11 +10,11 @@ import java.util.stream.LongStream;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Replicas under steady load that advance in ticks. A message arrives in the following tick. */
 final class LockstepCluster {

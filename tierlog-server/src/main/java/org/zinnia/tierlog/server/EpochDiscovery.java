@@ -2,8 +2,8 @@ package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger;
 import java.util.Map;
-import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 

@@ -6,11 +6,11 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
-import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 

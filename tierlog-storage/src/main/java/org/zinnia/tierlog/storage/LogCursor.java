@@ -9,9 +9,9 @@ import org.zinnia.tierlog.core.audit.OrderedBlock;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 

@@ -3,8 +3,8 @@ package org.zinnia.tierlog.storage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** A record of the log. {@link RecordCodec} has the encoding. */
 sealed interface LogRecord {

@@ -28,11 +28,11 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Batch;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.storage.ModelReplica.AppendedBatch;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 

@@ -26,10 +26,10 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Batch;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** The store on the real file system. */
 class FileStoreTest {

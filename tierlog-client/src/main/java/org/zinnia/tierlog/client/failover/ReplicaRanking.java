@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.cluster.Shuffle;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * The order in which one client tries replicas. A failure moves a replica to the end for a while.

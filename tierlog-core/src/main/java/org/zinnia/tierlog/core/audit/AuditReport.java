@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.core.audit;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 
 /**
  * The result of an audit.

@@ -8,7 +8,7 @@ import org.zinnia.tierlog.core.ReplicaKeys;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * The parts of a replica that outlive an epoch and belong to no one component.

@@ -200,7 +200,10 @@ public final class BlockExecutor {
   private void restoreState(ExecutionSnapshot.Header header, List<Bytes> chunks) {
     long height = header.summary().block().height();
     state.restoreSnapshot(
-        header, chunks, firstConfiguration.advanceTo(height, log.getBoundaries()));
+        header,
+        chunks,
+        firstConfiguration.advanceTo(
+            height, log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
     executedHeight = height;
     storedHeight = executedHeight;
     publishSnapshot(header.summary().block());

@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.List;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** A verified batch on its way into a {@link LaneChain}. */

@@ -5,8 +5,8 @@ import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.Relay;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Stores one lane's batches in the order of their chain, and passes them on. */
 final class BatchReceiver {

@@ -3,9 +3,9 @@ package org.zinnia.tierlog.core.lane;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.core.port.StoredBatch;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**

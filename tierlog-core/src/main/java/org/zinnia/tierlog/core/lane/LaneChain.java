@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.port.StoredBatch;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 

@@ -12,11 +12,11 @@ import org.zinnia.tierlog.core.fetch.Fetcher;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Decides when the relay has failed to deliver a batch of one lane, and fetches it. A batch is

@@ -10,12 +10,12 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.Relay;
 import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.core.relay.SupplierPauses;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**

@@ -12,10 +12,10 @@ import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** The blocks that a replica holds above its last committed one, each with its speculative log. */

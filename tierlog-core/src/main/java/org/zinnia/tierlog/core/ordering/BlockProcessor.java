@@ -7,12 +7,12 @@ import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneChain;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Moves received blocks into the chain once they are valid and their data is held, and committed

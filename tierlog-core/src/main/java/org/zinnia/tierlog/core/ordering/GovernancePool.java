@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 
 /**
  * Holds the first valid governance record that this replica has received in the epoch. One is

@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.core.ordering;
 
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /**
  * A valid block with the result of sequencing it, or the root that a {@link BlockChain} starts

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.lane.LaneChain;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * The latest status of each replica, as tier 2's leader knows it. Statuses affect speed, never

@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** A batch as it was appended. */
 public record BatchRecord(Proposal proposal, Bytes body) {}

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.core.port;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.EngineState;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**

@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.core.port;
 
 import org.zinnia.tierlog.consensus.EngineState;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * The replica's write-ahead log. Appends come from the protocol thread, do not wait for the disk,

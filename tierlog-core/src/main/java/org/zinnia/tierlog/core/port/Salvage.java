@@ -2,8 +2,8 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * The intact records around damage in a store. A committed block is <em>detached</em> while it is

@@ -207,7 +207,9 @@ public final class SnapshotFetcher {
         Configuration.createFirst(verifiedEpoch.getGenesis())
             .advanceTo(
                 manifest.getHeight(),
-                Stream.concat(store.getBoundaries().stream(), skipped.stream()).toList());
+                Stream.concat(store.getBoundaries().stream(), skipped.stream())
+                    .map(OrderCertificate::checkpoint)
+                    .toList());
     StateTransfer.VerifiedState state =
         states.verifyState(manifest.summary(), chunks, configuration);
     return new CertifiedSnapshot(

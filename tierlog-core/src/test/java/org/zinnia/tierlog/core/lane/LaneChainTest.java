@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.Batch;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 class LaneChainTest {
   private static final int BATCH_BYTES = 10_000;

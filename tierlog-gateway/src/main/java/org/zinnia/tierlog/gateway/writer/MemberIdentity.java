@@ -1,13 +1,13 @@
 package org.zinnia.tierlog.gateway.writer;
 
 import org.zinnia.tierlog.protocol.cluster.Configuration;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * A gateway's client key, with which it also proves to the writer that it is of the same member.

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.lab.history.HistoryEvent.EpochStart;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /** Derives a run's epoch lines from the boundary certificates that its clients have verified. */
 final class RunEpochs {

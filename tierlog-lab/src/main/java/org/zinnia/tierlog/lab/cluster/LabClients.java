@@ -15,10 +15,10 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.network.Endpoint;
 import org.zinnia.tierlog.lab.network.LinkEmulator;
 import org.zinnia.tierlog.lab.network.LinkFaults;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Creates SDK clients for a lab's members. Each is in its member's region, and on its member's side

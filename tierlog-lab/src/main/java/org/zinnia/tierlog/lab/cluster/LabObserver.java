@@ -10,12 +10,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.cluster.BoundaryFetcher;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Combines the replicas' own views into the status and the roles of a lab. */
 public final class LabObserver {

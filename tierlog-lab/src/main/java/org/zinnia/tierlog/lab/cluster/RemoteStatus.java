@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Asks replicas on other hosts for their status, in parallel, through the public gRPC API. */

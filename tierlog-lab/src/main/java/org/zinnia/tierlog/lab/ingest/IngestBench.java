@@ -19,9 +19,9 @@ import org.zinnia.tierlog.lab.cluster.ProcessId;
 import org.zinnia.tierlog.lab.cluster.ShutdownHook;
 import org.zinnia.tierlog.lab.cluster.SingleReplicaLauncher;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /**
  * Measures how many instructions one replica process receives, verifies, stores, relays, sequences

@@ -16,9 +16,9 @@ import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Splits the latency of the instructions that honest leaders order into stages. */
 public final class StageTimer implements Observer {

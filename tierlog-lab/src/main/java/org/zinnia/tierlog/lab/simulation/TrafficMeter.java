@@ -8,7 +8,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.cluster.Usage;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Samples the {@link Usage} of a cluster's machines. */
 final class TrafficMeter implements Observer {

@@ -1,11 +1,10 @@
 package org.zinnia.tierlog.protocol.agreement;
 
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
-/** A statement that a quorum is claimed to have signed. {@link ValidatorSet} verifies the claim. */
+/** A statement that a quorum is claimed to have signed. A validator set verifies the claim. */
 public interface Certificate extends Encodable {
   Statement statement();
 

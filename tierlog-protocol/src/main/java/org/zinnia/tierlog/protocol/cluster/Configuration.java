@@ -8,12 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.governance.MemberChange;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
  * What governance can change: the genesis with every record so far applied to it.
@@ -68,11 +62,11 @@ public record Configuration(
   /**
    * Returns the configuration after the block at {@code height}, given that this is the first one.
    */
-  public Configuration advanceTo(long height, List<OrderCertificate> boundaries) {
+  public Configuration advanceTo(long height, List<Checkpoint> boundaries) {
     Configuration configuration = this;
-    for (OrderCertificate boundary : boundaries) {
-      if (boundary.checkpoint().height() <= height) {
-        configuration = configuration.applyCheckpoint(boundary.checkpoint());
+    for (Checkpoint boundary : boundaries) {
+      if (boundary.height() <= height) {
+        configuration = configuration.applyCheckpoint(boundary);
       }
     }
     return configuration;
@@ -129,19 +123,6 @@ public record Configuration(
   public void checkActive(int id) {
     Checks.checkRange("member", id, 0, memberships.size() - 1);
     Checks.checkArgument(isActive(id), "member %d has been removed", id);
-  }
-
-  /** Rejects an account that no current or removed member has. */
-  public void checkAccount(AccountId account) {
-    Checks.checkRange(
-        "the member of account " + account, account.member(), 0, memberships.size() - 1);
-    int accountCount = getMember(account.member()).accountCount();
-    Checks.checkArgument(
-        account.index() < accountCount,
-        "account %s does not exist: member %d has %d accounts",
-        account,
-        account.member(),
-        accountCount);
   }
 
   /** Returns whether {@code id}, which may be any integer, names a current member. */

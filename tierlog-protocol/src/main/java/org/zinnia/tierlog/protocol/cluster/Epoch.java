@@ -17,8 +17,6 @@ import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
-import org.zinnia.tierlog.protocol.log.NextEpoch;
 
 /** A period with one configuration and one committee assignment. Immutable and thread-safe. */
 public final class Epoch {
@@ -88,7 +86,7 @@ public final class Epoch {
   }
 
   /** Returns an equal epoch that does not retain this one's committees and parsed keys. */
-  Epoch copyWithoutAssignment() {
+  public Epoch copyWithoutAssignment() {
     return new Epoch(genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers);
   }
 

@@ -11,8 +11,6 @@ import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.governance.MemberChange;
 
 /**
  * The candidates of each round of one engine. Candidate 0 follows a rotation, so a deposed leader

@@ -1,2 +1,2 @@
-/** The records by which a quorum of members changes the membership, keys and parameters. */
+/** The files that members exchange to sign a proposal. */
 package org.zinnia.tierlog.protocol.governance;

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.ledger;
 import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -27,6 +28,19 @@ public record AccountId(int member, int index) implements Encodable {
     int colon = text.indexOf(':');
     return new AccountId(
         Integer.parseInt(text.substring(0, colon)), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  /** Rejects an account that no current or removed member of {@code configuration} has. */
+  public void checkExists(Configuration configuration) {
+    Checks.checkRange(
+        "the member of account " + this, member, 0, configuration.memberships().size() - 1);
+    int accountCount = configuration.getMember(member).accountCount();
+    Checks.checkArgument(
+        index < accountCount,
+        "account %s does not exist: member %d has %d accounts",
+        this,
+        member,
+        accountCount);
   }
 
   @Override

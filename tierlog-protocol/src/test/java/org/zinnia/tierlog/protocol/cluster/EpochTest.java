@@ -23,8 +23,6 @@ import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
-import org.zinnia.tierlog.protocol.log.NextEpoch;
 
 class EpochTest {
   private static final List<Member> MEMBERS = SampleCluster.createMembers(28);

@@ -38,9 +38,9 @@ import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceResponse;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /**

@@ -21,11 +21,11 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.query.BlockCache;
 import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
 

@@ -6,9 +6,9 @@ import java.util.concurrent.ExecutionException;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Answers {@code Recover}. A plan is verified in the caller's turn on the read executor. */

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.server.transport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 
 /** The {@link CpuBudget} of each peer, which both its traffic classes share. Thread-safe. */

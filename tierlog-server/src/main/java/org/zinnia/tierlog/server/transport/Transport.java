@@ -19,7 +19,7 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.EpochChain;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.EventLoops;
 import org.zinnia.tierlog.server.runtime.FairScheduler;

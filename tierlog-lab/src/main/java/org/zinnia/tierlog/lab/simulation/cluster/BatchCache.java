@@ -11,10 +11,10 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * One copy of each batch for a whole cluster, so that hundreds of replicas can run at the real byte

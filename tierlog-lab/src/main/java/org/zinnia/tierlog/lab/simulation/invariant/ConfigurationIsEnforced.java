@@ -4,10 +4,10 @@ import java.util.List;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
 
 /**
  * A block records only what a quorum has signed for its configuration, and orders only bundles that

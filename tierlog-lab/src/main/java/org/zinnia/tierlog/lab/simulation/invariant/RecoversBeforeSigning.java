@@ -16,10 +16,10 @@ import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
-import org.zinnia.tierlog.protocol.agreement.Proposal;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * After a start, a replica signs in an engine only once it holds a proposal with its nonce, there

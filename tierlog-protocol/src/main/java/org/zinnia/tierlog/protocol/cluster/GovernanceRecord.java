@@ -1,11 +1,10 @@
-package org.zinnia.tierlog.protocol.governance;
+package org.zinnia.tierlog.protocol.cluster;
 
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.protocol.cluster;
+package org.zinnia.tierlog.client;
 
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
@@ -21,9 +21,15 @@ import java.util.stream.Gatherers;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 

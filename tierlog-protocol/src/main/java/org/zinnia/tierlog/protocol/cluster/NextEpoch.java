@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.protocol.log;
+package org.zinnia.tierlog.protocol.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +7,6 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 
 /**
  * What a boundary checkpoint fixes of the epoch that follows it.

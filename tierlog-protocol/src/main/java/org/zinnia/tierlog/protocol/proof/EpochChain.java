@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.protocol.cluster;
+package org.zinnia.tierlog.protocol.proof;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,12 +7,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
-import org.zinnia.tierlog.protocol.governance.GovernanceProposal;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.protocol.proof.InvalidProofException;
-import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** The epochs that boundary certificates have led to from the genesis. Thread-safe. */
 public final class EpochChain {

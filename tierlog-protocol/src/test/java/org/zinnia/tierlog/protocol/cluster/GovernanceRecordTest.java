@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.protocol.governance;
+package org.zinnia.tierlog.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,23 +11,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.protocol.cluster.Address;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
-import org.zinnia.tierlog.protocol.cluster.GenesisFile;
-import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
-import org.zinnia.tierlog.protocol.cluster.Member;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
-import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.Checkpoint;
-import org.zinnia.tierlog.protocol.log.NextEpoch;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 class GovernanceRecordTest {

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.protocol.log;
+package org.zinnia.tierlog.protocol.cluster;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -8,16 +8,15 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.governance.GovernanceRecord;
 
 /**
  * The state of the log after a block. Heights count from 1 and continue across epochs.
  *
  * @param logSize the number of instructions ordered so far
- * @param logRoot the root of the accumulator whose leaves are the {@link Run#computeBlockRoot
- *     roots} of the blocks that ordered at least one instruction
+ * @param logRoot the root of the accumulator whose leaves are the roots of the blocks that ordered
+ *     at least one instruction
  * @param executedHeight the height that {@code stateDigest} describes, or 0 if there is none yet
- * @param stateDigest the digest of the {@link StateSummary} at {@code executedHeight}
+ * @param stateDigest the digest of the state summary at {@code executedHeight}
  * @param nextEpoch present if this block is the boundary, the last one of its epoch
  */
 public record Checkpoint(
