@@ -7,7 +7,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.query.LocatedRun;
@@ -34,7 +33,7 @@ final class SubmitHandler {
   private final EpochChain epochs;
   private final ReplicaHandle replica;
   private final Executor submitThread;
-  private final IntFunction<Executor> memberQueues;
+  private final SubmitBudgets budgets;
   private final ReceiptTracker tracker;
   private final ReadScheduler reads;
   private final ProofBuilder proofs;
@@ -43,14 +42,14 @@ final class SubmitHandler {
       EpochChain epochs,
       ReplicaHandle replica,
       Executor submitThread,
-      IntFunction<Executor> memberQueues,
+      SubmitBudgets budgets,
       ReceiptTracker tracker,
       ReadScheduler reads,
       ProofBuilder proofs) {
     this.epochs = epochs;
     this.replica = replica;
     this.submitThread = submitThread;
-    this.memberQueues = memberQueues;
+    this.budgets = budgets;
     this.tracker = tracker;
     this.reads = reads;
     this.proofs = proofs;
@@ -60,7 +59,7 @@ final class SubmitHandler {
   StreamObserver<SubmitRequest> openCall(
       MemberQuota caller, ServerCallStreamObserver<SubmitResponse> responses) {
     SubmitCall call = new SubmitCall(caller, responses);
-    Executor requests = memberQueues.apply(caller.member());
+
     responses.disableAutoRequest();
     responses.setOnReadyHandler(() -> submitThread.execute(call::refillWindow));
     responses.setOnCancelHandler(() -> submitThread.execute(() -> abandonCall(call)));
@@ -69,7 +68,7 @@ final class SubmitHandler {
     return new StreamObserver<>() {
       @Override
       public void onNext(SubmitRequest request) {
-        requests.execute(() -> handleRequest(call, request));
+        budgets.queueTask(caller.member(), () -> handleRequest(call, request));
       }
 
       @Override
@@ -79,7 +78,7 @@ final class SubmitHandler {
 
       @Override
       public void onCompleted() {
-        requests.execute(call::onHalfClosed);
+        budgets.queueTask(caller.member(), call::onHalfClosed);
       }
     };
   }
@@ -88,6 +87,10 @@ final class SubmitHandler {
     if (call.isEnded()) {
       return;
     }
+    budgets.chargeBundle(
+        call.getCaller().member(),
+        request.getBundle().size(),
+        epochs.getLatestEpoch().getParameters().bundleLingerMs());
     try {
       submitBundle(call, request.getRequestId(), verifyBundle(call, request.getBundle()));
     } catch (StatusException e) {
