@@ -94,6 +94,10 @@ paths:
       operationId: settleFile
       summary: Settle the transactions of a pacs.008.001.08
       description: See docs/iso20022.md. After a 400 no transaction was submitted.
+      parameters:
+        - name: expires_at
+          in: query
+          schema: { $ref: "#/components/schemas/Expiry" }
       requestBody:
         required: true
         content:
@@ -104,6 +108,41 @@ paths:
           content:
             application/xml: {}
         "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payment-states:
+    post:
+      operationId: getPayments
+      summary: Get the indexes and outcomes of many payments
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [idempotency_keys]
+              properties:
+                idempotency_keys:
+                  type: array
+                  minItems: 1
+                  maxItems: 100000
+                  items: { $ref: "#/components/schemas/IdempotencyKey" }
+      responses:
+        "200":
+          description: An unknown key has no payment in any block before the time `as_of`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payments, unknown_keys, as_of]
+                properties:
+                  payments:
+                    type: array
+                    items: { $ref: "#/components/schemas/PaymentState" }
+                  unknown_keys:
+                    type: array
+                    items: { $ref: "#/components/schemas/IdempotencyKey" }
+                  as_of: { type: string, format: date-time }
         default: { $ref: "#/components/responses/Error" }
   /v1/payments/{key}:
     get:
@@ -126,6 +165,10 @@ paths:
       summary: Get a payment's receipt
       parameters:
         - $ref: "#/components/parameters/Key"
+        - name: prove
+          in: query
+          description: Waits for the outcome, and adds its proof and the payment's time.
+          schema: { type: string, enum: [outcome] }
       responses:
         "200":
           description: The receipt file of docs/formats.md, which `tierlog verify` checks offline.
@@ -184,25 +227,59 @@ paths:
       operationId: followIncomingPayments
       summary: Follow the settled transfers to one member's accounts from an index
       parameters:
-        - name: member
-          in: path
-          required: true
-          schema: { type: integer, minimum: 0, maximum: 999 }
+        - $ref: "#/components/parameters/Member"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
       responses:
+        "200": { $ref: "#/components/responses/PaymentPages" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/members/{member}/payments:
+    get:
+      operationId: followPayments
+      summary: Follow the settled and rejected transfers from and to one member's accounts from an index
+      parameters:
+        - $ref: "#/components/parameters/Member"
+        - $ref: "#/components/parameters/FirstIndex"
+        - $ref: "#/components/parameters/EndIndex"
+      responses:
+        "200": { $ref: "#/components/responses/PaymentPages" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/members/{member}/statement:
+    get:
+      operationId: getStatement
+      summary: Get a member's certified balances at two points of the log
+      parameters:
+        - $ref: "#/components/parameters/Member"
+        - name: since
+          in: query
+          description: An index, or a time with its offset. The default is `as_of`.
+          schema: { type: string }
+        - name: as_of
+          in: query
+          description: An index, or a time that the log has passed. The default is now.
+          schema: { type: string }
+      responses:
         "200":
-          description: One page on each line. Pages without payments show progress.
+          description: The balances after the instructions below `first_index` and below `end_index`.
           content:
-            application/x-ndjson:
+            application/json:
               schema:
                 type: object
-                required: [payments, next_index]
+                required: [first_index, end_index, accounts]
                 properties:
-                  payments:
+                  first_index: { $ref: "#/components/schemas/Index" }
+                  end_index: { $ref: "#/components/schemas/Index" }
+                  accounts:
                     type: array
-                    items: { $ref: "#/components/schemas/IncomingPayment" }
-                  next_index: { $ref: "#/components/schemas/NextIndex" }
+                    items:
+                      type: object
+                      required: [account, opening, closing]
+                      properties:
+                        account: { $ref: "#/components/schemas/Account" }
+                        opening: { type: integer, format: int64 }
+                        closing: { type: integer, format: int64 }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
@@ -246,6 +323,11 @@ components:
       in: path
       required: true
       schema: { $ref: "#/components/schemas/IdempotencyKey" }
+    Member:
+      name: member
+      in: path
+      required: true
+      schema: { type: integer, minimum: 0, maximum: 999 }
     FirstIndex:
       name: first_index
       in: query
@@ -256,6 +338,18 @@ components:
       description: The response ends before this index. Without it, the response does not end.
       schema: { $ref: "#/components/schemas/Index" }
   responses:
+    PaymentPages:
+      description: One page on each line. Pages without payments show progress.
+      content:
+        application/x-ndjson:
+          schema:
+            type: object
+            required: [payments, next_index]
+            properties:
+              payments:
+                type: array
+                items: { $ref: "#/components/schemas/FeedPayment" }
+              next_index: { $ref: "#/components/schemas/NextIndex" }
     UnknownKey:
       description: The gateway has no payment under the key, or the key has expired.
       content:
@@ -302,6 +396,14 @@ components:
       description: |
         Up to 1,000,000 bytes, which every member can read. In a feed, the attachment of an ISO 20022
         payment is its decrypted pacs.008, or empty if the gateway has no key for it.
+    Expiry:
+      type: string
+      format: date-time
+      description: The payment cannot settle in a later block.
+    BlockTime:
+      type: string
+      format: date-time
+      description: The certified time of the block that ordered it.
     Index:
       type: integer
       format: int64
@@ -323,6 +425,7 @@ components:
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
         attachment: { $ref: "#/components/schemas/Attachment" }
+        expires_at: { $ref: "#/components/schemas/Expiry" }
     Payment:
       type: object
       additionalProperties: false
@@ -333,6 +436,7 @@ components:
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
         attachment: { $ref: "#/components/schemas/Attachment" }
+        expires_at: { $ref: "#/components/schemas/Expiry" }
     SubmitResult:
       type: object
       description: "`id` and `index` are those of the payment that holds the key."
@@ -376,15 +480,16 @@ components:
         index: { $ref: "#/components/schemas/Index" }
     LogEntry:
       type: object
-      required: [index, id, instruction]
+      required: [index, id, instruction, time]
       properties:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
         instruction: { type: string, format: byte }
-    IncomingPayment:
+        time: { $ref: "#/components/schemas/BlockTime" }
+    FeedPayment:
       type: object
       description: "`idempotency_key` is the payer's, and absent if the payer used no gateway."
-      required: [index, id, from, to, amount, attachment]
+      required: [index, id, from, to, amount, attachment, outcome, time]
       properties:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
@@ -393,6 +498,9 @@ components:
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
         attachment: { $ref: "#/components/schemas/Attachment" }
+        expires_at: { $ref: "#/components/schemas/Expiry" }
+        outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }
+        time: { $ref: "#/components/schemas/BlockTime" }
     Problem:
       type: object
       required: [title, status, detail]

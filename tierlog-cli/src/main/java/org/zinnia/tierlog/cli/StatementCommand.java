@@ -77,8 +77,10 @@ final class StatementCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
-      long endIndex = end == null ? client.getFloor() : resolveIndex(client, "--as-of", end);
-      long firstIndex = start == null ? endIndex : resolveIndex(client, "--since", start);
+      long endIndex =
+          end == null ? client.getFloor() : StatementReader.resolveIndex(client, "--as-of", end);
+      long firstIndex =
+          start == null ? endIndex : StatementReader.resolveIndex(client, "--since", start);
       Checks.checkRange("index of --as-of", endIndex, 0, client.getFloor());
       Checks.checkRange("index of --since", firstIndex, 0, endIndex);
       if (output.isJson) {
@@ -89,21 +91,6 @@ final class StatementCommand implements Callable<Integer> {
       output.getOut().flush();
       return ExitCodes.SUCCESS;
     }
-  }
-
-  private static long resolveIndex(TierlogClient client, String option, String value) {
-    if (value.matches("[0-9]{1,18}")) {
-      return Long.parseLong(value);
-    }
-    long timeMs = Times.parseTimeMs(option, value);
-    long logTimeMs = client.refreshFloor().join().timestampMs();
-    Checks.checkArgument(
-        timeMs < logTimeMs,
-        "%s is %s, but the log has only reached %s",
-        option,
-        value,
-        Instant.ofEpochMilli(logTimeMs));
-    return client.findBlockAfter(timeMs).join().firstIndex();
   }
 
   private void printCsv(TierlogClient client, long firstIndex, long endIndex) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,10 +19,14 @@ import org.zinnia.tierlog.client.ProofFile;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
+import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import picocli.CommandLine.Command;
@@ -57,6 +62,13 @@ final class VerifyCommand implements Callable<Integer> {
   @Nullable Path messageFile;
 
   @Option(
+      names = "--key",
+      paramLabel = "FILE",
+      description =
+          "The payer's or the payee's client key, for the --message of an ISO 20022 payment.")
+  @Nullable Path keyFile;
+
+  @Option(
       names = "--epochs",
       paramLabel = "FILE",
       description = "The epoch chain for receipts that lack it (default: the one beside each).")
@@ -77,17 +89,16 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ReceiptVerifier verifier = new ReceiptVerifier(cluster.readGenesis(), Crypto.createNative());
     Bytes expected = instructionFile == null ? null : InstructionFiles.readFile(instructionFile);
-    Bytes message = messageFile == null ? null : InstructionFiles.readFile(messageFile);
+
     List<ReceiptResult> results = new ArrayList<>();
     List<EvidenceResult> evidence = new ArrayList<>();
     for (Path file : files) {
       switch (ProofFile.read(file)) {
         case ReceiptFile content ->
-            results.add(
-                verifyReceipt(verifier, file, expandReceipt(file, content), expected, message));
+            results.add(verifyReceipt(verifier, file, expandReceipt(file, content), expected));
         case EvidenceFile content -> {
           Checks.checkArgument(
-              expected == null && message == null,
+              expected == null && messageFile == null,
               "%s is evidence, but --instruction and --message need a receipt",
               file);
           evidence.add(verifyEvidence(verifier, file, content));
@@ -116,11 +127,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private ReceiptResult verifyReceipt(
-      ReceiptVerifier verifier,
-      Path file,
-      ReceiptFile content,
-      @Nullable Bytes expected,
-      @Nullable Bytes message)
+      ReceiptVerifier verifier, Path file, ReceiptFile content, @Nullable Bytes expected)
       throws IOException {
     try {
       Receipt receipt = verifier.verifyReceipt(content);
@@ -128,7 +135,7 @@ final class VerifyCommand implements Callable<Integer> {
           expected == null || expected.equals(receipt.getInstruction()),
           "the receipt is of other bytes than the --instruction file");
       InvalidProofException.checkProof(
-          message == null || hasAttachment(receipt, message),
+          messageFile == null || hasAttachment(receipt, messageFile),
           "the receipt is not of a payment with the --message file attached");
       if (exportDirectory != null) {
         content.write(
@@ -142,13 +149,29 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   /** A gateway puts its own record before the caller's attachment. */
-  private static boolean hasAttachment(Receipt receipt, Bytes message) {
+  private boolean hasAttachment(Receipt receipt, Path file) throws IOException {
+    Payment payment =
+        GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
+    if (payment != null && payment.isEncrypted()) {
+      try (InputStream input = Files.newInputStream(file)) {
+        return PaymentFile.containsTransaction(input, decryptMessage(payment));
+      }
+    }
+    Bytes message = InstructionFiles.readFile(file);
     return Transfer.parseHeader(receipt.getInstruction()) != null
         && (Transfer.parse(receipt.getInstruction()).attachment().equals(message)
-            || GatewayRecord.parse(receipt.getInstruction())
-                .map(GatewayRecord::payment)
-                .filter(payment -> payment.transfer().attachment().equals(message))
-                .isPresent());
+            || (payment != null && payment.transfer().attachment().equals(message)));
+  }
+
+  private Bytes decryptMessage(Payment payment) throws IOException {
+    List<Bytes> secrets =
+        keyFile == null ? List.of() : List.of(KeyFile.read(keyFile, KeyFile.Kind.CLIENT));
+    return new AttachmentCipher(secrets)
+        .decryptAttachment(payment.transfer())
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the payment's message is encrypted, so --message needs the payer's or the payee's --key of that time"));
   }
 
   private static EvidenceResult verifyEvidence(

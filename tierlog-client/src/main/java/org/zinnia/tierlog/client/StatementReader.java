@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,6 +69,27 @@ public final class StatementReader {
                     reader.openingBalances[index],
                     reader.closingBalances[index]))
         .toList();
+  }
+
+  /**
+   * Returns the index that {@code value} is, or the size of the log as of the time that it is. It
+   * blocks.
+   *
+   * @throws IllegalArgumentException naming {@code name}, also if the log has not passed the time
+   */
+  public static long resolveIndex(TierlogClient client, String name, String value) {
+    if (value.matches("[0-9]{1,18}")) {
+      return Long.parseLong(value);
+    }
+    long timeMs = Times.parseTimeMs(name, value);
+    long logTimeMs = client.refreshFloor().join().timestampMs();
+    Checks.checkArgument(
+        timeMs < logTimeMs,
+        "%s is %s, but the log has only reached %s",
+        name,
+        value,
+        Instant.ofEpochMilli(logTimeMs));
+    return client.findBlockAfter(timeMs).join().firstIndex();
   }
 
   private void readBalances() {

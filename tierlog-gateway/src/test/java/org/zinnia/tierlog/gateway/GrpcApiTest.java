@@ -10,6 +10,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
+import org.zinnia.tierlog.gateway.v1.GetPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
 import org.zinnia.tierlog.gateway.v1.IncomingPayment;
 import org.zinnia.tierlog.gateway.v1.Outcome;
@@ -94,6 +96,36 @@ class GrpcApiTest {
         .forEachRemaining(page -> incoming.addAll(page.getPaymentsList()));
 
     assertThat(incoming).extracting(IncomingPayment::getPayment).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsAnExpiryAndReportsAnOutgoingPaymentInBulkAndInTheFeed() {
+    Payment lasting = createPayment("expiring", "3:0", 1);
+    Payment expiring = lasting.toBuilder().setExpiresAt("2999-01-31T17:00:00Z").build();
+    List<SubmitResult> results = submitPayments(expiring, lasting);
+    long index = results.getFirst().getIndex();
+
+    var states =
+        stub.getPayments(
+            GetPaymentsRequest.newBuilder()
+                .addAllIdempotencyKeys(List.of("unknown", "expiring"))
+                .build());
+    var page =
+        stub.followPayments(
+                FollowIncomingPaymentsRequest.newBuilder()
+                    .setMember(0)
+                    .setFirstIndex(index)
+                    .setEndIndex(index + 1)
+                    .build())
+            .next();
+
+    assertThat(results.getLast().getStatus()).isEqualTo(SubmitStatus.SUBMIT_STATUS_CONFLICT);
+    assertThat(states.getPaymentsList())
+        .singleElement()
+        .matches(state -> state.getIndex() == index);
+    assertThat(states.getUnknownKeysList()).containsExactly("unknown");
+    assertThat(page.getPayments(0).getPayment()).isEqualTo(expiring);
+    assertThat(Instant.parse(page.getPayments(0).getTime())).isBeforeOrEqualTo(states.getAsOf());
   }
 
   @Test

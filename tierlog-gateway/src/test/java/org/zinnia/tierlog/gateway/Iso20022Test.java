@@ -109,6 +109,7 @@ class Iso20022Test {
           <ChrgBr>  | <IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>   | DT01 | future
           <ChrgBr>  | <IntrBkSttlmDt>01/02/2999</IntrBkSttlmDt><ChrgBr>   | FF01 | IntrBkSttlmDt
           <ChrgBr>  | <IntrBkSttlmAmt Ccy="EUR">9</IntrBkSttlmAmt><ChrgBr> | FF01 | repeated
+          <ChrgBr>  | <SttlmTmReq><RjctTm>17:00:00</RjctTm></SttlmTmReq><ChrgBr> | DT01 | offset
           </PmtId>  | <TxId>é</TxId></PmtId>                              | FF01 | idempotency key
           """)
   void rejectsABadTransactionByPositionAndSettlesTheOthers(

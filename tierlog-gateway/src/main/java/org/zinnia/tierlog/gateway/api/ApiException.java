@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.gateway.api;
 
 import java.lang.System.Logger;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -33,6 +35,7 @@ public final class ApiException extends RuntimeException {
   public static ApiException fromFailure(RuntimeException failure) {
     return switch (failure) {
       case ApiException known -> known;
+      case CompletionException wrapper -> fromAsyncFailure(wrapper);
       case IllegalArgumentException invalid ->
           new ApiException(Kind.INVALID, String.valueOf(invalid.getMessage()));
       default -> {
@@ -50,14 +53,7 @@ public final class ApiException extends RuntimeException {
       throw new ApiException(
           Kind.TIMEOUT, "the log has not answered in time; repeat the same request");
     } catch (ExecutionException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
-      if (cause instanceof IllegalArgumentException invalid) {
-        throw fromFailure(invalid);
-      }
-      if (cause instanceof WriterOverloadedException) {
-        throw new ApiException(Kind.OVERLOADED, String.valueOf(cause.getMessage()));
-      }
-      throw new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");
+      throw fromAsyncFailure(e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new ApiException(Kind.UNAVAILABLE, "the request was cancelled");
@@ -66,5 +62,16 @@ public final class ApiException extends RuntimeException {
 
   public Kind getKind() {
     return kind;
+  }
+
+  private static ApiException fromAsyncFailure(Exception wrapper) {
+    Throwable cause = Objects.requireNonNullElse(wrapper.getCause(), wrapper);
+    return switch (cause) {
+      case IllegalArgumentException invalid -> fromFailure(invalid);
+      case WriterOverloadedException _ ->
+          new ApiException(Kind.OVERLOADED, String.valueOf(cause.getMessage()));
+      default ->
+          new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");
+    };
   }
 }

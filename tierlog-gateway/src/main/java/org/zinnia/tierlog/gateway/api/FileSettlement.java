@@ -19,7 +19,6 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** Settles the transactions of a pacs.008. It blocks. Thread-safe. */
@@ -54,9 +53,11 @@ public final class FileSettlement {
   }
 
   /** Submits nothing unless all of {@code input} is a pacs.008. The timeout starts at its end. */
-  public void settleFile(InputStream input, Consumer<StatusReport> sink) {
+  public void settleFile(InputStream input, long expiresAtMs, Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
-      PaymentFile file = PaymentFile.read(input, participants, member, cipher, lease::acquireMore);
+      PaymentFile file =
+          PaymentFile.read(input, participants, member, cipher, expiresAtMs, lease::acquireMore);
+      router.checkExpiries(file.listPayments());
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Map<String, SubmitResult> results = findConflicts(file.listRejectedKeys(), deadlineNs);
       splitBatches(file.listPayments()).stream()
@@ -90,15 +91,11 @@ public final class FileSettlement {
         results.stream()
             .filter(result -> result.status() != SubmitResult.Status.CONFLICT)
             .map(SubmitResult::index)
-            .sorted()
             .toList();
     Map<Long, Outcome> outcomes = new HashMap<>();
-    BlockOutcomes block = null;
-    for (long index : indexes) {
-      if (block == null || !block.containsIndex(index)) {
-        block = awaitResult(client.getBlockOutcomes(index), deadlineNs);
-      }
-      outcomes.put(index, block.getOutcome(index));
+    List<Outcome> values = awaitResult(client.getOutcomes(indexes), deadlineNs);
+    for (int i = 0; i < indexes.size(); i++) {
+      outcomes.put(indexes.get(i), values.get(i));
     }
     return outcomes;
   }

@@ -3,11 +3,16 @@ package org.zinnia.tierlog.gateway.api;
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Balance;
+import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
+import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
@@ -21,11 +26,18 @@ import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** The operations of a gateway that has recovered its keys. Thread-safe. */
 public final class GatewayService {
   public static final int MAX_PAYMENTS_PER_REQUEST = PaymentStore.MAX_PAYMENTS_PER_CALL;
 
+  private static final int MAX_KEYS_PER_REQUEST = 100_000;
+
+  /** Each reads the log from its start to the present. */
+  private static final int MAX_STATEMENTS = 4;
+
+  private final Quota statements = new Quota(MAX_STATEMENTS, "statements in progress");
   private final int member;
   private final TierlogClient client;
   private final WriterElection election;
@@ -48,7 +60,7 @@ public final class GatewayService {
     this.member = identity.member();
     this.client = client;
     this.election = election;
-    this.router = new WriterRouter(election, metrics);
+    this.router = new WriterRouter(election, identity, metrics);
     this.probe = probe;
     this.files =
         participants == null
@@ -106,15 +118,56 @@ public final class GatewayService {
         key, saved.id(), saved.index(), awaitResult(client.getOutcome(saved.index()), deadlineNs));
   }
 
-  public ReceiptFile getReceipt(String key) {
+  public PaymentStates getPayments(List<String> keys) {
+    Checks.checkRange("number of idempotency_keys", keys.size(), 1, MAX_KEYS_PER_REQUEST);
+    keys.forEach(Payment::checkKey);
+    long deadlineNs = createDeadlineNs();
+    Instant asOf =
+        Instant.ofEpochMilli(awaitResult(client.refreshFloor(), deadlineNs).timestampMs());
+    Map<String, SavedPayment> payments = router.findPayments(keys, deadlineNs);
+    List<String> knownKeys = keys.stream().filter(payments::containsKey).toList();
+    List<SavedPayment> saved = knownKeys.stream().map(payments::get).toList();
+    List<Outcome> outcomes =
+        awaitResult(
+            client.getOutcomes(saved.stream().map(SavedPayment::index).toList()), deadlineNs);
+    List<PaymentState> states =
+        IntStream.range(0, saved.size())
+            .mapToObj(
+                i ->
+                    new PaymentState(
+                        knownKeys.get(i), saved.get(i).id(), saved.get(i).index(), outcomes.get(i)))
+            .toList();
+    return new PaymentStates(
+        states, keys.stream().filter(key -> !payments.containsKey(key)).toList(), asOf);
+  }
+
+  /** Each bound is an index or a time. {@code asOf} defaults to now, and {@code since} to it. */
+  public MemberStatement getStatement(int owner, @Nullable String since, @Nullable String asOf) {
+    long endIndex =
+        asOf == null
+            ? awaitResult(client.refreshFloor(), createDeadlineNs()).logSize()
+            : StatementReader.resolveIndex(client, "as_of", asOf);
+    long firstIndex =
+        since == null ? endIndex : StatementReader.resolveIndex(client, "since", since);
+    try (Quota.Lease _ = statements.acquireLease(1)) {
+      return new MemberStatement(
+          firstIndex,
+          endIndex,
+          StatementReader.readStatement(client, owner, firstIndex, endIndex, _ -> {}));
+    }
+  }
+
+  public ReceiptFile getReceipt(String key, boolean provesOutcome) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     if (saved.index() >= client.getFloor()) {
       awaitResult(client.refreshFloor(), deadlineNs);
     }
-    return awaitResult(client.lookUp(saved.id()), deadlineNs)
-        .orElseThrow(
-            () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()))
+    Receipt receipt =
+        awaitResult(client.lookUp(saved.id()), deadlineNs)
+            .orElseThrow(
+                () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()));
+    return (provesOutcome ? awaitResult(client.proveOutcome(receipt), deadlineNs) : receipt)
         .toFile();
   }
 

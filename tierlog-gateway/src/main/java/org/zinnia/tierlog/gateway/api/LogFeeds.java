@@ -1,21 +1,26 @@
 package org.zinnia.tierlog.gateway.api;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.client.ExecutedPayment;
+import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
+import org.zinnia.tierlog.client.PaymentReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
-import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
  * Follows the log for callers. A page is read only when the sink has taken the previous one, so a
@@ -28,11 +33,14 @@ public final class LogFeeds {
   /** Half of the streaming calls that a replica grants a member, whose submissions need some. */
   private static final int MAX_FEEDS = 8;
 
-  /** Entries that are consecutive in the log. A feed resumes at {@code nextIndex}. */
-  public record EntryPage(List<LogEntry> entries, long nextIndex) {}
+  /** A log entry, and the time of its block. */
+  public record FeedEntry(long index, InstructionId id, Bytes instruction, Instant time) {}
 
-  /** The incoming payments among some consecutive entries. A feed resumes at {@code nextIndex}. */
-  public record PaymentPage(List<IncomingPayment> payments, long nextIndex) {}
+  /** Entries that are consecutive in the log. A feed resumes at {@code nextIndex}. */
+  public record EntryPage(List<FeedEntry> entries, long nextIndex) {}
+
+  /** A member's payments among some consecutive entries. A feed resumes at {@code nextIndex}. */
+  public record PaymentPage(List<FeedPayment> payments, long nextIndex) {}
 
   private final MemberIdentity identity;
   private final MessageCipher cipher;
@@ -49,22 +57,49 @@ public final class LogFeeds {
 
   /** Blocks until {@code sink} has had every entry from {@code firstIndex} to {@code endIndex}. */
   public void followLog(long firstIndex, long endIndex, Consumer<EntryPage> sink) {
-    Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
-    Checks.checkRange("end_index", endIndex, firstIndex, NO_END_INDEX);
-    try (Quota.Lease _ = feeds.acquireLease(1)) {
-      readPages(firstIndex, endIndex, sink);
-    }
+    readPages(
+        firstIndex,
+        endIndex,
+        (entries, nextIndex) -> sink.accept(new EntryPage(addTimes(entries), nextIndex)));
+  }
+
+  /** Like {@link #followLog}, for the transfers from and to {@code member}, settled or rejected. */
+  public void followPayments(
+      int member, long firstIndex, long endIndex, Consumer<PaymentPage> sink) {
+    readPayments(member, firstIndex, endIndex, _ -> true, sink);
   }
 
   /** Like {@link #followLog}, for the transfers that have moved money to {@code member}. */
   public void followIncomingPayments(
       int member, long firstIndex, long endIndex, Consumer<PaymentPage> sink) {
-    checkMember(member);
-    followLog(
+    readPayments(
+        member,
         firstIndex,
         endIndex,
-        page ->
-            sink.accept(new PaymentPage(selectSettled(member, page.entries()), page.nextIndex())));
+        payment ->
+            payment.outcome() == Outcome.SETTLED && payment.transfer().payee().member() == member,
+        sink);
+  }
+
+  private void readPayments(
+      int member,
+      long firstIndex,
+      long endIndex,
+      Predicate<ExecutedPayment> filter,
+      Consumer<PaymentPage> sink) {
+    checkMember(member);
+    PaymentReader reader = new PaymentReader(client, member);
+    readPages(
+        firstIndex,
+        endIndex,
+        (entries, nextIndex) -> {
+          List<FeedPayment> payments =
+              reader.selectPayments(entries).stream()
+                  .filter(filter)
+                  .map(payment -> FeedPayment.fromExecuted(payment, cipher))
+                  .toList();
+          sink.accept(new PaymentPage(payments, nextIndex));
+        });
   }
 
   /** An unknown member may have joined since the last read. */
@@ -75,37 +110,36 @@ public final class LogFeeds {
     Checks.checkRange("member", member, 0, identity.getConfiguration().memberships().size() - 1);
   }
 
-  private void readPages(long firstIndex, long endIndex, Consumer<EntryPage> sink) {
-    try (LogFollower follower = client.follow(firstIndex)) {
+  private void readPages(long firstIndex, long endIndex, ObjLongConsumer<List<LogEntry>> sink) {
+    Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
+    Checks.checkRange("end_index", endIndex, firstIndex, NO_END_INDEX);
+    try (Quota.Lease _ = feeds.acquireLease(1);
+        LogFollower follower = client.follow(firstIndex)) {
       long index = firstIndex;
       while (index < endIndex) {
         List<LogEntry> entries = awaitRead(follower.readNextPage()).entries();
         int count = (int) Math.min(entries.size(), endIndex - index);
         index += count;
-        sink.accept(new EntryPage(entries.subList(0, count), index));
+        sink.accept(entries.subList(0, count), index);
       }
     }
   }
 
-  private List<IncomingPayment> selectSettled(int member, List<LogEntry> entries) {
-    List<IncomingPayment> payments = new ArrayList<>();
-    BlockOutcomes outcomes = null;
+  private List<FeedEntry> addTimes(List<LogEntry> entries) {
+    List<FeedEntry> timedEntries = new ArrayList<>();
+    BlockBounds block = null;
     for (LogEntry entry : entries) {
-      if (namesPayee(entry.instruction(), member)) {
-        if (outcomes == null || !outcomes.containsIndex(entry.index())) {
-          outcomes = awaitRead(client.getBlockOutcomes(entry.index()));
-        }
-        if (outcomes.getOutcome(entry.index()) == Outcome.SETTLED) {
-          payments.add(IncomingPayment.fromEntry(entry, cipher));
-        }
+      if (block == null || !block.containsIndex(entry.index())) {
+        block = awaitRead(client.findBlock(entry.index()));
       }
+      timedEntries.add(
+          new FeedEntry(
+              entry.index(),
+              entry.id(),
+              entry.instruction(),
+              Instant.ofEpochMilli(block.timestampMs())));
     }
-    return payments;
-  }
-
-  private static boolean namesPayee(Bytes instruction, int member) {
-    Transfer header = Transfer.parseHeader(instruction);
-    return header != null && header.payee().member() == member;
+    return timedEntries;
   }
 
   private <T> T awaitRead(CompletableFuture<T> read) {

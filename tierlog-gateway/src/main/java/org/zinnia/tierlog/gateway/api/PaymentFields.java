@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.gateway.api;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.Times;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -12,7 +13,8 @@ public record PaymentFields(
     @Nullable String from,
     @Nullable String to,
     @Nullable Long amount,
-    @Nullable Bytes attachment) {
+    @Nullable Bytes attachment,
+    @Nullable String expiresAt) {
   /** Validates one payment of a batch, and names its position in any error. */
   public Payment toPaymentAt(int position) {
     try {
@@ -29,7 +31,10 @@ public record PaymentFields(
             parseAccount("from", from),
             parseAccount("to", to),
             requireField("amount", amount),
-            attachment == null ? Bytes.EMPTY : attachment));
+            attachment == null ? Bytes.EMPTY : attachment,
+            expiresAt == null
+                ? Transfer.NO_EXPIRY
+                : Times.parseTimeMs("field expires_at", expiresAt)));
   }
 
   private static AccountId parseAccount(String name, @Nullable String text) {

@@ -12,23 +12,30 @@ import java.util.function.Function;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.gateway.writer.WriterElection.Term;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Calls the member's writer, and repeats a call on its successor. It blocks. Thread-safe. */
 final class WriterRouter {
   private static final long RETRY_DELAY_MS = 100;
 
   private final WriterElection election;
+  private final MemberIdentity identity;
   private final GatewayMetrics metrics;
 
-  WriterRouter(WriterElection election, GatewayMetrics metrics) {
+  WriterRouter(WriterElection election, MemberIdentity identity, GatewayMetrics metrics) {
+    this.identity = identity;
     this.election = election;
     this.metrics = metrics;
   }
 
   List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
+    checkExpiries(payments);
     List<SubmitResult> results =
         callWriter(
             term -> awaitResult(term.store().submitPayments(payments), deadlineNs), deadlineNs);
@@ -65,6 +72,18 @@ final class WriterRouter {
           return payments;
         },
         deadlineNs);
+  }
+
+  /** An older ledger would take an expiring transfer for malformed, and its key would be spent. */
+  void checkExpiries(List<Payment> payments) {
+    int version = identity.getConfiguration().version();
+    Checks.checkArgument(
+        version >= ProtocolVersion.TRANSFER_EXPIRY
+            || payments.stream()
+                .allMatch(payment -> payment.transfer().expiresAtMs() == Transfer.NO_EXPIRY),
+        "an expiry needs protocol version %d, but the cluster has version %d",
+        ProtocolVersion.TRANSFER_EXPIRY,
+        version);
   }
 
   private <T> T callWriter(Function<Term, T> call, long deadlineNs) {

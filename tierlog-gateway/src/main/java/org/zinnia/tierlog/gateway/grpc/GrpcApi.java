@@ -22,8 +22,12 @@ import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
 import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
+import org.zinnia.tierlog.gateway.v1.GetPaymentsRequest;
+import org.zinnia.tierlog.gateway.v1.GetPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
 import org.zinnia.tierlog.gateway.v1.GetReceiptResponse;
+import org.zinnia.tierlog.gateway.v1.GetStatementRequest;
+import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -61,7 +65,10 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         responses,
         service ->
             GetReceiptResponse.newBuilder()
-                .setReceiptJson(service.getReceipt(request.getIdempotencyKey()).formatJson())
+                .setReceiptJson(
+                    service
+                        .getReceipt(request.getIdempotencyKey(), request.getProveOutcome())
+                        .formatJson())
                 .build());
   }
 
@@ -99,6 +106,42 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                 request.getFirstIndex(),
                 request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
                 page -> sink.accept(Messages.encodeIncomingPayments(page))));
+  }
+
+  @Override
+  public void followPayments(
+      FollowIncomingPaymentsRequest request,
+      StreamObserver<FollowIncomingPaymentsResponse> responses) {
+    answerStreaming(
+        request,
+        responses,
+        (feeds, sink) ->
+            feeds.followPayments(
+                request.getMember(),
+                request.getFirstIndex(),
+                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                page -> sink.accept(Messages.encodeIncomingPayments(page))));
+  }
+
+  @Override
+  public void getPayments(
+      GetPaymentsRequest request, StreamObserver<GetPaymentsResponse> responses) {
+    answerUnary(
+        request,
+        responses,
+        service -> Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())));
+  }
+
+  @Override
+  public void getStatement(
+      GetStatementRequest request, StreamObserver<GetStatementResponse> responses) {
+    String since = request.hasSince() ? request.getSince() : null;
+    String asOf = request.hasAsOf() ? request.getAsOf() : null;
+    answerUnary(
+        request,
+        responses,
+        service ->
+            Messages.encodeStatement(service.getStatement(request.getMember(), since, asOf)));
   }
 
   private <R> void answerUnary(

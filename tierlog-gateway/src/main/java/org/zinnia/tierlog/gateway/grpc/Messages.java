@@ -5,18 +5,22 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.client.AccountStatement;
 import org.zinnia.tierlog.client.Balance;
-import org.zinnia.tierlog.client.LogEntry;
-import org.zinnia.tierlog.gateway.api.IncomingPayment;
+import org.zinnia.tierlog.gateway.api.FeedPayment;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
+import org.zinnia.tierlog.gateway.api.MemberStatement;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
 import org.zinnia.tierlog.gateway.api.PaymentState;
+import org.zinnia.tierlog.gateway.api.PaymentStates;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
 import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
+import org.zinnia.tierlog.gateway.v1.GetPaymentsResponse;
+import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
 import org.zinnia.tierlog.gateway.v1.Outcome;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
@@ -37,7 +41,8 @@ final class Messages {
                       message.getFrom(),
                       message.getTo(),
                       message.getAmount(),
-                      Bytes.wrap(message.getAttachment().toByteArray()))
+                      Bytes.wrap(message.getAttachment().toByteArray()),
+                      message.hasExpiresAt() ? message.getExpiresAt() : null)
                   .toPaymentAt(position);
             })
         .toList();
@@ -65,6 +70,26 @@ final class Messages {
         .build();
   }
 
+  static GetPaymentsResponse encodeStates(PaymentStates states) {
+    return GetPaymentsResponse.newBuilder()
+        .addAllPayments(states.payments().stream().map(Messages::encodeState).toList())
+        .addAllUnknownKeys(states.unknownKeys())
+        .setAsOf(states.asOf().toString())
+        .build();
+  }
+
+  static GetStatementResponse encodeStatement(MemberStatement statement) {
+    GetStatementResponse.Builder response = GetStatementResponse.newBuilder();
+    for (AccountStatement account : statement.accounts()) {
+      response
+          .addAccountsBuilder()
+          .setAccount(account.account().toString())
+          .setOpening(account.opening())
+          .setClosing(account.closing());
+    }
+    return response.setFirstIndex(statement.firstIndex()).setEndIndex(statement.endIndex()).build();
+  }
+
   static GetBalanceResponse encodeBalance(Balance balance) {
     return GetBalanceResponse.newBuilder()
         .setAccount(balance.account().toString())
@@ -75,11 +100,12 @@ final class Messages {
 
   static FollowLogResponse encodeEntries(LogFeeds.EntryPage page) {
     FollowLogResponse.Builder response = FollowLogResponse.newBuilder();
-    for (LogEntry entry : page.entries()) {
+    for (LogFeeds.FeedEntry entry : page.entries()) {
       response
           .addEntriesBuilder()
           .setIndex(entry.index())
           .setId(entry.id().toString())
+          .setTime(entry.time().toString())
           .setInstruction(wrapBytes(entry.instruction()));
     }
     return response.setNextIndex(page.nextIndex()).build();
@@ -87,17 +113,23 @@ final class Messages {
 
   static FollowIncomingPaymentsResponse encodeIncomingPayments(LogFeeds.PaymentPage page) {
     FollowIncomingPaymentsResponse.Builder response = FollowIncomingPaymentsResponse.newBuilder();
-    for (IncomingPayment payment : page.payments()) {
-      response
-          .addPaymentsBuilder()
-          .setIndex(payment.index())
-          .setId(payment.id().toString())
-          .getPaymentBuilder()
-          .setIdempotencyKey(Objects.requireNonNullElse(payment.idempotencyKey(), ""))
-          .setFrom(payment.from().toString())
-          .setTo(payment.to().toString())
-          .setAmount(payment.amount())
-          .setAttachment(wrapBytes(payment.attachment()));
+    for (FeedPayment payment : page.payments()) {
+      var message =
+          response
+              .addPaymentsBuilder()
+              .setIndex(payment.index())
+              .setId(payment.id().toString())
+              .setOutcome(Outcome.valueOf("OUTCOME_" + payment.outcome()))
+              .setTime(payment.time().toString())
+              .getPaymentBuilder()
+              .setIdempotencyKey(Objects.requireNonNullElse(payment.idempotencyKey(), ""))
+              .setFrom(payment.from().toString())
+              .setTo(payment.to().toString())
+              .setAmount(payment.amount())
+              .setAttachment(wrapBytes(payment.attachment()));
+      if (payment.expiresAt() != null) {
+        message.setExpiresAt(payment.expiresAt().toString());
+      }
     }
     return response.setNextIndex(page.nextIndex()).build();
   }

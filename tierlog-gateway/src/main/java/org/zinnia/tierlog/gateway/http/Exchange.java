@@ -15,6 +15,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.protocol.Checks;
 
@@ -95,12 +96,17 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     }
   }
 
-  long getQueryNumber(String name, long defaultValue) {
+  @Nullable String getQueryText(String name) {
     Fields.Field field = Request.extractQueryParameters(request).get(name);
-    if (field == null) {
+    // No value has spaces, and callers seldom encode the plus sign of a time's offset.
+    return field == null ? null : String.join(",", field.getValues()).replace(' ', '+');
+  }
+
+  long getQueryNumber(String name, long defaultValue) {
+    String text = getQueryText(name);
+    if (text == null) {
       return defaultValue;
     }
-    String text = String.join(",", field.getValues());
     Checks.checkArgument(
         text.matches("[0-9]{1,18}"), "%s is \"%s\", expected 1 to 18 digits", name, text);
     return Long.parseLong(text);

@@ -19,6 +19,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.Times;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
@@ -30,6 +31,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Answers one admitted request, by the operation that {@code openapi.yaml} gives for its path. */
 record HttpApi(
@@ -55,30 +57,45 @@ record HttpApi(
       @Nullable String from,
       @Nullable String to,
       @Nullable Long amount,
-      @Nullable Bytes attachment) {}
+      @Nullable Bytes attachment,
+      @Nullable String expiresAt) {}
+
+  record KeysBody(@Nullable List<String> idempotencyKeys) {}
 
   record BatchBody(@Nullable List<@Nullable PaymentFields> payments) {}
 
   private static final String XML_TYPE = "application/xml";
   private static final String FIRST_INDEX = "first_index";
   private static final String END_INDEX = "end_index";
+  private static final String EXPIRES_AT = "expires_at";
+  private static final String PROVE = "prove";
+  private static final String SINCE = "since";
+  private static final String AS_OF = "as_of";
 
   /** The first match is taken. */
   static final List<Route> ROUTES =
       List.of(
           new Route("POST", "/v1/payments", HttpApi::submitPayment),
           new Route("POST", "/v1/payment-batches", HttpApi::submitBatch),
-          new Route("POST", "/v1/iso20022", HttpApi::settleFile),
-          new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt),
+          new Route("POST", "/v1/iso20022", HttpApi::settleFile, EXPIRES_AT),
+          new Route("POST", "/v1/payment-states", HttpApi::getPayments),
+          new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt, PROVE),
           new Route("GET", "/v1/payments/{key}", HttpApi::getPayment),
           new Route("GET", "/v1/accounts/{account}/balance", HttpApi::getBalance),
           new Route("GET", "/v1/log", HttpApi::followLog, FIRST_INDEX, END_INDEX),
           new Route(
               "GET",
               "/v1/members/{member}/incoming-payments",
+              HttpApi::followIncomingPayments,
+              FIRST_INDEX,
+              END_INDEX),
+          new Route(
+              "GET",
+              "/v1/members/{member}/payments",
               HttpApi::followPayments,
               FIRST_INDEX,
               END_INDEX),
+          new Route("GET", "/v1/members/{member}/statement", HttpApi::getStatement, SINCE, AS_OF),
           new Route("GET", "/v1/status", HttpApi::getStatus),
           new Route("GET", "/openapi.yaml", HttpApi::getDescription));
 
@@ -86,7 +103,8 @@ record HttpApi(
     String key = exchange.getIdempotencyKey();
     PaymentBody body = exchange.readJson(PaymentBody.class, chargeBytes);
     Payment payment =
-        new PaymentFields(key, body.from(), body.to(), body.amount(), body.attachment())
+        new PaymentFields(
+                key, body.from(), body.to(), body.amount(), body.attachment(), body.expiresAt())
             .toPayment();
     SubmitResult result = service.submitPayments(List.of(payment)).getFirst();
     if (result.status() == SubmitResult.Status.CONFLICT) {
@@ -116,7 +134,10 @@ record HttpApi(
 
   private void settleFile() {
     InputStream body = exchange.openBody(List.of(XML_TYPE, "text/xml"), PaymentFile.MAX_FILE_BYTES);
-    service.getFileSettlement().settleFile(body, this::sendReport);
+    String expiresAt = exchange.getQueryText(EXPIRES_AT);
+    long expiresAtMs =
+        expiresAt == null ? Transfer.NO_EXPIRY : Times.parseTimeMs(EXPIRES_AT, expiresAt);
+    service.getFileSettlement().settleFile(body, expiresAtMs, this::sendReport);
   }
 
   private void sendReport(StatusReport report) {
@@ -136,8 +157,22 @@ record HttpApi(
     exchange.sendJson(HttpStatus.OK_200, service.getPayment(pathValue));
   }
 
+  private void getPayments() {
+    List<String> keys =
+        Objects.requireNonNullElse(
+            exchange.readJson(KeysBody.class, chargeBytes).idempotencyKeys(), List.of());
+    Checks.checkArgument(
+        keys.stream().allMatch(Objects::nonNull), "field idempotency_keys contains null");
+    exchange.sendJson(HttpStatus.OK_200, service.getPayments(keys));
+  }
+
   private void getReceipt() {
-    byte[] receipt = service.getReceipt(pathValue).formatJson().getBytes(UTF_8);
+    String prove = exchange.getQueryText(PROVE);
+    Checks.checkArgument(
+        prove == null || prove.equals("outcome"),
+        "prove is \"%s\", expected outcome",
+        String.valueOf(prove));
+    byte[] receipt = service.getReceipt(pathValue, prove != null).formatJson().getBytes(UTF_8);
     exchange.writeContent(Exchange.JSON_TYPE, receipt, true);
   }
 
@@ -151,16 +186,23 @@ record HttpApi(
   }
 
   private void followPayments() {
+    service
+        .getFeeds()
+        .followPayments(parseMember(), getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
+  }
 
-    Checks.checkArgument(
-        pathValue.matches("[0-9]{1,9}"),
-        "member is \"%s\", expected 0 to %d",
-        pathValue,
-        Limits.MAX_MEMBERS - 1);
+  private void followIncomingPayments() {
     service
         .getFeeds()
         .followIncomingPayments(
-            Integer.parseInt(pathValue), getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
+            parseMember(), getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
+  }
+
+  private void getStatement() {
+    exchange.sendJson(
+        HttpStatus.OK_200,
+        service.getStatement(
+            parseMember(), exchange.getQueryText(SINCE), exchange.getQueryText(AS_OF)));
   }
 
   private void getStatus() {
@@ -178,6 +220,15 @@ record HttpApi(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private int parseMember() {
+    Checks.checkArgument(
+        pathValue.matches("[0-9]{1,9}"),
+        "member is \"%s\", expected 0 to %d",
+        pathValue,
+        Limits.MAX_MEMBERS - 1);
+    return Integer.parseInt(pathValue);
   }
 
   private long getFirstIndex() {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.iso20022;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import javax.xml.stream.XMLStreamException;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A whole pacs.008, with each valid transaction compressed and encrypted. */
 public record PaymentFile(String messageId, List<FileTransaction> transactions) {
@@ -42,11 +44,13 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
       Participants participants,
       int member,
       MessageCipher cipher,
+      long expiresAtMs,
       IntConsumer chargeBytes) {
     try {
       Pacs008Reader reader = new Pacs008Reader(input);
       TransactionMapper mapper =
-          new TransactionMapper(participants, member, cipher, reader.readGroupHeader());
+          new TransactionMapper(
+              participants, member, cipher, expiresAtMs, reader.readGroupHeader());
       Long declaredCount = Longs.tryParse(Strings.nullToEmpty(mapper.getHeader().getNbOfTxs()));
       if (declaredCount == null) {
         throw new IllegalArgumentException("GrpHdr: element NbOfTxs is missing or not a number");
@@ -60,9 +64,32 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
           transactions.size());
       return new PaymentFile(mapper.getHeader().getMsgId(), transactions);
     } catch (XMLStreamException e) {
-      throw new IllegalArgumentException(
-          "invalid pacs.008: " + String.valueOf(e.getMessage()).replaceAll("\\s+", " "), e);
+      throw describeFailure(e);
     }
+  }
+
+  /** Returns whether the pacs.008 in {@code input} has the transaction of a payment's message. */
+  public static boolean containsTransaction(InputStream input, Bytes message) {
+    try {
+      Pacs008Reader messageReader = new Pacs008Reader(new ByteArrayInputStream(message.toArray()));
+      messageReader.readGroupHeader();
+      String expected = messageReader.readTransaction();
+      Pacs008Reader reader = new Pacs008Reader(input);
+      reader.readGroupHeader();
+      for (String xml = reader.readTransaction(); xml != null; xml = reader.readTransaction()) {
+        if (xml.equals(expected)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (XMLStreamException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  private static IllegalArgumentException describeFailure(XMLStreamException cause) {
+    return new IllegalArgumentException(
+        "invalid pacs.008: " + String.valueOf(cause.getMessage()).replaceAll("\\s+", " "), cause);
   }
 
   public List<Payment> listPayments() {

@@ -15,6 +15,7 @@ final class Rejection extends Exception {
     DUPLICATE("AM05"),
     UNKNOWN_ACCOUNT("AC01"),
     INSUFFICIENT_FUNDS("AM04"),
+    EXPIRED("TM01"),
     NARRATIVE("NARR");
 
     final String code;

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -106,9 +105,10 @@ public final class StatusReport {
         switch (outcome) {
           case INSUFFICIENT_FUNDS -> Reason.INSUFFICIENT_FUNDS;
           case UNKNOWN_ACCOUNT -> Reason.UNKNOWN_ACCOUNT;
+          case EXPIRED -> Reason.EXPIRED;
           default -> Reason.NARRATIVE;
         };
-    addReason(status, reason, "the outcome is " + outcome.name().toLowerCase(Locale.ROOT));
+    addReason(status, reason, "the outcome is " + outcome.formatName());
   }
 
   private static void addReason(PaymentTransaction110 status, Reason reason, String message) {

@@ -30,6 +30,9 @@ final class TransactionMapper {
   private static final Pattern GROUP_TOTALS =
       Pattern.compile("<(CtrlSum|TtlIntrBkSttlmAmt)\\b[^>]*>[^<]*</\\1>");
 
+  /** The model would read a time without an offset in the host's time zone. */
+  private static final Pattern REJECT_TIME_WITH_OFFSET = Pattern.compile("<RjctTm>[0-9:.]+[Z+-]");
+
   /** A date that has begun in no time zone is in the future. */
   private static final ZoneOffset EARLIEST_ZONE = ZoneOffset.ofHours(14);
 
@@ -41,6 +44,8 @@ final class TransactionMapper {
           "UETR",
           "IntrBkSttlmAmt",
           "IntrBkSttlmDt",
+          "SttlmTmReq",
+          "RjctTm",
           "InstgAgt",
           "InstdAgt",
           "IntrmyAgt1",
@@ -52,15 +57,22 @@ final class TransactionMapper {
   private final Participants participants;
   private final int member;
   private final MessageCipher cipher;
+  private final long fileExpiresAtMs;
   private final GroupHeader93 header;
   private final String messagePrefix;
   private final LocalDate latestDate = LocalDate.now(EARLIEST_ZONE);
 
   /** Throws {@link IllegalArgumentException} if {@code headerXml} is invalid. */
-  TransactionMapper(Participants participants, int member, MessageCipher cipher, String headerXml) {
+  TransactionMapper(
+      Participants participants,
+      int member,
+      MessageCipher cipher,
+      long fileExpiresAtMs,
+      String headerXml) {
     this.participants = participants;
     this.member = member;
     this.cipher = cipher;
+    this.fileExpiresAtMs = fileExpiresAtMs;
     IsoXml.Parsed<GroupHeader93> parsed = IsoXml.parseElement(headerXml, GroupHeader93.class);
     header = parsed.value();
     Checks.checkArgument(parsed.error().isEmpty(), "GrpHdr: %s", parsed.error().orElse(""));
@@ -98,7 +110,8 @@ final class TransactionMapper {
               findPayer(transaction),
               findPayee(transaction),
               convertAmount(transaction.getIntrBkSttlmAmt()),
-              message);
+              message,
+              computeExpiryMs(xml, transaction));
       return new FileTransaction(
           position, identification, key, cipher.encryptPayment(key, transfer), null);
     } catch (Rejection e) {
@@ -161,6 +174,24 @@ final class TransactionMapper {
           Reason.INVALID_DATE,
           "IntrBkSttlmDt " + date + " is in the future, and the ledger settles at once");
     }
+  }
+
+  private long computeExpiryMs(String xml, CreditTransferTransaction39 transaction)
+      throws Rejection {
+    if (transaction.getSttlmTmReq() == null || transaction.getSttlmTmReq().getRjctTm() == null) {
+      return fileExpiresAtMs;
+    }
+    LocalDate date =
+        transaction.getIntrBkSttlmDt() != null
+            ? transaction.getIntrBkSttlmDt()
+            : header.getIntrBkSttlmDt();
+    if (date == null || !REJECT_TIME_WITH_OFFSET.matcher(xml).find()) {
+      throw new Rejection(
+          Reason.INVALID_DATE, "RjctTm needs its offset from UTC, and an IntrBkSttlmDt");
+    }
+    return Math.min(
+        fileExpiresAtMs,
+        date.atTime(transaction.getSttlmTmReq().getRjctTm()).toInstant().toEpochMilli());
   }
 
   private AccountId findPayer(CreditTransferTransaction39 transaction) throws Rejection {

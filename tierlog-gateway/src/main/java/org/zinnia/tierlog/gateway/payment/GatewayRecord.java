@@ -63,7 +63,7 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
             .writeString(payment.idempotencyKey())
             .writeFixedBytes(transfer.attachment())
             .toBytes();
-    return Payment.replaceAttachment(transfer, attachment).toBytes();
+    return transfer.withAttachment(attachment).toBytes();
   }
 
   /** The nonce keeps two processes from both taking one claim for their own. */
@@ -88,7 +88,9 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
     try {
       if (hasMagicAt(instruction, 0)) {
         return Optional.of(decode(instruction, null));
-      } else if (hasMagicAt(instruction, Transfer.HEADER_BYTES)) {
+      }
+      Transfer header = Transfer.parseHeader(instruction);
+      if (header != null && hasMagicAt(instruction, header.getHeaderBytes())) {
         Transfer transfer = Transfer.parse(instruction);
         return Optional.of(decode(transfer.attachment(), transfer));
       }
@@ -119,9 +121,7 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
         kind,
         timestampMs,
         new Payment(
-            key,
-            Payment.replaceAttachment(transfer, attachment),
-            kind == Kind.MESSAGE ? Bytes.EMPTY : null));
+            key, transfer.withAttachment(attachment), kind == Kind.MESSAGE ? Bytes.EMPTY : null));
   }
 
   private static boolean hasMagicAt(Bytes bytes, int offset) {

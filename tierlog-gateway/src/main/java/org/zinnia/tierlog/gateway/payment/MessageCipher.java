@@ -26,9 +26,7 @@ public final class MessageCipher {
   public Payment encryptPayment(String key, Transfer transfer) {
     Bytes ciphertext = cipher.encryptAttachment(transfer, configuration.get());
     return new Payment(
-        key,
-        Payment.replaceAttachment(transfer, ciphertext),
-        digestTransaction(transfer.attachment()));
+        key, transfer.withAttachment(ciphertext), digestTransaction(transfer.attachment()));
   }
 
   /** Returns the attachment as the payer's caller sent it, or empty if it cannot be decrypted. */

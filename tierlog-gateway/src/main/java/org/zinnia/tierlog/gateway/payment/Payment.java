@@ -56,8 +56,7 @@ public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes 
       return digestBytes(transfer.toBytes());
     }
     // Each retry has another ciphertext. No transfer starts with the zero byte.
-    Bytes header =
-        new Encoder().writeByte(0).write(replaceAttachment(transfer, Bytes.EMPTY)).toBytes();
+    Bytes header = new Encoder().writeByte(0).write(transfer.withAttachment(Bytes.EMPTY)).toBytes();
     return new Encoder(2 * DIGEST_BYTES)
         .writeFixedBytes(digestBytes(header))
         .writeFixedBytes(messageDigest)
@@ -72,9 +71,5 @@ public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes 
 
   static Bytes digestBytes(Bytes bytes) {
     return Hash.compute(bytes).toBytes().slice(0, DIGEST_BYTES);
-  }
-
-  static Transfer replaceAttachment(Transfer transfer, Bytes attachment) {
-    return new Transfer(transfer.payer(), transfer.payee(), transfer.amount(), attachment);
   }
 }

@@ -25,15 +25,8 @@ final class Pacs008Payloads implements PayloadSource {
     String message =
         new Pacs008Generator(new SplittableRandom(seed))
             .createMessage(row.member(), transfer.payee().member(), transfer.amount());
-    Transfer plaintext =
-        new Transfer(
-            transfer.payer(), transfer.payee(), transfer.amount(), Bytes.encodeUtf8(message));
-    return new Transfer(
-            transfer.payer(),
-            transfer.payee(),
-            transfer.amount(),
-            cipher.encryptAttachment(plaintext, configuration))
-        .toBytes();
+    Transfer plaintext = transfer.withAttachment(Bytes.encodeUtf8(message));
+    return transfer.withAttachment(cipher.encryptAttachment(plaintext, configuration)).toBytes();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.gateway.api;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
@@ -8,28 +10,33 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
- * A settled transfer.
+ * A transfer in a member's feed.
  *
  * @param idempotencyKey the payer's, or null if the payer used no gateway
- * @param attachment without the envelope of the payer's gateway; empty if it is encrypted for other
- *     keys
+ * @param attachment as the payer's caller sent it; empty if it is encrypted for other keys
+ * @param time of the block that ordered it
  */
-public record IncomingPayment(
+public record FeedPayment(
     long index,
     InstructionId id,
     @Nullable String idempotencyKey,
     AccountId from,
     AccountId to,
     long amount,
-    Bytes attachment) {
-  static IncomingPayment fromEntry(LogEntry entry, MessageCipher cipher) {
+    Bytes attachment,
+    @Nullable Instant expiresAt,
+    Outcome outcome,
+    Instant time) {
+  static FeedPayment fromExecuted(ExecutedPayment executed, MessageCipher cipher) {
+    LogEntry entry = executed.entry();
+    Transfer transfer = executed.transfer();
     Payment payment =
         GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
-    Transfer transfer = payment == null ? Transfer.parse(entry.instruction()) : payment.transfer();
-    return new IncomingPayment(
+    return new FeedPayment(
         entry.index(),
         entry.id(),
         payment == null ? null : payment.idempotencyKey(),
@@ -38,6 +45,11 @@ public record IncomingPayment(
         transfer.amount(),
         payment == null
             ? transfer.attachment()
-            : cipher.readAttachment(payment).orElse(Bytes.EMPTY));
+            : cipher.readAttachment(payment).orElse(Bytes.EMPTY),
+        transfer.expiresAtMs() == Transfer.NO_EXPIRY
+            ? null
+            : Instant.ofEpochMilli(transfer.expiresAtMs()),
+        executed.outcome(),
+        Instant.ofEpochMilli(executed.timestampMs()));
   }
 }

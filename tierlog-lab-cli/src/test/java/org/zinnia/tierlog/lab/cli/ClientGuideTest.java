@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.cli;
+package org.zinnia.tierlog.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
