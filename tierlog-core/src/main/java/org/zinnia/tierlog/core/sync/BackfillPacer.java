@@ -6,29 +6,26 @@ import org.zinnia.tierlog.core.flow.TokenBucket;
 
 /**
  * The rate of backfill, which follows the machine's spare CPU time. Without a measurement of that,
- * the rate stays at its initial value.
+ * the rate stays at its minimum.
  */
 final class BackfillPacer {
   private static final int PERIOD_MS = 500;
   private static final int IDLE_CPU_PERCENT = 65;
   private static final int BUSY_CPU_PERCENT = 80;
 
-  /** Backfill must end even on a machine that is always busy. */
-  private static final int MAX_SLOWDOWN = 4;
-
   private static final int MAX_SPEEDUP = 16;
 
-  private final long initialBytesPerSecond;
+  private final long minBytesPerSecond;
   private final Supplier<OptionalInt> cpuMeter;
   private final TokenBucket budget = TokenBucket.createPerSecond();
   private long bytesPerSecond;
   private long nextUpdateMs = Long.MIN_VALUE;
 
-  BackfillPacer(long initialBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
-    this.initialBytesPerSecond = initialBytesPerSecond;
+  BackfillPacer(long minBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
+    this.minBytesPerSecond = minBytesPerSecond;
     this.cpuMeter = cpuMeter;
 
-    this.bytesPerSecond = initialBytesPerSecond;
+    this.bytesPerSecond = minBytesPerSecond;
   }
 
   void chargeBytes(long byteCount, long nowMs) {
@@ -46,10 +43,9 @@ final class BackfillPacer {
 
   private void updateRate(int cpuPercent) {
     if (cpuPercent >= BUSY_CPU_PERCENT) {
-      bytesPerSecond =
-          Math.max(bytesPerSecond / 2, Math.ceilDiv(initialBytesPerSecond, MAX_SLOWDOWN));
+      bytesPerSecond = Math.max(bytesPerSecond / 2, minBytesPerSecond);
     } else if (cpuPercent < IDLE_CPU_PERCENT) {
-      bytesPerSecond = Math.min(bytesPerSecond * 5 / 4, initialBytesPerSecond * MAX_SPEEDUP);
+      bytesPerSecond = Math.min(bytesPerSecond * 5 / 4, minBytesPerSecond * MAX_SPEEDUP);
     }
   }
 }

@@ -16,7 +16,7 @@ class BackfillPacerTest {
   void followsTheSpareCpuTimeWithinItsBounds() {
     assertThat(measureMebibytesPerSecond(70)).isBetween(31L, 33L);
     assertThat(measureMebibytesPerSecond(30)).isBetween(500L, 520L);
-    assertThat(measureMebibytesPerSecond(95)).isBetween(7L, 9L);
+    assertThat(measureMebibytesPerSecond(95)).isBetween(31L, 33L);
   }
 
   private long measureMebibytesPerSecond(int loadPercent) {
