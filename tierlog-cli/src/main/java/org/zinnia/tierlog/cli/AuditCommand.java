@@ -1,15 +1,14 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
@@ -21,9 +20,14 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.server.s3.S3Location;
+import org.zinnia.tierlog.storage.ArchiveDirectory;
+import org.zinnia.tierlog.storage.ArchiveLocation;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.LogCursor;
+import org.zinnia.tierlog.storage.ReadOnlyDisk;
 import org.zinnia.tierlog.storage.TieredDisk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,6 +67,18 @@ final class AuditCommand implements Callable<Integer> {
   @Nullable Path archiveDirectory;
 
   @Option(
+      names = "--archive-s3",
+      paramLabel = "FILE",
+      description = "The S3 file of a replica's archive, instead of --archive.")
+  @Nullable Path s3File;
+
+  @Option(
+      names = "--log",
+      paramLabel = "ID",
+      description = "The log to read, if an archive alone holds several.")
+  @Nullable String logId;
+
+  @Option(
       names = "--replica",
       paramLabel = "M",
       description = "Download the log from this member's running replica.")
@@ -80,70 +96,96 @@ final class AuditCommand implements Callable<Integer> {
       description = "With --replica, that member's client key. Optional with --lab.")
   @Nullable Path keyFile;
 
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description = "Continue from this file if it exists, and record the progress in it.")
+  @Nullable Path stateFile;
+
   @Mixin Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     Checks.checkArgument(
-        (replica == null) != (dataDirectory == null && archiveDirectory == null),
+        (replica == null) != (dataDirectory == null && archiveDirectory == null && s3File == null),
         "expected either --replica, or one or both of --data and --archive");
     Epoch epoch = Epoch.createFirst(cluster.readGenesis(), Crypto.createNative());
-    Report report = replica == null ? auditDisk(epoch) : auditReplica(epoch, replica);
+    Checks.checkArgument(
+        archiveDirectory == null || s3File == null, "expected either --archive or --archive-s3");
+    Auditor auditor =
+        new Auditor(epoch, new SettlementLedger(epoch.getGenesis()), List::parallelStream);
+    Optional<AuditStateFile> state =
+        stateFile == null ? Optional.empty() : Optional.of(new AuditStateFile(stateFile, auditor));
+    Report report =
+        replica == null
+            ? auditDisk(auditor, state, epoch.getClusterId())
+            : auditReplica(auditor, state, replica);
+    if (report.passed()) {
+      state.ifPresent(AuditStateFile::saveState);
+    }
     output.printResult(report, () -> formatReport(report));
     return report.passed() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
-  private Report auditDisk(Epoch epoch) throws IOException {
-    Disk disk =
-        dataDirectory == null
-            ? new FileDisk(findArchivedLog(Objects.requireNonNull(archiveDirectory)))
-            : TieredDisk.open(new FileDisk(dataDirectory), archiveDirectory);
-    LogCursor cursor = new LogCursor(disk, epoch.getClusterId());
-    return createReport(auditLog(epoch, cursor), cursor.getNewDamage());
+  private Report auditDisk(Auditor auditor, Optional<AuditStateFile> state, Hash clusterId) {
+    LogCursor cursor = new LogCursor(openDisk(), clusterId);
+    cursor.skipToHeight(auditor.getFirstHeight());
+    // A state above damage would hide that from the next audit.
+    AuditReport report =
+        auditLog(
+            auditor,
+            cursor,
+            () ->
+                state
+                    .filter(_ -> cursor.getNewDamage().isEmpty())
+                    .ifPresent(AuditStateFile::saveIfDue));
+    return createReport(report, cursor.getNewDamage());
   }
 
-  private Report auditReplica(Epoch epoch, int source) throws IOException {
+  private Disk openDisk() {
+    ArchiveLocation location =
+        s3File != null
+            ? new S3Location(s3File)
+            : archiveDirectory != null ? new ArchiveDirectory(archiveDirectory) : null;
+    if (location == null || dataDirectory != null) {
+      return TieredDisk.open(new FileDisk(Objects.requireNonNull(dataDirectory)), location);
+    }
+    // --archive may name the subdirectory of one log.
+    return archiveDirectory != null && location.listLogIds().isEmpty()
+        ? new FileDisk(archiveDirectory)
+        : new ReadOnlyDisk(location.openArchive(location.selectLogId(logId)));
+  }
+
+  private Report auditReplica(Auditor auditor, Optional<AuditStateFile> state, int source)
+      throws IOException {
     ClientOptions options = new ClientOptions();
     options.cluster = cluster;
     options.member = Objects.requireNonNullElse(member, source);
     options.keyFile = keyFile;
     try (ClientContext context = options.createContext()) {
       TierlogClient client = options.newClient(context).createStatusClient();
-      return createReport(auditLog(epoch, new ReplicaBlockSource(client, source)), List.of());
+      BlockSource blocks = new ReplicaBlockSource(client, source, auditor.getFirstHeight());
+      return createReport(
+          auditLog(auditor, blocks, () -> state.ifPresent(AuditStateFile::saveIfDue)), List.of());
     }
   }
 
-  private AuditReport auditLog(Epoch epoch, BlockSource source) {
-    return new Auditor(epoch, new SettlementLedger(epoch.getGenesis()), List::parallelStream)
-        .auditLog(
-            source,
-            progress ->
-                output.printPeriodicProgress(
-                    () ->
-                        String.format(
-                            Locale.ROOT,
-                            "verified %,d instructions in %,d blocks, %.1f GB",
-                            progress.verified().logSize(),
-                            progress.verified().height(),
-                            progress.byteCount() / 1e9)));
+  private AuditReport auditLog(Auditor auditor, BlockSource source, Runnable afterEachBlock) {
+    return auditor.auditLog(
+        source,
+        progress -> {
+          afterEachBlock.run();
+          output.printPeriodicProgress(() -> formatProgress(progress));
+        });
   }
 
-  /** An archive directory has a subdirectory for each log that has used it. */
-  private static Path findArchivedLog(Path directory) throws IOException {
-    List<Path> logs;
-    try (Stream<Path> entries = Files.list(directory)) {
-      logs =
-          entries
-              .filter(
-                  entry ->
-                      Files.isDirectory(entry)
-                          && TieredDisk.isLogId(entry.getFileName().toString()))
-              .sorted()
-              .toList();
-    }
-    Checks.checkArgument(
-        logs.size() <= 1, "%s holds several logs; give --archive one of %s", directory, logs);
-    return logs.isEmpty() ? directory : logs.getFirst();
+  private static String formatProgress(AuditReport progress) {
+    return String.format(
+        Locale.ROOT,
+        "verified %,d instructions in %,d blocks, %.1f GB",
+        progress.verified().logSize(),
+        progress.verified().height(),
+        progress.byteCount() / 1e9);
   }
 
   private static Report createReport(

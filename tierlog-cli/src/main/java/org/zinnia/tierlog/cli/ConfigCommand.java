@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
-import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.server.config.ConfigValidator;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import picocli.CommandLine.Command;
@@ -33,7 +32,8 @@ final class ConfigCommand {
       ReplicaConfig config = configOption.readConfig();
       Genesis genesis = GenesisFile.read(config.genesisFile());
       boolean areKeysInGenesis = ConfigValidator.validateKeys(config, genesis);
-      Optional.ofNullable(config.archive()).ifPresent(ArchiveConfig::checkDirectory);
+      Optional.ofNullable(config.archive())
+          .ifPresent(archive -> archive.location().checkSettings());
       Result result =
           new Result(config.member(), genesis.computeClusterId().toHex(), areKeysInGenesis);
       output.printResult(

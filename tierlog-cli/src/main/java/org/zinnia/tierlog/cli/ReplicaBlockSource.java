@@ -26,10 +26,11 @@ final class ReplicaBlockSource implements BlockSource {
   private final TierlogClient client;
   private final int replica;
   private final Deque<BlockPart> parts = new ArrayDeque<>();
-  private long nextHeight = 1;
+  private long nextHeight;
   private long lastHeight = Long.MAX_VALUE;
 
-  ReplicaBlockSource(TierlogClient client, int replica) {
+  ReplicaBlockSource(TierlogClient client, int replica, long firstHeight) {
+    this.nextHeight = firstHeight;
     this.client = client;
     this.replica = replica;
   }

@@ -34,6 +34,7 @@ public final class Tierlog {
           StatementCommand.class,
           VerifyCommand.class,
           AuditCommand.class,
+          ArchiveCommand.class,
           GatewayCommand.class,
           GovernanceCommand.class,
           RecoveryCommand.class,

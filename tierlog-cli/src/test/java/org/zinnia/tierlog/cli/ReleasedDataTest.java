@@ -1,25 +1,18 @@
 package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,8 +25,6 @@ import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.json.Json;
-import org.zinnia.tierlog.server.ReplicaServer;
-import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
@@ -41,30 +32,18 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Opens the files of a cluster that release 0.1.0 has run, and expects the answers that it gave.
- * The log has 17 epochs and a governance record. Member 0 has an archive and a gateway, member 1
- * has rotated its keys, member 2 has installed a snapshot, and member 3 was killed. The script
- * beside the zip file wrote it.
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class ReleasedDataTest {
-  private static final int MEMBER_COUNT = 4;
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String GATEWAY_ADDRESS = "127.0.0.1:29530";
 
   @TempDir Path directory;
 
+  @AutoClose private ReleasedCluster cluster;
+
   @BeforeEach
   void unpackCluster() throws IOException {
-    try (FileSystem zip =
-            FileSystems.newFileSystem(Path.of("src/test/resources/release-0.1.0/cluster.zip"));
-        Stream<Path> entries = Files.walk(zip.getPath(""))) {
-      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
-        Path file = directory.resolve(entry.toString());
-        Files.createDirectories(file.getParent());
-        Files.setPosixFilePermissions(
-            Files.copy(entry, file), PosixFilePermissions.fromString("rw-------"));
-      }
-    }
+    cluster = new ReleasedCluster(directory);
   }
 
   @Test
@@ -73,7 +52,7 @@ class ReleasedDataTest {
     assertThat(receipts.size()).isEqualTo(7);
     for (JsonNode expected : receipts) {
       Path file = directory.resolve(expected.asObject().remove("receipt").asString());
-      assertContains(runJsonCommand("verify " + file).at("/receipts/0"), expected);
+      assertContains(cluster.runJsonCommand("verify " + file).at("/receipts/0"), expected);
     }
   }
 
@@ -81,10 +60,10 @@ class ReleasedDataTest {
   @ValueSource(ints = {0, 1, 2, 3})
   void replaysEachLogToTheSameStateAndResumesFromItsSnapshots(int member) throws IOException {
     JsonNode expected = readExpected("audit-" + member);
-    ReplicaConfig config = readConfig(member);
+    ReplicaConfig config = cluster.readConfig(member);
     Genesis genesis = GenesisFile.read(config.genesisFile());
     assertContains(
-        runJsonCommand(
+        cluster.runJsonCommand(
             "audit --data %s --archive %s/bank-0/archive"
                 .formatted(config.dataDirectory(), directory)),
         expected);
@@ -117,45 +96,28 @@ class ReleasedDataTest {
 
   @Test
   void resumesTheClusterAndItsGatewayWithTheSameAnswers() throws Exception {
-    List<ReplicaServer> servers = new ArrayList<>();
-    // The genesis fixes the ports, so concurrent builds on one host take turns.
-    Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tierlog-released-data.lock");
-    try (FileChannel channel =
-            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = channel.lock();
-        AutoCloseable _ = () -> servers.forEach(ReplicaServer::close)) {
-      for (int member = 0; member < MEMBER_COUNT; member++) {
-        servers.add(ReplicaServer.start(readConfig(member), ServerHooks.NONE));
-      }
-      assertThat(
-              Polling.waitUntil(
-                  TIMEOUT,
-                  () ->
-                      servers.stream()
-                          .map(ReplicaServer::getStatus)
-                          .allMatch(status -> status.isActive() && status.isLaneActive())))
-          .as("every replica votes")
-          .isTrue();
+    cluster.startReplicas();
 
-      for (int member = 0; member < MEMBER_COUNT; member++) {
-        assertContains(runClient("read --replica " + member), readExpected("log"));
-      }
-      // The other entries are the gateway's claims and releases.
-      for (int index : List.of(0, 1, 2, 3, 4, 20, 29, 30)) {
-        assertContains(
-            runClient("read --outcome %d --replica %d".formatted(index, index % MEMBER_COUNT)),
-            readExpected("outcome-" + index));
-      }
-      for (String account : List.of("0:0", "0:3", "1:0", "3:2")) {
-        assertContains(
-            runClient("read --balance " + account),
-            readExpected("balance-" + account.replace(':', '-')));
-      }
-      runClient(
-          "submit --from 0:3 --to 1:1 --amount 3100 --stream 0 --wait-outcome --receipts "
-              + directory.resolve("receipts"));
-      checkGateway();
+    for (int member = 0; member < ReleasedCluster.MEMBER_COUNT; member++) {
+      assertContains(cluster.runClient("read --replica " + member), readExpected("log"));
     }
+    // The other entries are the gateway's claims and releases.
+    for (int index : List.of(0, 1, 2, 3, 4, 20, 29, 30)) {
+      assertContains(
+          cluster.runClient(
+              "read --outcome %d --replica %d"
+                  .formatted(index, index % ReleasedCluster.MEMBER_COUNT)),
+          readExpected("outcome-" + index));
+    }
+    for (String account : List.of("0:0", "0:3", "1:0", "3:2")) {
+      assertContains(
+          cluster.runClient("read --balance " + account),
+          readExpected("balance-" + account.replace(':', '-')));
+    }
+    cluster.runClient(
+        "submit --from 0:3 --to 1:1 --amount 3100 --stream 0 --wait-outcome --receipts "
+            + directory.resolve("receipts"));
+    checkGateway();
   }
 
   private void checkGateway() throws IOException, InterruptedException {
@@ -183,7 +145,8 @@ class ReleasedDataTest {
             .start();
     try (HttpClient client = HttpClient.newHttpClient()) {
       Polling.waitUntil(
-          TIMEOUT, () -> !gateway.isAlive() || Files.readString(log).contains("ready: "));
+          ReleasedCluster.TIMEOUT,
+          () -> !gateway.isAlive() || Files.readString(log).contains("ready: "));
       assertThat(log).content().contains("ready: ");
       HttpRequest retry =
           HttpRequest.newBuilder(URI.create("http://" + GATEWAY_ADDRESS + "/v1/payments"))
@@ -215,19 +178,6 @@ class ReleasedDataTest {
     } else {
       assertThat(actual.toString()).isEqualTo(expected.toString());
     }
-  }
-
-  private JsonNode runClient(String command) {
-    return runJsonCommand(
-        command + " --member 0 --key " + directory.resolve("bank-0/keys/client.key"));
-  }
-
-  private JsonNode runJsonCommand(String command) {
-    return runCommand("%s --json --genesis %s/genesis.json", command, directory).parseJson();
-  }
-
-  private ReplicaConfig readConfig(int member) throws IOException {
-    return ReplicaConfig.read(directory.resolve("bank-" + member + "/replica.toml"));
   }
 
   private JsonNode readExpected(String name) {

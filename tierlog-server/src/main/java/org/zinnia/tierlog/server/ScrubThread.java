@@ -13,14 +13,13 @@ import org.zinnia.tierlog.storage.SegmentStore;
  * the previous has ended.
  */
 final class ScrubThread implements AutoCloseable {
-  private static final long STEP_INTERVAL_MS = 250;
-  private static final long STEP_BYTES = 8 << 20;
-  private static final long PAUSE_STEPS = TimeUnit.DAYS.toMillis(1) / STEP_INTERVAL_MS;
+  private static final long PAUSE_STEPS = TimeUnit.DAYS.toMillis(1) / ScrubRate.STEP_INTERVAL_MS;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("scrub").daemon().factory());
   private final SegmentStore store;
+  private final ScrubRate rate = new ScrubRate();
   private @Nullable Scrub scrub;
   private long remainingPauseSteps;
 
@@ -30,7 +29,7 @@ final class ScrubThread implements AutoCloseable {
         thread.scheduleWithFixedDelay(
             lifecycle.guardTask("the scrub", this::runStep),
             0,
-            STEP_INTERVAL_MS,
+            ScrubRate.STEP_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
   }
 
@@ -41,10 +40,11 @@ final class ScrubThread implements AutoCloseable {
   }
 
   private void runStep() {
+    long stepBytes = rate.computeStepBytes(store.getAppendedBytes());
     if (scrub == null && remainingPauseSteps-- <= 0) {
       scrub = store.startScrub();
     }
-    if (scrub != null && !scrub.checkNextBytes(STEP_BYTES)) {
+    if (scrub != null && !scrub.checkNextBytes(stepBytes)) {
       scrub = null;
       remainingPauseSteps = PAUSE_STEPS;
     }

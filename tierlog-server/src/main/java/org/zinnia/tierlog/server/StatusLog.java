@@ -45,10 +45,13 @@ final class StatusLog {
     }
     long missingCount = after.missingBlockCount();
     long addedCount = missingCount - before.missingBlockCount();
-// A snapshot raises the height by at least the number of blocks that it skips.
-if (addedCount > Math.max(0, height - before.checkpoint().height())) {
-logEvent("history_lost", missingCount + " blocks are missing after damage", Map.of("missing_blocks", missingCount));
-} else if (addedCount > 0) {
+    // A snapshot raises the height by at least the number of blocks that it skips.
+    if (addedCount > Math.max(0, height - before.checkpoint().height())) {
+      logEvent(
+          "history_lost",
+          missingCount + " blocks are missing after damage",
+          Map.of("missing_blocks", missingCount));
+    } else if (addedCount > 0) {
       logEvent(
           "snapshot_installed",
           "installed a snapshot and reached height "

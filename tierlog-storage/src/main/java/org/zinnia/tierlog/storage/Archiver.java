@@ -12,7 +12,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * calls {@link #runStep}; any thread reads the counts.
  */
 public final class Archiver {
-  private static final String DRAFT_SUFFIX = ".draft";
 
   private final TieredDisk disk;
   private final Disk local;
@@ -28,7 +27,7 @@ public final class Archiver {
 
   /** The work on one segment. */
   private static final class Transfer {
-    final Disk archive;
+    final Archive archive;
     final long start;
     final String name;
     final long size;
@@ -37,19 +36,18 @@ public final class Archiver {
     final boolean isNewCopy;
 
     /** Null while comparing. */
-    @Nullable DiskFile draft;
+    Archive.@Nullable Upload draft;
 
     long offset;
 
-    Transfer(Disk local, Disk archive, long start) {
+    Transfer(Disk local, Archive archive, long start) {
       this.archive = archive;
       this.start = start;
       this.name = Positions.getFileName(start);
       this.size = local.getSize(name);
       this.isNewCopy = !archive.hasFile(name);
       if (isNewCopy) {
-        archive.deleteFile(name + DRAFT_SUFFIX);
-        draft = archive.openFile(name + DRAFT_SUFFIX, Disk.Access.APPEND);
+        draft = archive.startUpload(name);
       }
     }
   }
@@ -108,7 +106,7 @@ public final class Archiver {
     Transfer current = transfer;
     transfer = null;
     if (current != null && current.draft != null) {
-      current.draft.close();
+      current.draft.abort();
     }
   }
 
@@ -127,7 +125,7 @@ public final class Archiver {
     if (pending.isEmpty()) {
       return false;
     }
-    Disk archive = disk.prepareArchive();
+    Archive archive = disk.prepareArchive();
     pendingSegmentCount =
         (int)
             pending.stream()
@@ -148,23 +146,18 @@ public final class Archiver {
     return true;
   }
 
-  private void copyNextBytes(Transfer current, DiskFile draft) {
-    draft.write(current.offset, List.of(readNextBytes(local, current)));
+  private void copyNextBytes(Transfer current, Archive.Upload draft) {
+    draft.appendBytes(readNextBytes(local, current));
     current.offset += stepBytes;
     if (current.offset >= current.size) {
+      draft.complete();
       current.draft = null;
-      // Closing removes the padding of a direct write, which must be durable too.
-      draft.close();
-      try (DiskFile file = current.archive.openFile(current.name + DRAFT_SUFFIX)) {
-        file.sync();
-      }
-      current.archive.renameFile(current.name + DRAFT_SUFFIX, current.name);
       current.offset = 0;
     }
   }
 
   private void compareNextBytes(Transfer current) {
-    if (current.archive.getSize(current.name) != current.size
+    if ((current.offset == 0 && current.archive.getSize(current.name) != current.size)
         || !readNextBytes(local, current).equals(readNextBytes(current.archive, current))) {
       transfer = null;
       discardCopy(current);
@@ -172,7 +165,7 @@ public final class Archiver {
     }
     current.offset += stepBytes;
     if (current.offset >= current.size) {
-      current.archive.syncDirectory();
+      current.archive.syncNames();
       verifiedPosition = Positions.getNextSegmentStart(current.start);
       archivedBytes.addAndGet(current.size);
       transfer = null;
@@ -195,7 +188,7 @@ public final class Archiver {
     current.archive.renameFile(current.name, current.name + ".replaced-" + number);
   }
 
-  private Bytes readNextBytes(Disk source, Transfer current) {
+  private Bytes readNextBytes(FileSource source, Transfer current) {
     return source.read(
         current.name, current.offset, (int) Math.min(stepBytes, current.size - current.offset));
   }

@@ -1,15 +1,12 @@
 package org.zinnia.tierlog.storage;
 
-import java.util.List;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-
 /**
  * One flat directory. A power loss keeps any subset of the changes that have not been synced: those
  * to a file's content by {@link DiskFile#sync}, and those to names by {@link #syncDirectory}.
  *
  * <p>Thread-safe. Every method reports a failure as an {@link java.io.UncheckedIOException}.
  */
-public interface Disk {
+public interface Disk extends FileSource {
   /** The exclusive right to change the directory. */
   interface Lock extends AutoCloseable {
     /** Returns false if the lock has been removed, so that another process could take it. */
@@ -36,22 +33,19 @@ public interface Disk {
   /** Creates the directory if it is missing and locks it, or fails if it is already locked. */
   Lock acquireLock();
 
-  /** Returns the names of all files in ascending order; none if the directory is missing. */
-  List<String> listFiles();
-
-  boolean hasFile(String name);
-
-  /** Returns the size of a file in bytes, which is 0 for a missing one. */
-  long getSize(String name);
-
-  /** Reads {@code length} bytes, or fewer if the file ends before them or is missing. */
-  Bytes read(String name, long offset, int length);
-
   /** Opens a file for writing, and creates it if it is missing. */
   DiskFile openFile(String name, Access access);
 
   default DiskFile openFile(String name) {
     return openFile(name, Access.RANDOM);
+  }
+
+  /** Durably creates a file whose name is all of its information. */
+  default void createEmptyFile(String name) {
+    try (DiskFile file = openFile(name)) {
+      file.sync();
+    }
+    syncDirectory();
   }
 
   /** Atomically renames a file, replacing any file named {@code target}. */

@@ -53,8 +53,6 @@ public final class FileDisk implements Disk {
    */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
-  private static final long ARCHIVE_RING_BYTES = 8 << 20;
-
   private final Path directory;
   private final AppendRing ring;
 
@@ -66,11 +64,6 @@ public final class FileDisk implements Disk {
   FileDisk(Path directory, long ringBytes) {
     this.directory = directory.toAbsolutePath();
     this.ring = new AppendRing(ringBytes);
-  }
-
-  /** Returns a disk with a small ring, since nothing reads an archive's draft. */
-  public static FileDisk createForArchive(Path directory) {
-    return new FileDisk(directory, ARCHIVE_RING_BYTES);
   }
 
   @Override

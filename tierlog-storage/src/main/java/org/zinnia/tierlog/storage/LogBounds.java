@@ -39,7 +39,9 @@ record LogBounds(
     Long secret =
         Stream.concat(
                 Stream.ofNullable(watermark),
-                starts.stream()
+                // Newest first, since adopted segments have another secret.
+
+                starts.reversed().stream()
                     .flatMap(start -> Stream.of(start, start + SEGMENT_HEADER_BYTES))
                     .map(new SegmentReader(disk)::readStamp))
             .filter(Objects::nonNull)

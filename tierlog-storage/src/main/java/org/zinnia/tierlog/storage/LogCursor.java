@@ -71,6 +71,22 @@ public final class LogCursor implements BlockSource {
         start -> state != null && state.queryDamage(damage -> damage.skipHole(start)) > start;
   }
 
+  /** Makes {@code height} the next one, and skips the segments that seem to lie below it. */
+  public void skipToHeight(long height) {
+    nextHeight = height;
+    List<Long> starts = bounds.segmentStarts();
+    int low = 0;
+    for (int high = height == 1 ? 0 : starts.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (findFirstCommitHeight(starts.get(middle)) <= height) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    position = low == 0 ? 0 : starts.get(low);
+  }
+
   /** Prefers a record whose batches are intact, since a repair appends the block again. */
   @Override
   public @Nullable OrderedBlock readNextBlock() {
@@ -111,6 +127,18 @@ public final class LogCursor implements BlockSource {
   /** Returns the damage met so far, except what the replica has already found and repaired. */
   public List<DamagedRange> getNewDamage() {
     return List.copyOf(newDamage);
+  }
+
+  /** Returns the greatest value if damage or the end of the log comes first. */
+  private long findFirstCommitHeight(long start) {
+    for (SegmentReader.Result result = reader.readRecord(start);
+        result != null;
+        result = reader.readRecord(result.nextPosition())) {
+      if (result.record() instanceof CommitEntry(CommittedBlock block)) {
+        return block.getHeight();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Returns null for a hole. */

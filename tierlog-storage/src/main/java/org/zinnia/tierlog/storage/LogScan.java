@@ -24,6 +24,7 @@ final class LogScan {
   private final TailSize tailSize = new TailSize();
 
   private final long secret;
+  private final long firstOwnPosition;
 
   private final List<Long> holeStarts = new ArrayList<>();
   private boolean isSafetyLost;
@@ -34,6 +35,7 @@ final class LogScan {
     this.disk = reporter.disk();
     this.reader = new SegmentReader(disk);
     this.owner = owner;
+    firstOwnPosition = ArchiveAdoption.findFirstOwnPosition(disk);
     bounds = LogBounds.readBounds(disk);
     readOwnRecord(0);
     readOwnRecord(Positions.getSegmentStart(bounds.syncedPosition()));
@@ -131,7 +133,9 @@ final class LogScan {
   /** Reads a record, and refuses the header of another replica's segment. */
   private SegmentReader.@Nullable Result readOwnRecord(long recordPosition) {
     SegmentReader.Result result = reader.readRecord(recordPosition);
-    if (result != null && result.record() instanceof SegmentHeader header) {
+    if (result != null
+        && recordPosition >= firstOwnPosition
+        && result.record() instanceof SegmentHeader header) {
       Checks.checkArgument(
           header.equals(owner), "the store in %s belongs to %s, expected %s", disk, header, owner);
     }

@@ -42,7 +42,7 @@ final class Positions {
   }
 
   /** Returns the start of each segment on the disk, in ascending order. */
-  static List<Long> listSegmentStarts(Disk disk) {
+  static List<Long> listSegmentStarts(FileSource disk) {
     return disk.listFiles().stream()
         .filter(Positions::isSegmentName)
         .map(Positions::parseSegmentStart)

@@ -4,11 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
  * One pass that checks the checksum of everything that a store held when the pass was created: the
- * log, oldest first, then the indexes and the outcomes. It takes no lock that appends need. One
- * thread at a time calls it.
+ * log, oldest first, then the indexes and the outcomes. After a restart it continues at the segment
+ * that it had reached. It takes no lock that appends need. One thread at a time calls it.
  */
 public final class Scrub {
   /** Checks consecutive items of one file, or of the log. */
@@ -29,10 +32,19 @@ public final class Scrub {
   private static final int READ_COST_BYTES = 1024;
 
   private final Deque<Part> parts;
+  private final ChunkFile progressFile;
   private long position;
+  private long savedPosition;
+  private boolean isInLog = true;
 
-  Scrub(List<Part> parts) {
+  /** Resumes the pass that {@code disk} records, if any. The first of {@code parts} is the log. */
+  Scrub(Disk disk, List<Part> parts) {
     this.parts = new ArrayDeque<>(parts);
+    this.progressFile = new ChunkFile(disk, "scrub-position");
+    for (Bytes chunk : progressFile.readChunks()) {
+      position = new Decoder(chunk).readLong();
+    }
+    savedPosition = position;
   }
 
   /**
@@ -47,13 +59,25 @@ public final class Scrub {
     } catch (HistoryUnavailableException _) {
       // The archive cannot be read. The next call retries.
     }
+    if (isInLog || parts.isEmpty()) {
+      savePosition(Positions.getSegmentStart(position));
+    }
     return !parts.isEmpty();
+  }
+
+  private void savePosition(long segmentStart) {
+    if (segmentStart != savedPosition) {
+      progressFile.writeDraft(List.of(new Encoder().writeLong(segmentStart).toBytes()));
+      progressFile.publishDraft();
+      savedPosition = segmentStart;
+    }
   }
 
   private void checkItems(long maxBytes) {
     for (long byteCount = 0; byteCount < maxBytes && !parts.isEmpty(); ) {
       if (position >= parts.getFirst().endPosition()) {
         parts.removeFirst();
+        isInLog = false;
         position = 0;
       } else {
         long next = parts.getFirst().checker().checkItem(position);

@@ -178,7 +178,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     parts.add(new Scrub.Part(sync(), isolator::checkRecord));
     state.getIndex().getFiles().forEach(file -> parts.add(file.createScrubPart()));
     parts.addAll(outcomes.createScrubParts());
-    return new Scrub(parts);
+    return new Scrub(disk, parts);
   }
 
   /**
@@ -201,6 +201,13 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     state.getIndex().getFiles().forEach(EntryFile::checkSize);
     outcomes.checkFileSizes();
     segmentCheck.checkNextSegments(firstLocalPosition, syncedPosition);
+  }
+
+  /** Returns how much the log has grown since the store was opened, including the replayed tail. */
+  public long getAppendedBytes() {
+    synchronized (appendLock) {
+      return tailSize.getTotalBytes();
+    }
   }
 
   /** Describes what {@link #open} had to repair, for the operator. */

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.storage;
 
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -26,12 +25,14 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * ends with the number of its own first segment.
  */
 public final class TieredDisk extends ForwardingDisk {
+  static final String LINK_PREFIX = "archive-";
+
   private static final Pattern LINK_NAME =
-      Pattern.compile("archive-([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
+      Pattern.compile(LINK_PREFIX + "([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
 
   private final Disk local;
-  private final @Nullable Function<String, Disk> archiveOpener;
-  private volatile @Nullable Disk archive;
+  private final @Nullable Function<String, Archive> archiveOpener;
+  private volatile @Nullable Archive archive;
   private volatile @Nullable String link;
 
   /** Only grows. The value of a process that does not archive may be stale. */
@@ -47,7 +48,7 @@ public final class TieredDisk extends ForwardingDisk {
    * @throws IllegalArgumentException if segments have been archived, and the archive has none.
    *     Treating them as lost would download them all again.
    */
-  public TieredDisk(Disk local, @Nullable Function<String, Disk> archiveOpener) {
+  public TieredDisk(Disk local, @Nullable Function<String, Archive> archiveOpener) {
     super(local);
     this.local = local;
     this.archiveOpener = archiveOpener;
@@ -62,32 +63,23 @@ public final class TieredDisk extends ForwardingDisk {
     }
   }
 
-  /** Returns the disk of a data directory, and of the directory that holds its archive, if any. */
-  public static TieredDisk open(Disk local, @Nullable Path archiveDirectory) {
-    return new TieredDisk(
-        local,
-        archiveDirectory == null
-            ? null
-            : id -> FileDisk.createForArchive(archiveDirectory.resolve(id)));
+  /** Returns the disk of a data directory and of its archive in {@code location}, if any. */
+  public static TieredDisk open(Disk local, @Nullable ArchiveLocation location) {
+    return new TieredDisk(local, location == null ? null : location::openArchive);
   }
 
-  /** Returns whether {@code name} may be that of a log's subdirectory of an archive directory. */
-  public static boolean isLogId(String name) {
-    return name.matches("[0-9a-f]{16}");
-  }
-
+  /** Names the segments that the archive should have, since listing years of them is slow. */
   @Override
   public List<String> listFiles() {
     List<String> localNames = local.listFiles();
     refreshTiers();
-    Disk current = archive;
-    if (current == null) {
-      return localNames;
-    }
-    return Stream.concat(localNames.stream(), current.listFiles().stream().filter(this::isArchived))
-        .distinct()
-        .sorted()
-        .toList();
+    Stream<String> archivedNames =
+        Stream.iterate(
+                firstArchivedPosition,
+                start -> start < firstLocalPosition,
+                Positions::getNextSegmentStart)
+            .map(Positions::getFileName);
+    return Stream.concat(localNames.stream(), archivedNames).distinct().sorted().toList();
   }
 
   @Override
@@ -105,10 +97,9 @@ public final class TieredDisk extends ForwardingDisk {
     return readTier(name, disk -> disk.read(name, offset, length), bytes -> !bytes.isEmpty());
   }
 
-  /** Opens an archived segment in the archive, for the repair of a batch. */
   @Override
-  public synchronized DiskFile openFile(String name, Access access) {
-    return (isArchived(name) ? Objects.requireNonNull(archive) : local).openFile(name, access);
+  public DiskFile openFile(String name, Access access) {
+    return local.openFile(name, access);
   }
 
   @Override
@@ -140,10 +131,7 @@ public final class TieredDisk extends ForwardingDisk {
   void writeLink() {
     String name = link;
     if (name != null && !local.hasFile(name)) {
-      try (DiskFile file = local.openFile(name)) {
-        file.sync();
-      }
-      local.syncDirectory();
+      local.createEmptyFile(name);
     }
   }
 
@@ -152,21 +140,20 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   /** Returns the archive, which the first call creates. */
-  Disk prepareArchive() {
-    Disk current = archive;
+  Archive prepareArchive() {
+    Archive current = archive;
     if (current == null) {
       String id = HexFormat.of().toHexDigits(local.drawSecret());
       current = Objects.requireNonNull(archiveOpener).apply(id);
       long start = Positions.listSegmentStarts(local).getFirst();
       firstArchivedPosition = start;
-      link = "archive-" + id + (start == 0 ? "" : "-" + Positions.formatSegmentNumber(start));
+      link = LINK_PREFIX + id + (start == 0 ? "" : "-" + Positions.formatSegmentNumber(start));
       archive = current;
     }
     writeLink();
     local.syncDirectory();
     Checks.checkState(isArchivePresent(), "%s has lost its segments, or is not mounted", current);
-    // Taking the lock creates the directory.
-    current.acquireLock().close();
+
     return current;
   }
 
@@ -179,7 +166,7 @@ public final class TieredDisk extends ForwardingDisk {
     local.syncDirectory();
   }
 
-  private <T> T readTier(String name, Function<Disk, T> read, Predicate<T> isFound) {
+  private <T> T readTier(String name, Function<FileSource, T> read, Predicate<T> isFound) {
     if (!isArchived(name)) {
       T result = read.apply(local);
       if (isFound.test(result) || archiveOpener == null || !Positions.isSegmentName(name)) {
@@ -209,9 +196,9 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   private boolean isArchivePresent() {
-    Disk current = archive;
+    Archive current = archive;
     return firstLocalPosition <= firstArchivedPosition
-        || (current != null && !Positions.listSegmentStarts(current).isEmpty());
+        || (current != null && current.hasSegments());
   }
 
   /** Catches up with another process that archives. */

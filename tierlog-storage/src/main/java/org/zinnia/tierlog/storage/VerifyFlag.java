@@ -14,10 +14,7 @@ final class VerifyFlag {
   }
 
   static void setDurably(Disk disk) {
-    try (DiskFile file = disk.openFile(FILE_NAME)) {
-      file.sync();
-    }
-    disk.syncDirectory();
+    disk.createEmptyFile(FILE_NAME);
   }
 
   static void clearDurably(Disk disk) {

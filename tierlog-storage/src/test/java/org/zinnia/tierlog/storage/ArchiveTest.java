@@ -33,7 +33,8 @@ class ArchiveTest {
   void keepsOnlyTheNewestSegmentsLocalAndStillAnswersEveryRead(@TempDir Path directory)
       throws IOException {
     Disk data = new FileDisk(directory.resolve("data"));
-    Path archiveDirectory = Files.createDirectory(directory.resolve("archive"));
+    ArchiveLocation archiveDirectory =
+        new ArchiveDirectory(Files.createDirectory(directory.resolve("archive")));
     SegmentStore.format(data, ModelReplica.CLUSTER_ID, ModelReplica.MEMBER);
     TieredDisk disk = TieredDisk.open(data, archiveDirectory);
     Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
@@ -132,7 +133,7 @@ class ArchiveTest {
   @Test
   void treatsAMissingArchiveAsUnavailableAndNotAsDamage() {
     appendSegments();
-    TieredDisk disk = new TieredDisk(local, _ -> archive);
+    TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(archive));
     Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
     runUntilIdle(archiver);
     SegmentStore store = openStore(disk);
@@ -144,7 +145,8 @@ class ArchiveTest {
     model.appendSyncedRecords(store, 40);
     assertThatThrownBy(() -> runUntilIdle(archiver)).hasMessageContaining("is not mounted");
     assertThat(VerifyFlag.isSet(local)).isFalse();
-    assertThatThrownBy(() -> new TieredDisk(local, _ -> archive)).hasMessageContaining("has none");
+    assertThatThrownBy(() -> new TieredDisk(local, _ -> new DiskArchive(archive)))
+        .hasMessageContaining("has none");
     assertThatThrownBy(() -> new TieredDisk(local, null))
         .hasMessageContaining("no archive directory is configured");
   }
@@ -153,7 +155,7 @@ class ArchiveTest {
   void restoresADamagedBatchOfTheArchive() {
     appendSegments();
     runUntilIdle(createArchiver(local, archive));
-    SegmentStore store = openStore(new TieredDisk(local, _ -> archive));
+    SegmentStore store = openStore(new TieredDisk(local, _ -> new DiskArchive(archive)));
     long position =
         model.getBlocks().stream()
             .flatMap(block -> block.batches().stream())
@@ -181,7 +183,7 @@ class ArchiveTest {
     MemoryDisk newArchive = new MemoryDisk();
 
     for (int stepCount = 0; stepCount < 12; stepCount++) {
-      TieredDisk disk = new TieredDisk(local, _ -> newArchive);
+      TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(newArchive));
       SegmentStore store = openStore(disk);
       Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
       IntStream.range(0, stepCount).forEach(_ -> archiver.runStep());
@@ -192,12 +194,13 @@ class ArchiveTest {
       newArchive.cutPower(random);
     }
 
-    try (SegmentStore store = openStore(new TieredDisk(local, _ -> newArchive))) {
+    try (SegmentStore store = openStore(new TieredDisk(local, _ -> new DiskArchive(newArchive)))) {
       store.checkFiles(0);
       model.restoreLostBlocks(store);
     }
     runUntilIdle(createArchiver(local, newArchive));
-    new StoreChecker(model).checkOpenedStore(openStore(new TieredDisk(local, _ -> newArchive)));
+    new StoreChecker(model)
+        .checkOpenedStore(openStore(new TieredDisk(local, _ -> new DiskArchive(newArchive))));
   }
 
   @Test
@@ -230,7 +233,7 @@ class ArchiveTest {
 
   /** Compares the segments of both tiers with those of {@link #local}. */
   private void checkSegments(Disk localCopy, Disk archiveCopy) {
-    Disk disk = new TieredDisk(localCopy, _ -> archiveCopy);
+    Disk disk = new TieredDisk(localCopy, _ -> new DiskArchive(archiveCopy));
     assertThat(Positions.listSegmentStarts(disk)).isEqualTo(Positions.listSegmentStarts(local));
     for (long start : Positions.listSegmentStarts(local)) {
       String name = Positions.getFileName(start);
@@ -239,7 +242,8 @@ class ArchiveTest {
   }
 
   private static Archiver createArchiver(Disk localDisk, Disk archiveDisk) {
-    return new Archiver(new TieredDisk(localDisk, _ -> archiveDisk), LOCAL_SEGMENTS, STEP_BYTES);
+    return new Archiver(
+        new TieredDisk(localDisk, _ -> new DiskArchive(archiveDisk)), LOCAL_SEGMENTS, STEP_BYTES);
   }
 
   private static void runUntilIdle(Archiver archiver) {

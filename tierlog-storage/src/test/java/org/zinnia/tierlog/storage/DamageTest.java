@@ -347,6 +347,22 @@ class DamageTest {
   }
 
   @Test
+  void scrubCompletesAcrossRestartsAndThenStartsOver() {
+    MemoryDisk disk = createClosedStore();
+    int segmentCount = Positions.listSegmentStarts(disk).size();
+    for (int pass = 0; pass < 2; pass++) {
+      int restartCount = 0;
+      // A record costs 1 KiB besides its bytes, so this is more than one segment, but not all.
+      while (openStore(disk).startScrub().checkNextBytes(80 << 10)) {
+        disk.cutPower(random);
+        assertThat(++restartCount).isLessThanOrEqualTo(segmentCount);
+      }
+      disk.cutPower(random);
+      assertThat(restartCount).isPositive();
+    }
+  }
+
+  @Test
   void readOnlyViewReportsDamageAndLeavesItAlone() {
     MemoryDisk disk = createFormattedDisk();
     SegmentStore store = openStore(disk);

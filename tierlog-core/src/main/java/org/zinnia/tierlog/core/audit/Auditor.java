@@ -24,6 +24,7 @@ import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -65,6 +66,8 @@ public final class Auditor {
   /** The computed digests from the last certified one on, by height. */
   private final NavigableMap<Long, Hash> stateDigests = new TreeMap<>();
 
+  private final List<Checkpoint> boundaries = new ArrayList<>();
+  private @Nullable AuditState lastState;
   private EpochStart end;
   private Checkpoint verified = Checkpoint.GENESIS;
   private long byteCount;
@@ -82,10 +85,52 @@ public final class Auditor {
   }
 
   /**
+   * Continues an earlier audit.
+   *
+   * @throws IllegalArgumentException if {@code saved} is of another cluster
+   */
+  public void resumeFrom(AuditState saved) {
+    Epoch epoch = end.epoch();
+    Checks.checkArgument(
+        saved.clusterId().equals(epoch.getClusterId()),
+        "it belongs to cluster %s, expected %s",
+        saved.clusterId(),
+        epoch.getClusterId());
+    for (Checkpoint boundary : saved.boundaries()) {
+      epoch = epoch.createNext(boundary);
+    }
+    boundaries.addAll(saved.boundaries());
+    stateDigests.putAll(saved.stateDigests());
+    counters.advance(state.restoreChunks(saved.executedState().get(), epoch.getConfiguration()));
+    end =
+        EpochStart.createAtTip(
+            epoch, new LogTip(saved.block(), Map.of(), saved.logAccumulator()), List.of());
+    verified = saved.block().getCheckpoint();
+    lastState = saved;
+  }
+
+  /** Returns the height at which the source of {@link #auditLog} must start. */
+  public long getFirstHeight() {
+    return lastState == null ? 1 : lastState.block().getHeight();
+  }
+
+  /** Returns the state after a recent verified block, or null before there is one. */
+  public @Nullable AuditState getLastState() {
+    return lastState;
+  }
+
+  /**
    * Audits up to the source's end or the first violation, and reports progress after each block.
    */
   public AuditReport auditLog(BlockSource source, Consumer<AuditReport> onProgress) {
     try {
+      if (lastState != null) {
+        OrderedBlock first = readBlock(source);
+        checkCondition(
+            first != null
+                && first.block().proposal().getRef().equals(lastState.block().proposal().getRef()),
+            "the source does not have the block that the earlier audit ended at");
+      }
       for (OrderedBlock block = readBlock(source); block != null; block = readBlock(source)) {
         auditBlock(block);
         onProgress.accept(createReport(null));
@@ -124,8 +169,21 @@ public final class Auditor {
     executeBlock(block, log, batches);
     counters.advance(log.nextSequences());
     byteCount += ordered.batches().stream().mapToLong(Bytes::getLength).sum();
+    if (checkpoint.isBoundary()) {
+      boundaries.add(checkpoint);
+    }
     if (block.certificate() != null) {
       verified = checkpoint;
+      if (block.getHeight() % StateSummary.INTERVAL_BLOCKS == 0) {
+        lastState =
+            new AuditState(
+                epoch.getClusterId(),
+                List.copyOf(boundaries),
+                block,
+                log.accumulator(),
+                new TreeMap<>(stateDigests),
+                state.captureChunks(block.proposal().getRef()));
+      }
     }
     end =
         EpochStart.createAtTip(

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.core.audit;
 
 import org.jspecify.annotations.Nullable;
 
-/** Supplies a log's blocks in order, from height 1. */
+/** Supplies a log's blocks in order. */
 @FunctionalInterface
 public interface BlockSource {
   /**

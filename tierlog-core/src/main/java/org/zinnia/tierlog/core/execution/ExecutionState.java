@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.core.execution;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -14,6 +16,7 @@ import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
@@ -72,6 +75,18 @@ public final class ExecutionState {
   /** Returns the summary of the current state, which is the one after {@code block}. */
   public StateSummary computeSummary(ProposalRef block) {
     return createSnapshot(block).summary();
+  }
+
+  /** Returns a serialiser of the current state, which is the one after {@code block}. */
+  public Supplier<List<Bytes>> captureChunks(ProposalRef block) {
+    return createSnapshot(block)::toChunks;
+  }
+
+  /** Restores a result of {@link #captureChunks}, and returns each stream's next sequence. */
+  public Map<StreamId, Long> restoreChunks(List<Bytes> chunks, Configuration restored) {
+    ExecutionSnapshot.Header header = ExecutionSnapshot.Header.parse(chunks);
+    restoreSnapshot(header, chunks, restored);
+    return header.streams().getNextSequences();
   }
 
   ExecutionSnapshot createSnapshot(ProposalRef block) {

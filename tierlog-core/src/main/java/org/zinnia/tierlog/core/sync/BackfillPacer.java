@@ -24,7 +24,6 @@ final class BackfillPacer {
   BackfillPacer(long minBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
     this.minBytesPerSecond = minBytesPerSecond;
     this.cpuMeter = cpuMeter;
-
     this.bytesPerSecond = minBytesPerSecond;
   }
 

@@ -36,6 +36,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.DiskArchive;
 import org.zinnia.tierlog.storage.LogCursor;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.TieredDisk;
@@ -75,7 +76,7 @@ class AuditTest {
     for (MemoryDisk original : DISKS) {
       MemoryDisk local = original.copy();
       MemoryDisk archive = new MemoryDisk();
-      TieredDisk disk = new TieredDisk(local, _ -> archive);
+      TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(archive));
       Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, 1 << 16);
       while (archiver.runStep()) {
         assertThat(local.listFiles()).isNotEmpty();

@@ -13,6 +13,8 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.runtime.LogFormat;
+import org.zinnia.tierlog.server.s3.S3Location;
+import org.zinnia.tierlog.storage.ArchiveDirectory;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.TieredDisk;
@@ -65,6 +67,7 @@ public record ReplicaConfig(
           BOOTSTRAP_ADDRESS,
           LOG_FORMAT,
           ArchiveConfig.DIRECTORY_KEY,
+          ArchiveConfig.S3_FILE_KEY,
           ArchiveConfig.LOCAL_SEGMENTS_KEY);
   private static final int MAX_FILE_BYTES = 64 << 10;
   private static final TomlMapper MAPPER = new TomlMapper();
@@ -125,9 +128,9 @@ public record ReplicaConfig(
   /** Returns {@code dataDisk} together with its archive. */
   public TieredDisk openDisk(Disk dataDisk) {
     if (archive != null) {
-      archive.checkDirectory();
+      archive.location().checkSettings();
     }
-    return TieredDisk.open(dataDisk, archive == null ? null : archive.directory());
+    return TieredDisk.open(dataDisk, archive == null ? null : archive.location());
   }
 
   /**
@@ -164,9 +167,12 @@ public record ReplicaConfig(
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
     putOptional(table, BOOTSTRAP_ADDRESS, bootstrapAddress);
     if (archive != null) {
-      table
-          .put(ArchiveConfig.DIRECTORY_KEY, archive.directory().toString())
-          .put(ArchiveConfig.LOCAL_SEGMENTS_KEY, archive.localSegmentCount());
+      switch (archive.location()) {
+        case ArchiveDirectory(Path path) -> table.put(ArchiveConfig.DIRECTORY_KEY, path.toString());
+        case S3Location(Path path) -> table.put(ArchiveConfig.S3_FILE_KEY, path.toString());
+        default -> throw new IllegalStateException("no config key names " + archive.location());
+      }
+      table.put(ArchiveConfig.LOCAL_SEGMENTS_KEY, archive.localSegmentCount());
     }
     Files.writeString(file, MAPPER.writeValueAsString(table));
   }
@@ -216,11 +222,20 @@ public record ReplicaConfig(
 
   private static @Nullable ArchiveConfig parseArchive(JsonNode table, Path file) {
     boolean hasCount = table.has(ArchiveConfig.LOCAL_SEGMENTS_KEY);
-    if (!hasCount && !table.has(ArchiveConfig.DIRECTORY_KEY)) {
+    boolean hasDirectory = table.has(ArchiveConfig.DIRECTORY_KEY);
+    boolean hasS3File = table.has(ArchiveConfig.S3_FILE_KEY);
+    if (!hasCount && !hasDirectory && !hasS3File) {
       return null;
     }
+    Checks.checkArgument(
+        !hasDirectory || !hasS3File,
+        "expected either %s or %s",
+        ArchiveConfig.DIRECTORY_KEY,
+        ArchiveConfig.S3_FILE_KEY);
     return new ArchiveConfig(
-        getPath(table, ArchiveConfig.DIRECTORY_KEY, file),
+        hasS3File
+            ? new S3Location(getPath(table, ArchiveConfig.S3_FILE_KEY, file))
+            : new ArchiveDirectory(getPath(table, ArchiveConfig.DIRECTORY_KEY, file)),
         hasCount
             ? getInteger(table, ArchiveConfig.LOCAL_SEGMENTS_KEY)
             : ArchiveConfig.DEFAULT_LOCAL_SEGMENTS);

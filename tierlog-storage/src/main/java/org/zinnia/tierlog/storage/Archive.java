@@ -1,0 +1,29 @@
+package org.zinnia.tierlog.storage;
+
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** The archived segments of one log. A file appears whole, and never changes. */
+public interface Archive extends FileSource {
+  /** A file that is not visible yet. One thread at a time calls it. */
+  interface Upload {
+    void appendBytes(Bytes bytes);
+
+    /** Makes the content durable, and then the file visible. */
+    void complete();
+
+    /** Releases what an incomplete upload holds. */
+    void abort();
+  }
+
+  /** Returns whether there is any segment, which tells a lost file from a missing archive. */
+  boolean hasSegments();
+
+  Upload startUpload(String name);
+
+  /** Makes the names of all visible files durable. */
+  void syncNames();
+
+  void renameFile(String source, String target);
+
+  void deleteFile(String name);
+}

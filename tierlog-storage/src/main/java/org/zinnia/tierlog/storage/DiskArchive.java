@@ -1,0 +1,85 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** An archive on a file system. An upload is a draft that is synced and renamed. */
+public record DiskArchive(Disk disk) implements Archive {
+  @Override
+  public List<String> listFiles() {
+    return disk.listFiles();
+  }
+
+  @Override
+  public boolean hasFile(String name) {
+    return disk.hasFile(name);
+  }
+
+  @Override
+  public long getSize(String name) {
+    return disk.getSize(name);
+  }
+
+  @Override
+  public Bytes read(String name, long offset, int length) {
+    return disk.read(name, offset, length);
+  }
+
+  @Override
+  public String toString() {
+    return disk.toString();
+  }
+
+  @Override
+  public boolean hasSegments() {
+    return !Positions.listSegmentStarts(disk).isEmpty();
+  }
+
+  @Override
+  public Upload startUpload(String name) {
+    // Taking the lock creates the directory.
+    disk.acquireLock().close();
+    String draftName = name + ".draft";
+    disk.deleteFile(draftName);
+    DiskFile draft = disk.openFile(draftName, Disk.Access.APPEND);
+    return new Upload() {
+      private long size;
+
+      @Override
+      public void appendBytes(Bytes bytes) {
+        draft.write(size, List.of(bytes));
+        size += bytes.getLength();
+      }
+
+      @Override
+      public void complete() {
+        // Closing removes the padding of a direct write, which must be durable too.
+        draft.close();
+        try (DiskFile file = disk.openFile(draftName)) {
+          file.sync();
+        }
+        disk.renameFile(draftName, name);
+      }
+
+      @Override
+      public void abort() {
+        draft.close();
+      }
+    };
+  }
+
+  @Override
+  public void syncNames() {
+    disk.syncDirectory();
+  }
+
+  @Override
+  public void renameFile(String source, String target) {
+    disk.renameFile(source, target);
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    disk.deleteFile(name);
+  }
+}

@@ -1,0 +1,21 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * The readable files of one flat directory. Thread-safe. Every method reports a failure as an
+ * {@link java.io.UncheckedIOException}.
+ */
+public interface FileSource {
+  /** Returns the names of all files in ascending order; none if the directory is missing. */
+  List<String> listFiles();
+
+  boolean hasFile(String name);
+
+  /** Returns the size of a file in bytes, which is 0 for a missing one. */
+  long getSize(String name);
+
+  /** Reads {@code length} bytes, or fewer if the file ends before them or is missing. */
+  Bytes read(String name, long offset, int length);
+}

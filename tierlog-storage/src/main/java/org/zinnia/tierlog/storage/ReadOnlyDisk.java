@@ -1,0 +1,66 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** Lets a {@link LogCursor} read an archive that has no data directory. */
+public record ReadOnlyDisk(FileSource files) implements Disk {
+  @Override
+  public List<String> listFiles() {
+    return files.listFiles();
+  }
+
+  @Override
+  public boolean hasFile(String name) {
+    return files.hasFile(name);
+  }
+
+  @Override
+  public long getSize(String name) {
+    return files.getSize(name);
+  }
+
+  @Override
+  public Bytes read(String name, long offset, int length) {
+    return files.read(name, offset, length);
+  }
+
+  @Override
+  public String toString() {
+    return files.toString();
+  }
+
+  @Override
+  public Lock acquireLock() {
+    throw createRefusal();
+  }
+
+  @Override
+  public DiskFile openFile(String name, Access access) {
+    throw createRefusal();
+  }
+
+  @Override
+  public void renameFile(String source, String target) {
+    throw createRefusal();
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    throw createRefusal();
+  }
+
+  @Override
+  public void syncDirectory() {
+    throw createRefusal();
+  }
+
+  @Override
+  public long drawSecret() {
+    throw createRefusal();
+  }
+
+  private UnsupportedOperationException createRefusal() {
+    return new UnsupportedOperationException(files + " is open for reading only");
+  }
+}
