@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Runs the recipe of docs/clients.md, and ends its process after each step in turn. */
@@ -39,8 +41,11 @@ class ExactlyOnceRecipeTest extends ClientTestBase {
 
   private int remainingStepCount;
 
-  @Test
-  void eachPaymentIsOrderedOnceWhicheverStepsTheCrashesFollow() {
+  /** A crash either loses what is in flight, or comes late enough for that to be ordered. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80})
+  void eachPaymentIsOrderedOnceWhicheverStepsTheCrashesFollow(int crashDelayMs)
+      throws InterruptedException {
     List<String> expectedTexts = new ArrayList<>();
     for (int step = 1; step <= PAYMENT_COUNT * STEPS_PER_PAYMENT; step++) {
       List<Payment> payments = new ArrayList<>();
@@ -48,10 +53,10 @@ class ExactlyOnceRecipeTest extends ClientTestBase {
         expectedTexts.add("payment " + expectedTexts.size());
         payments.add(new Payment(expectedTexts.getLast()));
       }
-      runProcess(payments, step);
+      runProcess(payments, step, crashDelayMs);
       assertThat(remainingStepCount).as("steps left before crash %d", step).isZero();
-      runProcess(payments, 1 + step % STEPS_PER_PAYMENT);
-      runProcess(payments, Integer.MAX_VALUE);
+      runProcess(payments, 1 + step % STEPS_PER_PAYMENT, crashDelayMs);
+      runProcess(payments, Integer.MAX_VALUE, 0);
     }
 
     List<LogEntry> entries = connectFifoClient().readRange(0, 1000).join().entries();
@@ -102,9 +107,11 @@ class ExactlyOnceRecipeTest extends ClientTestBase {
     assertThat(saveText(client, "a").getIndex()).isZero();
   }
 
-  private void runProcess(List<Payment> payments, int stepCount) {
+  private void runProcess(List<Payment> payments, int stepCount, int crashDelayMs)
+      throws InterruptedException {
     remainingStepCount = stepCount;
-    try (TierlogClient client = connectFifoClient()) {
+    TierlogClient client = connectFifoClient();
+    try {
       Map<RetryToken, Bytes> recorded =
           listUnsaved(payments).stream()
               .filter(payment -> payment.token != null)
@@ -114,7 +121,9 @@ class ExactlyOnceRecipeTest extends ClientTestBase {
         awaitReceipts(payments, sendPayments(client, listUnsaved(payments)));
       }
     } catch (CrashException _) {
-      // Only the rows survive.
+      Thread.sleep(crashDelayMs);
+    } finally {
+      client.close();
     }
   }
 
