@@ -79,6 +79,8 @@ class DiskLossTest {
 
     operators.recoverTopLayer();
     assertThat(survivor.getLog().readBlock(height).proposal()).isEqualTo(block);
+    waitUntilActive();
+    assertProgress();
   }
 
   @Test
@@ -93,6 +95,32 @@ class DiskLossTest {
 
     operators.recoverTopLayer();
     assertThat(survivor.getStatus().epoch()).isPositive();
+  }
+
+  @Test
+  void aPlanResumesAClusterWhoseHostsAreAllCopies() {
+    startCluster(4, 1);
+    restartMachines(cluster.getMachines(), Machine::copyMark);
+
+    assertThat(operators.recoverTopLayer()).as("needs a plan").isTrue();
+    waitUntilActive();
+    assertProgress();
+  }
+
+  @Test
+  void aNewEpochRestoresALaneThatHasLostAllItsDisks() {
+    startCluster(12, 3);
+    restartMachines(
+        cluster.getEpoch(0).getCommittees().getFirst().getMembers().stream()
+            .map(cluster.getMachines()::get)
+            .toList(),
+        Machine::wipeDisk);
+    assertProgress();
+    assertThat(operators.recoverTopLayer()).as("needs a plan").isFalse();
+
+    operators.endEpoch();
+    waitUntilActive();
+    assertThat(cluster.getLatestEpoch().getNumber()).isOne();
   }
 
   @Test
