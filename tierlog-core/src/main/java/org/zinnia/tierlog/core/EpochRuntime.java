@@ -100,7 +100,7 @@ final class EpochRuntime {
 
   /** Keeps what the previous epoch has measured of the load, which a reshuffle does not change. */
   void inheritLoad(EpochRuntime previous) {
-    flow.inheritWindows(previous.flow);
+    flow.inheritRates(previous.flow);
     exemption.inheritLoad(previous.exemption);
   }
 

@@ -30,6 +30,7 @@ import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.ReplicaListener;
@@ -323,6 +324,7 @@ public final class Replica {
             .toList(),
         entry.listStalledLanes(),
         entry.getLogCondition(),
+        runtime.getFlowControl().getLoadState(),
         runtime.getTopLayer().getCheckpoint(),
         caughtUpAtMs,
         executedStates.getExecutedHeight(),

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core;
 
 import java.util.List;
 import org.zinnia.tierlog.core.entry.LogCondition;
+import org.zinnia.tierlog.core.flow.LoadState;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -30,6 +31,7 @@ public record ReplicaStatus(
     List<Integer> suspendedLanes,
     List<Integer> stalledLanes,
     LogCondition logCondition,
+    LoadState load,
     Checkpoint checkpoint,
     long caughtUpAtMs,
     long executedHeight,

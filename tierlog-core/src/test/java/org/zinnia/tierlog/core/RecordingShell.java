@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;

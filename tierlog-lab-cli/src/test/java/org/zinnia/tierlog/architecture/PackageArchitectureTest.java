@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.architecture;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -19,13 +18,7 @@ class PackageArchitectureTest {
 
   @Test
   void packagesFormNoCycle() {
-    slices()
-        .matching("org.zinnia.tierlog.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(
-            resideInAPackage("..tierlog.core.."), resideInAPackage("..tierlog.core.."))
-        .check(CLASSES);
+    slices().matching("org.zinnia.tierlog.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

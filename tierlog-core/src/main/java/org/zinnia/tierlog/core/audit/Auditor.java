@@ -238,7 +238,7 @@ public final class Auditor {
   private LogState sequenceHeldBatches(List<LaneTip> cut, List<HeldBatch> held) {
     return Sequencer.sequenceBatches(
         getNextHeight(),
-        end.createLogState(),
+        LogState.createAt(end),
         counters::getNextSequence,
         cut,
         lane -> held.stream().filter(batch -> batch.stored().lane() == lane).toList());

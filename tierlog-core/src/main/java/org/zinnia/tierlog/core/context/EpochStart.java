@@ -1,12 +1,10 @@
 package org.zinnia.tierlog.core.context;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.RecoveryStage;
-import org.zinnia.tierlog.core.ordering.LogState;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -48,12 +46,6 @@ public record EpochStart(
 
   public Checkpoint getCheckpoint() {
     return lastBlock == null ? epoch.getStartCheckpoint() : lastBlock.getCheckpoint();
-  }
-
-  /** Returns the committed log, as the parent of the next block to be sequenced. */
-  public LogState createLogState() {
-    return new LogState(
-        getCut(), getCheckpoint().logSize(), logAccumulator, Map.of(), List.of(), List.of());
   }
 
   public List<LaneTip> getCut() {

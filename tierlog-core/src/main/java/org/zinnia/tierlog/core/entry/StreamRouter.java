@@ -142,16 +142,24 @@ final class StreamRouter {
             // If no lane does better, the cause is more likely this replica or the network.
             && (unbatchedMs > 2L * timing.batchingTimeoutMs() || selector.hasBetterLane(lane)))) {
       onFailure(id, stream, lane);
-    } else if (lane.isSuspended()
-        || (selector.isStalled(lane) && selector.hasRoom(selector.chooseOtherLane(lane)))
-        || (isLate
-            && !flow.isClusterOverloaded()
-            && selector.hasBetterLane(lane)
-            && flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex()))))) {
+    } else if (lane.isSuspended() || isWorthLeaving(stream, lane, isLate)) {
       moveStream(id, stream, selector.chooseOtherLane(lane));
     } else {
       sendUnsent(stream);
     }
+  }
+
+  /** When the whole cluster has a queue, a move only adds copies to it. */
+  private boolean isWorthLeaving(PendingStream stream, Lane lane, boolean isLate) {
+    if (flow.isLaneOverloaded(lane.getIndex()) && flow.isClusterOverloaded()) {
+      return false;
+    }
+    if (selector.isStalled(lane)) {
+      return selector.hasRoom(selector.chooseOtherLane(lane));
+    }
+    return isLate
+        && selector.hasBetterLane(lane)
+        && flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex())));
   }
 
   /**
@@ -165,13 +173,16 @@ final class StreamRouter {
     stream.recordFailure();
     moveStream(id, stream, selector.chooseOtherLane(lane));
 
-    if (stream.getFailureCount() > 1) {
+    // A stalled lane usually replaces its leader by itself, but a liar can hide the stall from some
+    // members.
+    boolean isRepeated = stream.getFailureCount() > 1;
+    if (isRepeated || !selector.isStalled(lane)) {
+      sendCopies(lane.getCommittee().getMembers(), lane, Route.ESCALATED, oldest);
+    }
+    if (isRepeated) {
       lanes.stream()
           .filter(other -> other.getIndex() != stream.getLane() && selector.isHealthy(other))
           .forEach(other -> sendCopies(List.of(other.getLeader()), other, Route.ENTRY, oldest));
-    }
-    if (!selector.isStalled(lane)) {
-      sendCopies(lane.getCommittee().getMembers(), lane, Route.ESCALATED, oldest);
     }
   }
 

@@ -19,7 +19,11 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * draws on the <em>repair budget</em>, a small share of the rate that the log is known to carry.
  */
 public final class FlowControl {
-  private static final int MIN_WINDOW_COST = 256 << 10;
+  /**
+   * A lane without a queue is assumed to carry this multiple of its load, which drains a backlog.
+   */
+  private static final double HEADROOM = 1.5;
+
   private static final int INITIAL_COST_PER_MS = 2500;
 
   /** The full repair budget is the sum of the lanes' windows, divided by this. */
@@ -32,7 +36,8 @@ public final class FlowControl {
   private final ReplicaContext context;
   private final Timing timing;
   private final TargetDelay targetDelay;
-  private final List<DelayWindow> windows;
+  private final int maxWindow;
+  private final List<DeliveryRate> rates;
   private final TokenBucket repairBudget;
 
   /** By lane: until when its leader's last overload notice applies. */
@@ -45,22 +50,22 @@ public final class FlowControl {
     this.context = context;
     this.timing = Timing.derive(parameters);
     int targetDelayMs = timing.targetDelayMs();
-    int maxCost = parameters.laneWindowBytes();
+    this.maxWindow = parameters.laneWindowBytes();
     this.targetDelay = new TargetDelay(targetDelayMs);
-    this.windows =
-        Stream.generate(() -> new DelayWindow(MIN_WINDOW_COST, maxCost, context.getNowMs()))
+    this.rates =
+        Stream.generate(() -> new DeliveryRate(INITIAL_COST_PER_MS, HEADROOM, context.getNowMs()))
             .limit(laneCount)
             .toList();
-    windows.forEach(window -> window.setCost((double) INITIAL_COST_PER_MS * targetDelayMs));
+
     this.repairBudget = new TokenBucket((long) REPAIR_REFILL_TARGET_DELAYS * targetDelayMs);
     this.noticeExpiriesMs = new long[laneCount];
     this.cpuSampledMs = context.getNowMs();
   }
 
-  /** Shares the previous epoch's windows equally: a reshuffle does not change the capacity. */
-  public void inheritWindows(FlowControl previous) {
-    double share = (double) previous.getTotalWindow() / windows.size();
-    windows.forEach(window -> window.setCost(share));
+  /** Shares the previous epoch's rates equally: a reshuffle does not change the capacity. */
+  public void inheritRates(FlowControl previous) {
+    double share = previous.getTotalRate() / rates.size();
+    rates.forEach(rate -> rate.setCostPerMs(share));
   }
 
   /** Reports the highest heights that tier 2 is known to have certified and committed. */
@@ -70,13 +75,13 @@ public final class FlowControl {
 
   /** Reports a batch that this replica now holds. */
   public void onBatch(int lane, long height, boolean hasBundles) {
-    windows.get(lane).onSent(height, hasBundles);
+    rates.get(lane).onSent(height, hasBundles);
   }
 
   /** Reports a committed block that orders {@code cost} of {@code lane}, up to {@code height}. */
   public void onBlock(int lane, long height, long cost) {
     long nowMs = context.getNowMs();
-    windows
+    rates
         .get(lane)
         .onAcknowledged(height, cost, targetDelay.getDelayMs(), isLaneOverloaded(lane), nowMs);
     if (nowMs - cpuSampledMs >= CPU_SAMPLE_INTERVAL_MS) {
@@ -85,9 +90,14 @@ public final class FlowControl {
     }
   }
 
-  /** Returns the lane's window. None is below the mean, so lanes with one bottleneck converge. */
+  /** Returns how much the lane may have unordered. */
   public long getWindow(int lane) {
-    return Math.max(windows.get(lane).getCost(), getTotalWindow() / windows.size());
+    return Math.min(maxWindow, (long) (getRate(lane) * getTargetDelayMs()));
+  }
+
+  /** No lane is held below the mean, so lanes with one bottleneck converge. */
+  double getRate(int lane) {
+    return Math.max(rates.get(lane).getCostPerMs(), getTotalRate() / rates.size());
   }
 
   public int getTargetDelayMs() {
@@ -105,7 +115,7 @@ public final class FlowControl {
 
   /** Returns whether half of the lanes are overloaded, which a few liars cannot bring about. */
   public boolean isClusterOverloaded() {
-    return 2 * countOverloadedLanes() >= windows.size();
+    return 2 * countOverloadedLanes() >= rates.size();
   }
 
   /** Returns the machine's CPU load in the last second, if the shell knows it. */
@@ -140,10 +150,18 @@ public final class FlowControl {
   }
 
   private int countOverloadedLanes() {
-    return (int) IntStream.range(0, windows.size()).filter(this::isLaneOverloaded).count();
+    return (int) IntStream.range(0, rates.size()).filter(this::isLaneOverloaded).count();
   }
 
   private long getTotalWindow() {
-    return windows.stream().mapToLong(DelayWindow::getCost).sum();
+    return (long) (getTotalRate() * getTargetDelayMs());
+  }
+
+  private double getTotalRate() {
+    double total = 0;
+    for (DeliveryRate rate : rates) {
+      total += rate.getCostPerMs();
+    }
+    return total;
   }
 }

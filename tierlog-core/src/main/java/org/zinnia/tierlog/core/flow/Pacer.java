@@ -19,12 +19,10 @@ public final class Pacer {
   /** A batch may make up for this many lane intervals, which covers a late proposal. */
   private static final int MAX_BATCH_INTERVALS = 2;
 
-  private static final int MIN_VOTE_WINDOW_COST = 64 << 10;
-
   private final FlowControl flow;
   private final int lane;
   private final int laneIntervalMs;
-  private final DelayWindow voteWindow;
+  private final DeliveryRate voteRate;
 
   /** The costs of the batches that have no certificate, by height. */
   private final NavigableMap<Long, Long> uncertifiedCosts = new TreeMap<>();
@@ -39,17 +37,15 @@ public final class Pacer {
     this.flow = flow;
     this.lane = lane;
     this.laneIntervalMs = parameters.laneIntervalMs();
-    this.voteWindow = new DelayWindow(MIN_VOTE_WINDOW_COST, parameters.laneWindowBytes(), nowMs);
-    voteWindow.setCost(VOTE_SHARE * flow.getWindow(lane));
+    this.voteRate = new DeliveryRate(flow.getRate(lane), /* headroom= */ 1, nowMs);
     this.lastBatchMs = nowMs - laneIntervalMs;
   }
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    long window = flow.getWindow(lane);
-    long room = Math.min(window - unorderedCost, voteWindow.getCost() - uncertifiedCost);
-    double costPerMs =
-        Math.min((double) window, voteWindow.getCost() / VOTE_SHARE) / flow.getTargetDelayMs();
+    long voteWindow = (long) (voteRate.getCostPerMs() * getVoteDelayMs());
+    long room = Math.min(flow.getWindow(lane) - unorderedCost, voteWindow - uncertifiedCost);
+    double costPerMs = Math.min(flow.getRate(lane), voteRate.getCostPerMs());
     long pacedMs = Math.min(nowMs - lastBatchMs, (long) MAX_BATCH_INTERVALS * laneIntervalMs);
     return Math.min(room, (long) (PACING_GAIN * costPerMs * pacedMs));
   }
@@ -57,9 +53,9 @@ public final class Pacer {
   public void onProposed(long height, long cost, long nowMs) {
     if (uncertifiedCosts.isEmpty()) {
       awaitedSinceMs = nowMs;
-      voteWindow.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
+      voteRate.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
     }
-    voteWindow.onSent(height, true);
+    voteRate.onSent(height, true);
     uncertifiedCosts.put(height, cost);
     uncertifiedCost += cost;
     lastBatchMs = nowMs;
@@ -73,7 +69,7 @@ public final class Pacer {
     if (certifiedCost > 0) {
       uncertifiedCost -= certifiedCost;
       awaitedSinceMs = nowMs;
-      voteWindow.onAcknowledged(height, certifiedCost, getVoteDelayMs(), false, nowMs);
+      voteRate.onAcknowledged(height, certifiedCost, getVoteDelayMs(), false, nowMs);
     }
   }
 

@@ -72,7 +72,7 @@ final class BatchBuilder {
 
   /** Empty batches are exempt from the window, but stop at what one block can still order. */
   boolean hasRoomForEmptyBatch(ProposalRef parent) {
-    return lane.getChain().getWeight(parent) + Limits.MAX_BATCH_BYTES / 64
+    return lane.getChain().getSize(parent) + Limits.MAX_BATCH_BYTES / 64
         < 2L * epoch.getParameters().laneWindowBytes();
   }
 

@@ -12,11 +12,11 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * A batch in the store, with what sequencing needs. The body is not kept in memory.
  *
  * @param source the peer whose quota the batch counts against
- * @param chainWeight the total weight of the chain up to and including this batch, from an
- *     arbitrary origin
+ * @param chainSize the total size of the chain up to and including this batch, from an arbitrary
+ *     origin
  */
 public record HeldBatch(
-    Proposal proposal, StoredBatch stored, List<Slot> bundles, int source, long chainWeight) {
+    Proposal proposal, StoredBatch stored, List<Slot> bundles, int source, long chainSize) {
   /** What a batch counts for besides its body, which bounds the number of small batches. */
   private static final int HEADER_BYTES = 4096;
 

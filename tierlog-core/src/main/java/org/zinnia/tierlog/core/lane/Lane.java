@@ -112,8 +112,8 @@ public final class Lane {
   }
 
   /** Returns the size of that branch. */
-  public long getBacklogWeight() {
-    return chain.getWeight(chain.getNewest());
+  public long getBacklogSize() {
+    return chain.getSize(chain.getNewest());
   }
 
   public long getOrderedByteCount() {

@@ -24,7 +24,7 @@ public final class LaneChain implements Chain {
   private final SequencedMap<Hash, HeldBatch> batches = new LinkedHashMap<>();
 
   private ProposalRef root;
-  private long rootWeight;
+  private long rootSize;
 
   LaneChain(ProposalRef root, SourceQuotas quotas) {
     this.root = root;
@@ -47,10 +47,10 @@ public final class LaneChain implements Chain {
     return batches.isEmpty() ? root : batches.lastEntry().getValue().getRef();
   }
 
-  /** Returns the weight of the chain from the root to {@code ref}, which is held. */
-  public long getWeight(ProposalRef ref) {
+  /** Returns the size of the chain from the root to {@code ref}, which is held. */
+  public long getSize(ProposalRef ref) {
     HeldBatch batch = getBatch(ref);
-    return batch == null ? 0 : batch.chainWeight() - rootWeight;
+    return batch == null ? 0 : batch.chainSize() - rootSize;
   }
 
   /** Returns the {@link Cost} of the chain from the root to {@code ref}, which is held. */
@@ -100,19 +100,19 @@ public final class LaneChain implements Chain {
 
   /** Adds a stored batch whose parent is held. */
   void add(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
-    long weight = HeldBatch.computeSize(proposal);
+    long size = HeldBatch.computeSize(proposal);
 
     StoredBatch stored = new StoredBatch(proposal.getEngine().lane(), proposal.getRef(), position);
-    long chainWeight = rootWeight + getWeight(proposal.getParent()) + weight;
+    long chainSize = rootSize + getSize(proposal.getParent()) + size;
     batches.put(
         proposal.getRef().hash(),
-        new HeldBatch(proposal, stored, HeldBatch.createSlots(bundles), source, chainWeight));
-    quotas.onHeld(source, weight);
+        new HeldBatch(proposal, stored, HeldBatch.createSlots(bundles), source, chainSize));
+    quotas.onHeld(source, size);
   }
 
   /** Makes a held batch the root, and drops everything that does not descend from it. */
   void advanceRoot(ProposalRef tip) {
-    rootWeight += getWeight(tip);
+    rootSize += getSize(tip);
     for (HeldBatch batch : getPath(0, tip)) {
       batches.remove(batch.getRef().hash());
       quotas.onOrdered(batch.source(), HeldBatch.computeSize(batch.proposal()));

@@ -184,11 +184,12 @@ final class LaneRepair {
             selectResumePoint(),
             target);
 
-    // A late batch usually means a busy leader, so a voter asks it only as the last resort.
+    // A late batch usually means a busy leader, so a voter asks it only once its hub has failed.
     boolean asksLeader =
         isForVote
-            && context.getNowMs() - (isRelayBehind ? pushedMs : Math.max(missingSinceMs, pushedMs))
-                >= timing.requestTimeoutMs();
+            && (isRelayBehind
+                || context.getNowMs() - Math.max(missingSinceMs, pushedMs)
+                    >= timing.requestTimeoutMs());
     fetcher.sendRequest(asksLeader ? List.of(lane.getLeader()) : listOfferers(), request);
   }
 

@@ -106,7 +106,7 @@ public final class LaneRuntime {
         lane.getLeader() != context.getSelf()
             && request.target().height() > lane.getStatus().committed().height();
     long byteCount =
-        lane.getChain().getWeight(request.target()) - lane.getChain().getWeight(request.held());
+        lane.getChain().getSize(request.target()) - lane.getChain().getSize(request.held());
     return isScarce && byteCount > 0 && !environment.flow().tryChargeRepair(byteCount)
         ? List.of()
         : path.stream().map(HeldBatch::stored).toList();

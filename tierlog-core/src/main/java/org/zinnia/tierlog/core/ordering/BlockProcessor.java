@@ -115,7 +115,7 @@ final class BlockProcessor {
       LaneChain laneChain = lanes.get(lane).getChain();
       ProposalRef tip = block.cut().get(lane).batch();
       if (!laneChain.hasReached(tip)
-          && lanes.get(lane).getBacklogWeight() < epoch.getParameters().laneWindowBytes()) {
+          && lanes.get(lane).getBacklogSize() < epoch.getParameters().laneWindowBytes()) {
         lanes.get(lane).require(tip);
       }
     }

@@ -119,7 +119,7 @@ final class BlockRules {
     long maxWeight = (long) MAX_CUT_WINDOWS * epoch.getParameters().laneWindowBytes();
     return tip.height() > parentTip.height()
         && chain.isAncestor(parentTip, tip)
-        && chain.getWeight(tip) - chain.getWeight(parentTip) <= maxWeight;
+        && chain.getSize(tip) - chain.getSize(parentTip) <= maxWeight;
   }
 
   Checkpoint createCheckpoint(

@@ -2,8 +2,8 @@ package org.zinnia.tierlog.core.ordering;
 
 import java.util.List;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.ReplicaKeys;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.ordering;
 
 import java.util.List;
 import java.util.Map;
+import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -22,4 +23,15 @@ public record LogState(
     MerkleAccumulator accumulator,
     Map<StreamId, Long> nextSequences,
     List<StoredBatch> batches,
-    List<StoredRun> runs) {}
+    List<StoredRun> runs) {
+  /** Returns the committed log, as the parent of the next block to be sequenced. */
+  public static LogState createAt(EpochStart start) {
+    return new LogState(
+        start.getCut(),
+        start.getCheckpoint().logSize(),
+        start.logAccumulator(),
+        Map.of(),
+        List.of(),
+        List.of());
+  }
+}

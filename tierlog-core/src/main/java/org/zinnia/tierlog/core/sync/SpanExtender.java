@@ -252,7 +252,7 @@ final class SpanExtender {
     LogState log =
         Sequencer.sequenceBatches(
             pending.getHeight(),
-            end.createLogState(),
+            LogState.createAt(end),
             counters::getNextSequence,
             pending.proposal().getBlock().cut(),
             lane -> List.copyOf(getBatches(lane)));

@@ -95,6 +95,9 @@ class LaneWindowsTest {
       pacers.get(lane).onCertified(nowMs - baseDelayMs / ROUNDS_PER_DELAY, nowMs);
       long room = pacers.get(lane).getBatchLimit(backlogWeights[lane], nowMs);
       long weight = Math.min(Math.min(room, Limits.MAX_BATCH_BYTES), queuedBytes[lane]);
+      if (weight < queuedBytes[lane]) {
+        flow.onOverloadNotice(lane);
+      }
       if (weight > 0) {
         pacers.get(lane).onProposed(nowMs, weight, nowMs);
         queuedBytes[lane] -= weight;
@@ -179,7 +182,7 @@ class LaneWindowsTest {
             model.parameters,
             LANE_COUNT / 2);
 
-    next.inheritWindows(model.flow);
+    next.inheritRates(model.flow);
 
     assertThat(next.getWindow(0)).isGreaterThan(model.flow.getWindow(0) * 3 / 2);
   }

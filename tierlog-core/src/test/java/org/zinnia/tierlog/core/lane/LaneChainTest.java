@@ -17,11 +17,11 @@ class LaneChainTest {
   private final SigningCluster cluster = new SigningCluster(4, 1);
   private final ProposalRef root = cluster.getLaneGenesis(0);
   private final Proposal sample = createBatch(root, -1);
-  private final long batchWeight = HeldBatch.computeSize(sample);
+  private final long batchSize = HeldBatch.computeSize(sample);
 
   /** A window of one batch, which makes a source's quota three batches. */
   private final LaneChain chain =
-      new LaneChain(root, new SourceQuotas(new StepClock(0, 0), (int) batchWeight));
+      new LaneChain(root, new SourceQuotas(new StepClock(0, 0), (int) batchSize));
 
   private int batchCount;
 
@@ -52,28 +52,28 @@ class LaneChainTest {
   }
 
   @Test
-  void advancingTheRootKeepsOnlyItsDescendantsAndMeasuresWeightFromIt() {
+  void advancingTheRootKeepsOnlyItsDescendantsAndMeasuresSizeFromIt() {
     ProposalRef first = add(1, root);
     ProposalRef second = add(1, first);
     ProposalRef third = add(1, second);
     ProposalRef losingTip = add(2, add(2, add(2, root)));
-    assertThat(chain.getWeight(third)).isEqualTo(3 * batchWeight);
+    assertThat(chain.getSize(third)).isEqualTo(3 * batchSize);
 
     chain.advanceRoot(second);
 
     assertThat(List.of(root, first, losingTip)).noneMatch(chain::holds);
     assertThat(chain.getNewest()).isEqualTo(third);
-    assertThat(chain.getWeight(add(1, third))).isEqualTo(2 * batchWeight);
+    assertThat(chain.getSize(add(1, third))).isEqualTo(2 * batchSize);
   }
 
   @Test
   void eachSourceHasItsOwnQuotaWhichDroppedBatchesReturn() {
     IntStream.range(0, 3).forEach(_ -> add(1, root));
-    assertThat(chain.getQuotas().hasRoom(1, batchWeight)).isFalse();
-    assertThat(chain.getQuotas().hasRoom(2, batchWeight)).isTrue();
+    assertThat(chain.getQuotas().hasRoom(1, batchSize)).isFalse();
+    assertThat(chain.getQuotas().hasRoom(2, batchSize)).isTrue();
 
     chain.advanceRoot(add(2, root));
-    assertThat(chain.getQuotas().hasRoom(1, batchWeight)).isTrue();
+    assertThat(chain.getQuotas().hasRoom(1, batchSize)).isTrue();
   }
 
   private ProposalRef add(int source, ProposalRef parent) {

@@ -48,7 +48,7 @@ class SourceQuotasTest {
             new PeerMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
             junk.getBundles());
       }
-      storedBytes += lane.getBacklogWeight();
+      storedBytes += lane.getBacklogSize();
       lane.onCommitted(fixture.addBatch(lane.getIndex(), root));
     }
 

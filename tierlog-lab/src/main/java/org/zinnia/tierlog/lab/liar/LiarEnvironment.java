@@ -1,6 +1,6 @@
 package org.zinnia.tierlog.lab.liar;
 
-import org.zinnia.tierlog.core.ReplicaKeys;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.storage.Disk;

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.zinnia.tierlog.core.ReplicaKeys;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;

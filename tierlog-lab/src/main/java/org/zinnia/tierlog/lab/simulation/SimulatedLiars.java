@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.zinnia.tierlog.core.ReplicaKeys;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.lab.liar.Deviation;
 import org.zinnia.tierlog.lab.liar.Liar;
 import org.zinnia.tierlog.lab.liar.LiarEnvironment;

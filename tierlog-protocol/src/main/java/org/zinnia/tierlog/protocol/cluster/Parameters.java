@@ -135,14 +135,6 @@ public record Parameters(
         in.readString(Limits.MAX_MESSAGE_BYTES));
   }
 
-  /**
-   * Returns the pace of lanes: 1 for two cores and up to 50 members, and less with longer
-   * intervals.
-   */
-  public double computeRelativeSpeed() {
-    return Math.min(1, (double) MIN_LANE_INTERVAL_MS / laneIntervalMs);
-  }
-
   public Parameters withEpochDurationMs(long durationMs) {
     return withSchedule(durationMs, leaderRegion);
   }

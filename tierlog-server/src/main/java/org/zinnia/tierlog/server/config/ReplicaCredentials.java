@@ -3,7 +3,7 @@ package org.zinnia.tierlog.server.config;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Function;
-import org.zinnia.tierlog.core.ReplicaKeys;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;

@@ -58,6 +58,7 @@ final class ReplicaMetrics {
     metrics.addLogMetrics();
     metrics.addArchiveMetrics();
     metrics.addLaneMetrics();
+    metrics.addLoadMetrics();
     metrics.addPeerMetrics();
   }
 
@@ -170,6 +171,25 @@ final class ReplicaMetrics {
         "lane_suspended",
         "1 if a committed block records evidence against the lane.",
         (status, lane) -> toNumber(status.suspendedLanes().contains(lane)));
+  }
+
+  private void addLoadMetrics() {
+    addStatusMetric(
+        "window_bytes",
+        "How much all lanes together may have unordered.",
+        status -> status.load().windowBytes());
+    addStatusMetric(
+        "overloaded_lanes",
+        "Lanes whose leader says that bundles wait in its queue.",
+        status -> status.load().overloadedLaneCount());
+    addStatusMetric(
+        "overloaded",
+        "1 if half of the lanes are overloaded, or this machine's CPU is saturated.",
+        status -> status.load().isOverloaded() ? 1 : 0);
+    addStatusMetric(
+        "repair_budget_exhausted",
+        "1 while the replica postpones fetches and resends that could duplicate traffic.",
+        status -> status.load().hasRepairCredit() ? 0 : 1);
   }
 
   private void addPeerMetrics() {

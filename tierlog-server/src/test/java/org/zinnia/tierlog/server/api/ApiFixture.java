@@ -32,6 +32,7 @@ import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.core.execution.BlockExecutor;
+import org.zinnia.tierlog.core.flow.LoadState;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.ledger.LedgerCluster;
@@ -244,6 +245,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(),
         List.of(),
         LogCondition.NORMAL,
+        new LoadState(4096, 1, true, false),
         Checkpoint.GENESIS,
         0,
         0,

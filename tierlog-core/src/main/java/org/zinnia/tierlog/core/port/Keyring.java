@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.core;
+package org.zinnia.tierlog.core.port;
 
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 
