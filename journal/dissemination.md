@@ -93,7 +93,7 @@ The first roster (`1b8f56f`) took the three latest voters off the relay for one 
 - With eight members of 25 dead, every certificate needs every vote, so nobody is ever late. The order then needs 200
   of 204 replicas, and the slowest machines set the rate while the median one is 68% busy.
 
-Members now report their CPU load, and the roster has [weights](../docs/protocol.md#tier-1-lanes). With machines that
+Members now report their CPU load, and the roster has [weights](../docs/lanes.md). With machines that
 differ twofold (`--spread-percent 33`), after 12 s of warm-up:
 
 | | No fault: p50, p99 | Rosters/s | 96 dead: p50, p99 | p99 of its tenth second |

@@ -14,9 +14,9 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param blockIntervalMs the proposal interval of tier 2
  * @param laneTimeoutMs the base timeout of a lane
  * @param blockTimeoutMs the base timeout of tier 2
- * @param resendTimeoutMs how long an entry replica waits for a bundle before it tries another lane
+ * @param resendTimeoutMs how long a client waits for a receipt before it may try another replica
  * @param bundleLingerMs how long a client collects instructions for one bundle
- * @param laneWindowBytes how far a lane may run ahead of its ordered tip
+ * @param laneWindowBytes the most that a lane may run ahead of its ordered tip
  * @param epochDurationMs how long an epoch lasts, by block timestamps
  * @param leaderRegion the region that each epoch's first leaders are drawn from, or empty for all
  */
