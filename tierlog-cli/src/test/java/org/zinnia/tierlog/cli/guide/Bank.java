@@ -7,12 +7,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.server.config.StagedBuild;
 
 /** One bank's operator: a directory of its own, the guide's variables, and a replica process. */
 final class Bank implements AutoCloseable {
@@ -114,6 +116,25 @@ final class Bank implements AutoCloseable {
         .as(log)
         .startsWith("started")
         .endsWith("stopped");
+  }
+
+  /** Stages a build that records its process id and arguments instead of running a replica. */
+  void stageRecordingBuild() throws IOException {
+    Path launcher =
+        Files.createDirectories(resolveFile("builds/" + StagedBuild.PROTOCOL_VERSION + "/bin"))
+            .resolve("tierlog");
+    Files.writeString(
+        launcher,
+        "#!/bin/sh\necho $$ \"$@\" >invocation\necho '"
+            + StagedBuild.formatProtocolVersion(StagedBuild.PROTOCOL_VERSION)
+            + "'");
+    Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  void assertReplicaExecutesStagedBuild() throws IOException, InterruptedException {
+    assertThat(replica.waitFor()).as(Files.readString(resolveFile("replica.log"))).isZero();
+    assertThat(resolveFile("invocation"))
+        .hasContent(replica.pid() + " start --config replica.toml");
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.server.config.StagedBuild;
 
 /**
  * Follows docs/operations.md with real replica processes, under load. It prints the longest commit
@@ -79,6 +80,7 @@ class OperatorGuideTest {
       }
       System.out.printf("%d replicas hold all %d payments%n", banks.size(), paymentCount);
     }
+    upgradeCluster();
     assertThat(guide.getUnusedHeadings()).isEmpty();
   }
 
@@ -127,6 +129,24 @@ class OperatorGuideTest {
     adoptProposal(proposer, banks);
     leaver.stopReplica();
     banks.remove(leaver);
+  }
+
+  private void upgradeCluster() throws IOException, InterruptedException {
+
+    Bank proposer = banks.getFirst();
+    proposer.setVariable("VERSION", Integer.toString(StagedBuild.PROTOCOL_VERSION));
+    proposer.runBlock("To the next protocol version");
+    // The staged builds serve nothing, so the proposer's replica stays to confirm the record.
+    for (Bank bank : banks.subList(1, banks.size())) {
+      bank.stageRecordingBuild();
+    }
+    adoptProposal(proposer, banks);
+    proposer.stageRecordingBuild();
+    for (Bank bank : banks) {
+      bank.assertReplicaExecutesStagedBuild();
+    }
+    proposer.startReplica();
+    proposer.assertReplicaExecutesStagedBuild();
   }
 
   private static void restartReplica(Bank bank, boolean losesDisk)
