@@ -54,6 +54,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private volatile @Nullable ReplicaStatus status;
 
   private volatile @Nullable Replica replica;
+  private boolean isStatusLogStarted;
+  private @Nullable ReplicaStatus loggedStatus;
   private @Nullable Future<?> timer;
   private long timerDeadlineMs;
   private long nextStatusMs;
@@ -72,9 +74,19 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
         () -> {
           replica = factory.createReplica(getNowMs(), hooks.getWallClockMs());
           status = replica.getStatus();
+          loggedStatus = status;
           pollTask.requestRun();
         };
     loop.submit(creation).syncUninterruptibly();
+  }
+
+  /** Logs how the status has changed since the replica's start, and every later change. */
+  void startStatusLog() {
+    queueEvent(
+        _ -> {
+          isStatusLogStarted = true;
+          logStatusChanges();
+        });
   }
 
   /** Passes an event from another thread. The caller bounds how many it has outstanding. */
@@ -188,9 +200,16 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     setTimer(hooks.pollReplica(target, getNowMs(), hooks.getWallClockMs()));
     if (getNowMs() >= nextStatusMs) {
       nextStatusMs = getNowMs() + STATUS_INTERVAL_MS;
-      ReplicaStatus previous = getStatus();
+
       status = target.getStatus();
-      StatusLog.logChanges(previous, getStatus());
+      logStatusChanges();
+    }
+  }
+
+  private void logStatusChanges() {
+    if (isStatusLogStarted) {
+      StatusLog.logChanges(Objects.requireNonNull(loggedStatus), getStatus());
+      loggedStatus = status;
     }
   }
 

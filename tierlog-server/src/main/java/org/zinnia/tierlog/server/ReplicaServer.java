@@ -186,6 +186,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                 "version",
                 BuildInfo.getVersion()))
         .log(LOGGER);
+    protocol.startStatusLog();
   }
 
   @Override
