@@ -197,13 +197,17 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   private void pollReplica() {
     Replica target = advanceClock();
-    setTimer(hooks.pollReplica(target, getNowMs(), hooks.getWallClockMs()));
+    long deadlineMs = hooks.pollReplica(target, getNowMs(), hooks.getWallClockMs());
     if (getNowMs() >= nextStatusMs) {
       nextStatusMs = getNowMs() + STATUS_INTERVAL_MS;
 
       status = target.getStatus();
       logStatusChanges();
+    } else {
+      // A halted replica requests no further poll, and its status must still be published.
+      deadlineMs = Math.min(deadlineMs, nextStatusMs);
     }
+    setTimer(deadlineMs);
   }
 
   private void logStatusChanges() {
