@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.json.JsonErrors;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.s3.S3Location;
 import org.zinnia.tierlog.storage.ArchiveDirectory;
@@ -143,10 +144,8 @@ public record ReplicaConfig(
     try {
       return parseTable(MAPPER.readTree(text), file.toAbsolutePath());
     } catch (JacksonException e) {
-      // A violated limit, such as that on nesting, has no location.
-      String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
       throw new IllegalArgumentException(
-          "config file " + file + ": " + line + e.getOriginalMessage(), e);
+          "config file " + file + ": " + describeSyntaxError(e, text), e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("config file " + file + ": " + e.getMessage(), e);
     }
@@ -182,6 +181,22 @@ public record ReplicaConfig(
     ObjectNode table = MAPPER.readTree(file).asObject();
     Files.writeString(
         file, MAPPER.writeValueAsString(table.put(MONITORING_LISTEN_ADDRESS, address.toString())));
+  }
+
+  private static String describeSyntaxError(JacksonException error, String text) {
+    // A violated limit, such as that on nesting, has no location.
+    if (error.getLocation() == null) {
+      return JsonErrors.describeCause(error);
+    }
+    // The parser has already read the line after a repeated key.
+    if (error.getOriginalMessage().startsWith("Duplicate")) {
+      return "Duplicate key at or before line " + error.getLocation().getLineNr();
+    }
+    int lineNumber = error.getLocation().getLineNr();
+    String line = text.lines().skip(lineNumber - 1L).findFirst().orElse("");
+    String key = line.contains("=") ? line.substring(0, line.indexOf('=')).strip() : "key";
+    return "line %d: malformed TOML, expected %s = \"text\" or an integer"
+        .formatted(lineNumber, key);
   }
 
   private static void putOptional(ObjectNode table, String key, @Nullable Object value) {

@@ -82,7 +82,7 @@ class ReplicaConfigTest {
           member = 2 | '' | missing key member
           member = 2 | member = "2" | member is "2", expected an integer
           member = 2 | member = -1 | member is -1, expected 0 to 999
-          member = 2 | member = | line 1
+          member = 2 | member = | line 1: malformed TOML, expected member =
           /var/lib/tierlog | keys/data | overlap, expected separate directories
           /var/lib/tierlog | . | overlap, expected separate directories
           /var/lib/tierlog | ~/data | data_directory is "~/data", but ~ is not expanded
