@@ -122,9 +122,10 @@ class DamagedDisksTest {
         () -> machines.stream().allMatch(machine -> getStore(machine).getSnapshotHeight(0) > 0),
         "execution has stored a snapshot");
     long lostHeight =
-        filterKind(listRecords(disksByMember.get(0)), COMMIT_KIND).stream()
-            .filter(record -> record.position() >>> 32 <= 2)
-            .count();
+        machines.stream()
+            .mapToLong(machine -> findLastHeightInSegment(machine, 1))
+            .max()
+            .orElseThrow();
     run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
     for (Machine machine : machines) {
       machine.damageDisk(
@@ -145,21 +146,35 @@ class DamagedDisksTest {
     for (Machine machine : machines) {
       SegmentStore store = getStore(machine);
       run.waitUntil(
-          () -> store.getSalvage().listLostRanges().getLast().endHeight() < lostHeight,
+          () -> store.getSalvage().listLostRanges().getLast().endHeight() <= lostHeight,
           "only the blocks that nobody has are missing");
       List<Long> indexes = new ArrayList<>();
-      for (long height = lostHeight + 2; height <= store.getCommittedHeight(); height++) {
+      for (long height = lostHeight + 1; height <= store.getCommittedHeight(); height++) {
         new BlockContents(store, store.readBlock(height))
             .forEachInstruction((index, _, _, _) -> indexes.add(index));
       }
       assertThat(indexes)
           .isEqualTo(
               LongStream.range(
-                      store.readBlock(lostHeight + 1).getCheckpoint().logSize(),
+                      store.readBlock(lostHeight).getCheckpoint().logSize(),
                       store.readBlock(store.getCommittedHeight()).getCheckpoint().logSize())
                   .boxed()
                   .toList());
     }
+  }
+
+  /** Returns the last height that has its commit record or a batch in the segment. */
+  private long findLastHeightInSegment(Machine machine, int segment) {
+    List<StoredRecord> commits =
+        filterKind(listRecords(disksByMember.get(machine.getMember())), COMMIT_KIND);
+    return IntStream.rangeClosed(1, commits.size())
+        .filter(
+            height ->
+                commits.get(height - 1).position() >>> 32 == segment
+                    || machine.getLog().readBlock(height).batches().stream()
+                        .anyMatch(batch -> batch.position() >>> 32 == segment))
+        .max()
+        .orElseThrow();
   }
 
   private static SegmentStore getStore(Machine machine) {
