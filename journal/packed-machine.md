@@ -110,4 +110,25 @@ instead of two and a half. It cannot help while the work of one interval fills t
 `97b3ad1` was ready after 330 s, in 105 GiB. `0ed4721` had committed nothing after 420 s, in 115 GiB. We blamed the
 inlining, and then the lower priority, but `cd6cd32` without the first and `bc42dfb` without both failed too. The logs
 of `cd6cd32` have about ten views of tier 2, 39,000 lost control connections and 11,000 handshake timeouts. So either view
-changes outrun the new leader's 1,000 handshakes, or the machine is short of memory. Neither was tested.
+changes outrun the new leader's 1,000 handshakes, or the machine is short of memory. The machine was not free for 1,000 again.
+
+**Probable cause, from reading.** On `97b3ad1` a change of leader among 1,000 took 32 s, which the view timeout could grow
+to. `df86d87` made validators complain as soon as their connection to the leader fails, and the transport counted its own
+fixed timeouts as failures: 30 s for a handshake, and 11.6 s without an answer at this pace. No leader could then get more
+time, and each successor began 999 new handshakes. That fits about 1,100 handshake timeouts per view. The transport now
+reports only a connection that the peer closes or refuses.
+
+**A small model did not confirm it.** 60 replicas on two cores have the same share of a core, but a leader has only 59
+handshakes, and every variant started. Other work shared those cores.
+
+| Code | Last round of tier 2 | `lab up`, s | PSS per replica, MiB |
+|---|---|---|---|
+| `97b3ad1` | 2 | 143 | 95 |
+| `95965c7` | 3, 2, 2 | 166, 140, 158 | 99, 95, 96 |
+| `95965c7` without the early complaint about a silent leader, our first guess | 2, 2 | 147, 150 | 96, 97 |
+| Handshake timeout scaled to 2 s: `97b3ad1` | 2 | 161 | 101 |
+| The same on `95965c7` | 3 | 188 | 109 |
+| The same, reporting only refused connections | 4 | 183 | 111 |
+
+Idle memory has hardly grown between the commits, while failing handshakes add 6 to 13 MiB to each replica. So the 115 to
+119 GiB of the failed starts look like a consequence. `lab up` now requires 110 MiB for each replica.

@@ -107,5 +107,15 @@ The offer of 140,000/s is more than they sustain. Each run is 25 s, after 50 s f
 | Verify on the bulk loop | 23% | 3.6 s | 5.0 s | 7 | 1.43 |
 | Verifier thread | 0 | 2.9 s | 0.4 s | 1 | 1.59 |
 
-We kept the verifier and chunks of 128 KiB. A full queue blocks the loop. Pausing connections instead would let one
-peer put its whole read-ahead in front of the others' batches.
+We kept the verifier and chunks of 128 KiB. A full queue blocked the loop, until [each peer got its own
+queue](peer-budgets.md).
+
+## Connections in advance, and a peer that returns
+
+Each replica dials the half of the members that follow it, five links a second. One owner per pair avoids simultaneous
+opens, and the rate avoids a burst at the start. Labs with less than a core per replica skip it: 300 of them would hold
+90,000 connections on one machine.
+
+A peer that returned from a pause got the last 3 s of every lane, behind a gap that made those batches unusable. Once
+one bulk frame has expired, the queue is now cleared at every tick until the peer is connected. Expiring all frames sooner
+would also open gaps after short pauses, where the queue is exactly what the peer lacks. Neither gain was measured apart.

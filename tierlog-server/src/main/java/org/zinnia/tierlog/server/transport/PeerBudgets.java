@@ -13,8 +13,10 @@ final class PeerBudgets {
    */
   private static final double OWN_COMMITTEE_WEIGHT = 4;
 
-  /** Six times what receiving the log costs at 500,000 instructions/s. A peer supplies one lane. */
-  private static final double CORES_FOR_ALL_LANES = 3;
+  /**
+   * Four times what receiving the log costs at 500,000 instructions/s. A peer supplies one lane.
+   */
+  private static final double CORES_FOR_ALL_LANES = 6;
 
   private static final double MIN_CORES = 0.25;
 
