@@ -42,6 +42,7 @@ rejected: a corrupted committee could then force reshuffles at will.
   `--disk-loss`). The assumption now carries over.
 - Untrusted replicas complained, so rounds failed without voters and the timeout grew eightfold. One lane then took 5.5 s to
   resume. They now complain only if a new round could get their vote.
+- A recovering validator that had seen only an empty batch took a stuck lane for idle, and never complained (1 of 1,000 more seeds).
 
 One limit remains. If no surviving replica holds the highest certified block, no plan can extend it.
 

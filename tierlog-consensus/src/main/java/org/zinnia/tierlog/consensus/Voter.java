@@ -57,10 +57,10 @@ final class Voter {
 
   /**
    * Returns whether everything in this view that needs a commit is at or below {@code
-   * committedHeight}.
+   * committedHeight}. A nonce that this validator awaits needs one too.
    */
   boolean isIdle(long committedHeight) {
-    return contentHeight <= committedHeight;
+    return contentHeight <= committedHeight && recovery.isRecovered();
   }
 
   /** Returns the newest proposal that awaits a vote. */

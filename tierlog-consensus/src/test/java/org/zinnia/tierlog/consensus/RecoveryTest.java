@@ -122,6 +122,19 @@ class RecoveryTest {
   }
 
   @Test
+  void aLaneIsNotIdleWhileThisValidatorAwaitsItsRecovery() {
+    Propose first = fixture.createProposal(View.FIRST, fixture.genesis);
+    QuorumCertificate commit =
+        fixture.certify(fixture.createProposal(View.FIRST, fixture.certify(first)));
+    for (int count = 0; count < 12; count++) {
+      fixture.deliver(leader, new Heartbeat(commit));
+      fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+    }
+
+    assertThat(fixture.host.takeSent(Complaint.class)).isNotEmpty();
+  }
+
+  @Test
   void waitsForAFirstLeaderThatSendsHeartbeatsWhileItRecovers() {
     answerQuery(ValidatorFixture.NONCE);
     fixture.runFor(STALL_MS - 1);
