@@ -48,6 +48,13 @@ Instances first had separate streams and separate keys, so a load balancer that 
 | Standbys that answer 503 | Safe, but every wrongly routed request fails |
 | One writer; standbys forward to it | Taken. The existing fence is already correct between two writers, so the election only affects availability and can use timeouts |
 
+One run on real processes, on a busy machine: a standby saved its next payment 1.8 s after the writer was killed, 6.4 s after it was
+paused, and 8.9 s after its key was revoked. Both gateways answered 503 within 5.3 s of the log losing its quorum. The run began with the
+tables and streams of two released instances, one stopped and one killed, and each one's key was then a replay through the other.
+
+A paused writer that resumes would answer 404 for its successor's keys. A 404 therefore waits for one commit, which proves that no later
+writer exists.
+
 ## The key table
 
 A day at 30,000/s is 2.6 billion keys, so the table is on disk. RocksDB's own TTL uses the host's clock, so expiry drops
