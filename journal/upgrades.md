@@ -1,0 +1,31 @@
+# Upgrades, governance keys and safe membership changes
+
+**Problem.** Reading the code showed two ways for a governance record to stop the log, and two tests then
+reproduced them on the release. With one of four members down, adding a fifth raised the quorum to four. A removed
+leader could hold the only commit certificate of its removal, and refused to restart. Also, 300 banks had no way to
+change the wire protocol together, and a replica's online vote key approved new money.
+
+## Decisions
+
+Only the chosen designs were built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who checks that a quorum survives a record? | The entry replica asks the continuing replicas once, and refuses with their ids | Every voter: n² messages, and a waiting record would block the one that removes the dead member. It gains nothing against a liar, who can answer and then fall silent. Transport liveness: a connected replica may still be recovering |
+| Which quorum? | The larger of the old and the new one | The new one alone: the remaining replicas could not commit the boundary again without the leaver |
+| When does a replica fetch boundaries? | After two timeouts without a commit | The earlier rule also needed a rejected connection or a minute, and a removed leader causes no rejection |
+| How do released hashes survive new fields? | An absent field encodes as no bytes, a present one starts with `ff` | A second record type and file version: two decoders for ever |
+| How does a replica change builds? | `execv`, which keeps the process id | Exiting to a supervisor: it adds the restart delay, and not every operator has one. A parent shell: SIGKILL would orphan the JVM |
+| When does a lagging replica switch? | Once f+1 members have committed the boundary | On seeing its certificate: a liar could show it to half of the replicas, and split them between the builds |
+| Is a governance key mandatory? | No, but the guide creates one, and it cannot be dropped | Having `keygen` create it: the key would be born on the replica's host, and released scripts would fail |
+
+[governance.md](governance.md) argued that an offline key protects nothing, since a quorum of vote keys can certify
+any boundary. That still holds. It overlooked the smaller case: one intruder supplied one member's approval.
+
+## What failed
+
+- A replica that halts at a boundary requests no further poll, and its status was published only by a poll at
+  least 50 ms after the last publication. It could thus report the old epoch for ever. Found by reading.
+- Once recovery became faster than starting the gRPC server, the event `started` was no longer the first in the log.
+- The production package first took its jars by name from the lab's class path, where Maven had chosen another
+  version of one library. It now has its own resolution.
