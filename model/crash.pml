@@ -10,6 +10,7 @@
 
 EngineState disk_state;
 byte queued_votes; /* bit p is set while the vote for p waits for a sync */
+byte queued_commit_votes;
 byte queued_lock[ANSWER_COUNT] = NONE; /* by view, the lock of the answer that waits for a sync */
 hidden byte slot;
 
@@ -32,6 +33,13 @@ inline send_vote(i, p) {
   fi
 }
 
+inline send_commit_vote(i, p) {
+  if
+  :: QUEUES_VOTES(i) -> queued_commit_votes = queued_commit_votes | 1 << p
+  :: else -> release_commit_vote(i, p)
+  fi
+}
+
 inline send_answer(i, index) {
   if
   :: QUEUES_ANSWERS(i) -> queued_lock[index] = STATE(i).lock
@@ -41,6 +49,7 @@ inline send_answer(i, index) {
 
 inline clear_queue() {
   queued_votes = 0;
+  queued_commit_votes = 0;
   for (slot : 0 .. ANSWER_COUNT - 1) {
     queued_lock[slot] = NONE
   }
@@ -58,6 +67,10 @@ end:
        for (slot : 1 .. PROPOSALS) {
          if
          :: queued_votes >> slot & 1 -> release_vote(0, slot)
+         :: else
+         fi;
+         if
+         :: queued_commit_votes >> slot & 1 -> release_commit_vote(0, slot)
          :: else
          fi
        }

@@ -12,6 +12,7 @@
  *   WIPES      times at which any number of validators lose their disks, and recover by nonce
  *   BACKUP     if defined, a lost disk may be replaced by any earlier copy, not only an empty one
  *   ENDORSE    if defined, there are five validators, a size at which endorsements matter
+ *   COMMIT_VOTES  if defined, validators also cast commit votes, as in a lane
  *   CRASHES    if defined, validator 0 syncs in a separate step, and may lose power at any time
  *
  * Each BUG_ macro plants one defect. AGREEMENT_ONLY asserts only that commits do not conflict.
@@ -53,6 +54,7 @@ byte ancestors[PROPOSALS + 1]; /* bit a - 1 is set if a is the proposal or an an
 byte view[PROPOSALS + 1] = NONE;
 byte justify[PROPOSALS + 1];
 byte certified;                /* bit p is set if p has a certificate */
+byte commit_certified;         /* bit p is set if p has a quorum of commit votes */
 
 /*
  * Wipe g draws nonce g. The chain of a proposal carries the nonces up to nonce_count, so nobody
@@ -76,6 +78,7 @@ typedef ValidatorState {
   EngineState backup;
   byte awaited_nonce; /* 0 while Recovery.isRecovered */
   byte votes;         /* bit p is set if it has released a vote for the uncertified p */
+  byte commit_votes;  /* likewise for its commit votes */
   byte answered_lock[ANSWER_COUNT] = NONE
 };
 ValidatorState validator[CORRECT_COUNT];
@@ -90,6 +93,8 @@ ValidatorState validator[CORRECT_COUNT];
 /* The 1 is the Byzantine validator. */
 #define IS_QUORUM(correct_count) (1 + (correct_count) >= QUORUM)
 #define HAS_VOTED(i, p) (validator[i].votes >> (p) & 1)
+#define HAS_COMMIT_VOTED(i, p) (validator[i].commit_votes >> (p) & 1)
+#define IS_COMMIT_CERTIFIED(p) (commit_certified >> (p) & 1)
 #define IS_RECOVERED(i) (validator[i].awaited_nonce == 0)
 #ifdef ENDORSE
 #define COUNT(TEST, p) (TEST(0, p) + TEST(1, p) + TEST(2, p) + TEST(3, p))
@@ -107,8 +112,10 @@ ValidatorState validator[CORRECT_COUNT];
 #define IS_COMMIT(p) IS_CERTIFIED(p)
 #define COMMITTED(p) (p)
 #else
-#define IS_COMMIT(p) (IS_CERTIFIED(p) && justify[p] != GENESIS && view[justify[p]] == view[p])
-#define COMMITTED(p) justify[p]
+/* A quorum of commit votes commits p itself, and so its justify too. */
+#define IS_COMMIT(p) (IS_COMMIT_CERTIFIED(p) || \
+  (IS_CERTIFIED(p) && justify[p] != GENESIS && view[justify[p]] == view[p]))
+#define COMMITTED(p) (IS_COMMIT_CERTIFIED(p) -> (p) : justify[p])
 #endif
 
 /* Scratch values, used only within one d_step. */
@@ -149,6 +156,19 @@ inline release_vote(i, p) {
   fi
 }
 
+inline release_commit_vote(i, p) {
+  validator[i].commit_votes = (validator[i].commit_votes | 1 << p) & ~commit_certified;
+  if
+  :: IS_QUORUM(COUNT(HAS_COMMIT_VOTED, p)) ->
+     commit_certified = commit_certified | 1 << p;
+     for (x : 0 .. CORRECT_COUNT - 1) {
+       validator[x].commit_votes = validator[x].commit_votes & ~commit_certified
+     }
+     check_invariants()
+  :: else
+  fi
+}
+
 inline release_answer(i, index, rank) {
   validator[i].answered_lock[index] = MIN(validator[i].answered_lock[index], rank)
 }
@@ -160,6 +180,7 @@ inline release_answer(i, index, rank) {
 #else
 /* The sync and the release are one step: a crash between them equals a lost message. */
 inline send_vote(i, p) { release_vote(i, p) }
+inline send_commit_vote(i, p) { release_commit_vote(i, p) }
 inline send_answer(i, index) { release_answer(i, index, STATE(i).lock) }
 #endif
 
@@ -205,6 +226,23 @@ inline try_vote(i, p, v, base) {
      STATE(i).lock = MAX(STATE(i).lock, RANK(base));
 #endif
      send_vote(i, p)
+  :: else
+  fi
+}
+
+/* SafetyRules.tryCommitVote. Its other two conditions only hold a validator back. */
+#ifdef BUG_COMMIT_VOTE_IN_OLD_VIEW
+#define MAY_COMMIT_VOTE(i, p) (IS_CERTIFIED(p) && view[p] <= STATE(i).current_view)
+#else
+#define MAY_COMMIT_VOTE(i, p) (IS_CERTIFIED(p) && view[p] == STATE(i).current_view)
+#endif
+inline try_commit_vote(i, p) {
+  if
+  :: MAY_COMMIT_VOTE(i, p) ->
+#ifndef BUG_COMMIT_VOTE_WITHOUT_LOCK
+     STATE(i).lock = MAX(STATE(i).lock, RANK(p));
+#endif
+     send_commit_vote(i, p)
   :: else
   fi
 }
@@ -299,6 +337,14 @@ end:
          base = 0
        }
      }
+
+#ifdef COMMIT_VOTES
+  :: atomic {
+       IS_RECOVERED(i) ->
+       select (p : 1 .. PROPOSALS);
+       d_step { try_commit_vote(i, p); reduce_state(); p = 0 }
+     }
+#endif
 
   /* Complaints bind nobody, so the next view may be entered at any time. */
   :: d_step {

@@ -28,6 +28,7 @@ inline sort_pair(first, second) {
      swap_states(validator[first].backup, validator[second].backup);
      swap_bytes(validator[first].awaited_nonce, validator[second].awaited_nonce);
      swap_bytes(validator[first].votes, validator[second].votes);
+     swap_bytes(validator[first].commit_votes, validator[second].commit_votes);
      for (position : 0 .. ANSWER_COUNT - 1) {
        swap_bytes(validator[first].answered_lock[position],
                   validator[second].answered_lock[position])

@@ -447,6 +447,11 @@ public final class Engine {
       answerLowerLeader(sender, heartbeat.highest().getView());
     } else if (sender == getLeader()) {
       noteLeaderAlive();
+      if (config.usesCommitVotes()
+          && heartbeat.highest().equals(highest)
+          && highest.getProposal().height() > getCommittedHeight()) {
+        voter.sendCommitVote(highest);
+      }
     }
   }
 

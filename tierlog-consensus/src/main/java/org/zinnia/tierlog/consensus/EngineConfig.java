@@ -39,6 +39,11 @@ public record EngineConfig(
     return !isTopLayer();
   }
 
+  /** Returns true for a lane, whose next proposal may be too large to wait for. */
+  boolean usesCommitVotes() {
+    return !isTopLayer();
+  }
+
   int baseTimeoutMs() {
     return isTopLayer() ? timing.blockTimeoutMs() : timing.laneTimeoutMs();
   }

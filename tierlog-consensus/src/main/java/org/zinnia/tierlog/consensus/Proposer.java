@@ -27,6 +27,7 @@ final class Proposer {
   private final Peers peers;
   private final NoncePool nonces;
   private final View view;
+  private final CommitVotes commitVotes;
   private final Deadline nextProposal;
 
   /**
@@ -51,8 +52,10 @@ final class Proposer {
    */
   private long contentHeight;
 
-  /** The height of the last proposal's {@code justify}: what its certificate will commit. */
+  /** The height that is committed, or that the last proposal's certificate will commit. */
   private long coveredHeight;
+
+  private long committedHeight;
 
   private record Uncertified(
       EngineMessage.Propose message, VoteStatement statement, SignatureCollector votes) {}
@@ -77,6 +80,7 @@ final class Proposer {
     this.tip = base.getProposal();
     this.contentHeight = tip.height() + 1;
     this.coveredHeight = tip.height();
+    this.commitVotes = new CommitVotes(config, peers, clock);
     this.nextProposal = new Deadline(clock);
 
     this.earlyCommitDeadline = new Deadline(clock);
@@ -91,6 +95,9 @@ final class Proposer {
 
   /** Collects a vote, and returns the certificate that it completes. */
   @Nullable QuorumCertificate onVote(int member, EngineMessage.Vote vote, boolean isForwarded) {
+    if (vote.statement().isCommitVote()) {
+      return onCommitVote(member, vote);
+    }
     long height = vote.statement().proposal().height();
     Uncertified pending = uncertified.get(height);
     if (pending == null || !pending.statement().equals(vote.statement())) {
@@ -107,12 +114,37 @@ final class Proposer {
     viewCertificate = null;
     uncertified.headMap(height, true).clear();
     nextRetransmission.restart(config.getRetransmissionMs());
-    // A busy lane's members learn of a commit from the next proposal, one interval later at most.
-    if (justify.isCommit()
-        && (!config.mayIdle() || justify.getCommitted().height() >= contentHeight)) {
-      sendHeartbeat();
+    if (justify.isCommit()) {
+      recordCommit(justify);
+    }
+    if (config.usesCommitVotes() && committedHeight < contentHeight) {
+      commitVotes.addRequest(justify);
+    }
+    if (config.usesCommitVotes() || justify.isCommit()) {
+      sendHeartbeat(justify);
     }
     return justify;
+  }
+
+  private @Nullable QuorumCertificate onCommitVote(int member, EngineMessage.Vote vote) {
+    QuorumCertificate commit = commitVotes.onVote(member, vote);
+    if (commit == null) {
+      return null;
+    }
+    recordCommit(commit);
+    // A busy lane's members learn of a commit from the next certificates, which saves them a
+    // pairing.
+    if (committedHeight >= contentHeight) {
+      justify = justify.isAbove(commit) ? justify : commit;
+      sendHeartbeat(commit);
+    }
+    return commit;
+  }
+
+  private void recordCommit(QuorumCertificate commit) {
+    committedHeight = Math.max(committedHeight, commit.getCommitted().height());
+    coveredHeight = Math.max(coveredHeight, committedHeight);
+    commitVotes.removeUpTo(committedHeight);
   }
 
   void poll() {
@@ -122,7 +154,7 @@ final class Proposer {
     }
     if (uncertified.isEmpty()) {
       if (config.mayIdle() && justify.getView().equals(view) && nextHeartbeat.hasExpired()) {
-        sendHeartbeat();
+        sendHeartbeat(justify);
       }
     } else if (nextRetransmission.restartIfExpired(config.getRetransmissionMs())) {
       // A certificate for the newest proposal covers the others, which a voter can fetch.
@@ -133,7 +165,9 @@ final class Proposer {
 
   private void tryPropose() {
     boolean isCommitOwed =
-        coveredHeight < contentHeight && coveredHeight < justify.getProposal().height();
+        coveredHeight < contentHeight
+            && coveredHeight < justify.getProposal().height()
+            && !commitVotes.isPending();
     if (nextProposal.hasExpired()) {
       Payload payload =
           host.createPayload(
@@ -173,8 +207,8 @@ final class Proposer {
     peers.broadcast(message);
   }
 
-  private void sendHeartbeat() {
+  private void sendHeartbeat(QuorumCertificate certificate) {
     nextHeartbeat.restart(config.baseTimeoutMs() / 3);
-    peers.broadcast(new EngineMessage.Heartbeat(justify));
+    peers.broadcast(new EngineMessage.Heartbeat(certificate));
   }
 }

@@ -86,6 +86,27 @@ final class SafetyRules {
   }
 
   /**
+   * Locks on a certificate of the current view and signs its commit vote, if that is safe. The vote
+   * promises the same lock as one for a child would, without waiting for that child's data.
+   *
+   * <p>The certificate must be new and lie on the chain of the last vote. A correct validator thus
+   * still signs for only one proposal at each rank, and for none above its stored last vote.
+   */
+  boolean tryCommitVote(QuorumCertificate certificate, Consumer<EngineMessage.Vote> release) {
+    if (!certificate.getView().equals(state.view())
+        || !certificate.isAbove(state.lock())
+        || !chain.isAncestor(certificate.getProposal(), state.lastVoted().proposal())) {
+      return false;
+    }
+    VoteStatement statement = certificate.statement().toCommitVote();
+    EngineMessage.Vote vote = new EngineMessage.Vote(statement, sign(statement));
+    update(
+        new EngineState(state.view(), state.lastVoted(), certificate, state.complaints()),
+        () -> release.accept(vote));
+    return true;
+  }
+
+  /**
    * Returns whether the ancestors above {@code justify} are from the proposal's view. They are
    * unsigned, so a leader could otherwise attribute one to any member, and choose among those
    * members' seed signatures for a boundary block.

@@ -83,6 +83,13 @@ final class Voter {
     requestedBase = base;
   }
 
+  /** Answers a lane leader's announcement of a verified certificate. */
+  void sendCommitVote(QuorumCertificate certificate) {
+    if (recovery.isRecovered()) {
+      safety.tryCommitVote(certificate, vote -> peers.send(leader, vote));
+    }
+  }
+
   /** Answers a retransmitted claim. */
   void repeatAnswer() {
     requestedBase = highestBase;

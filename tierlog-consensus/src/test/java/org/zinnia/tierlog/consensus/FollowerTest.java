@@ -289,6 +289,7 @@ class FollowerTest {
     fixture.deliver(leader, new Heartbeat(fixture.certify(second)));
 
     assertThat(host.takeSent(Vote.class))
+        .filteredOn(vote -> !vote.statement().isCommitVote())
         .containsExactly(
             fixture.createVote(fixture.self, first), fixture.createVote(fixture.self, second));
     assertThat(host.commits)

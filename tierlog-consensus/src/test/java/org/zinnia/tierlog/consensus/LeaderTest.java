@@ -107,6 +107,24 @@ class LeaderTest {
   }
 
   @Test
+  void onlyALaneCommitsWithoutAFurtherProposal() {
+    Propose proposal = takeProposal();
+    VoteStatement commitVote = proposal.proposal().createVoteStatement().toCommitVote();
+    correctMembers.forEach(member -> fixture.deliver(member, fixture.createVote(member, proposal)));
+
+    correctMembers.forEach(
+        member ->
+            fixture.deliver(
+                member, new Vote(commitVote, fixture.cluster.sign(member, commitVote))));
+
+    assertThat(host.takeSent(Propose.class)).isEmpty();
+    assertThat(host.commits)
+        .hasSize(fixture.config.usesCommitVotes() ? 1 : 0)
+        .allMatch(commit -> commit.commits(proposal.proposal().getRef()))
+        .allMatch(fixture.validators::verifyCertificate);
+  }
+
+  @Test
   void stopsProposingAtThePipelineDepth() {
     fixture.runFor(ValidatorFixture.TIMEOUT_MS);
 

@@ -54,6 +54,37 @@ class SafetyRulesTest {
   }
 
   @Test
+  void aCommitVoteIsReleasedOnlyAfterItsLockIsDurable() {
+    Propose first = hold(View.FIRST, genesis.getProposal(), genesis);
+    QuorumCertificate certificate = fixture.certify(first);
+    List<QuorumCertificate> durableLocks = new ArrayList<>();
+    safety.tryVote(first, released::add);
+
+    assertThat(
+            safety.tryCommitVote(
+                certificate, _ -> durableLocks.add(fixture.host.durableState.lock())))
+        .isTrue();
+    assertThat(durableLocks).isEmpty();
+
+    fixture.host.sync();
+    assertThat(durableLocks).containsExactly(certificate);
+    assertThat(safety.tryCommitVote(certificate, released::add)).as("a second time").isFalse();
+  }
+
+  /** A commit vote for the sibling would make a correct validator look like a double signer. */
+  @Test
+  void noCommitVoteIsCastOnAnotherBranchOrInALaterView() {
+    Propose first = hold(View.FIRST, genesis.getProposal(), genesis);
+    Propose sibling = hold(View.FIRST, genesis.getProposal(), genesis);
+    safety.tryVote(first, released::add);
+
+    assertThat(safety.tryCommitVote(fixture.certify(sibling), released::add)).isFalse();
+
+    safety.enterView(SECOND);
+    assertThat(safety.tryCommitVote(fixture.certify(first), released::add)).isFalse();
+  }
+
+  @Test
   void aViewAnswerIsReleasedOnlyAfterItsViewIsDurable() {
     List<View> durableViews = new ArrayList<>();
     safety.enterView(SECOND);

@@ -100,7 +100,7 @@ final class ShadowBranch {
 
   void addVote(int sender, EngineMessage.Vote vote) {
     links.values().stream()
-        .filter(link -> link.proposal.getRef().equals(vote.statement().proposal()))
+        .filter(link -> link.proposal.createVoteStatement().equals(vote.statement()))
         .forEach(link -> link.honestShares.put(sender, vote.signature()));
   }
 

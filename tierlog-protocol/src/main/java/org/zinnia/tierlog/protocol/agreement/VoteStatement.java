@@ -8,7 +8,8 @@ import org.zinnia.tierlog.protocol.crypto.Domain;
 /**
  * What a vote signs.
  *
- * @param committed the ancestor that a quorum of such votes commits, or null for none
+ * @param committed what a quorum of such votes commits: an ancestor, nothing, or in a <em>commit
+ *     vote</em> the proposal itself
  */
 public record VoteStatement(
     EngineId engine, View view, ProposalRef proposal, @Nullable ProposalRef committed)
@@ -19,6 +20,15 @@ public record VoteStatement(
         View.decode(decoder),
         ProposalRef.decode(decoder),
         decoder.readOptional(ProposalRef::decode));
+  }
+
+  /** Returns the commit vote that follows a certificate of this statement. */
+  public VoteStatement toCommitVote() {
+    return new VoteStatement(engine, view, proposal, proposal);
+  }
+
+  public boolean isCommitVote() {
+    return proposal.equals(committed);
   }
 
   public Rank getRank() {

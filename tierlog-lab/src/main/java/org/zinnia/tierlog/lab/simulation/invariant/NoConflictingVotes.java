@@ -15,8 +15,8 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 
 /**
- * Over all its incarnations, a replica sends one vote at most for each view and height, and signs
- * nothing in a view below one that it has signed in.
+ * Over all its incarnations, a replica votes for one proposal at most at each view and height, and
+ * signs nothing in a view below one that it has signed in.
  *
  * <p>A replica that has lost its disk cannot know which views it had answered, and the protocol
  * does not need it to: the commit of its nonce has made those answers unusable. Only they are
@@ -56,7 +56,7 @@ public final class NoConflictingVotes implements Invariant {
     if (rolledBackEngines.getOrDefault(machine, Set.of()).contains(vote.engine())) {
       return;
     }
-    if (earlier != null && !earlier.equals(vote)) {
+    if (earlier != null && !earlier.proposal().equals(vote.proposal())) {
       throw createViolation("%s votes for both %s and %s", machine, earlier, vote);
     }
     if (highest.isAbove(vote.view())) {

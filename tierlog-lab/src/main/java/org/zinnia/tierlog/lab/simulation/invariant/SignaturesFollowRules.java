@@ -92,6 +92,13 @@ public final class SignaturesFollowRules implements Invariant {
       if (earlier != null && earlier.lock().isAbove(answer.base().getRank())) {
         throw createViolation("%s signs %s below its lock %s", machine, answer, earlier.lock());
       }
+    } else if (statement instanceof VoteStatement vote && vote.isCommitVote()) {
+      checkCommitVote(machine, vote);
+      if (earlier == null || vote.getRank().isAbove(earlier.lock())) {
+        byEngine.put(
+            vote.engine(),
+            new Promises(earlier == null ? vote : earlier.lastVote(), vote.getRank()));
+      }
     } else if (statement instanceof VoteStatement vote
         && (earlier == null || !earlier.lastVote().equals(vote))) {
       StoredProposal stored = getHeldProposal(machine, vote.proposal());
@@ -107,6 +114,12 @@ public final class SignaturesFollowRules implements Invariant {
           vote.engine(),
           new Promises(
               vote, earlier == null || justify.isAbove(earlier.lock()) ? justify : earlier.lock()));
+    }
+  }
+
+  private void checkCommitVote(Machine machine, VoteStatement vote) {
+    if (!getHeldProposal(machine, vote.proposal()).proposal.getView().equals(vote.view())) {
+      throw createViolation("%s commits across views with %s", machine, vote);
     }
   }
 

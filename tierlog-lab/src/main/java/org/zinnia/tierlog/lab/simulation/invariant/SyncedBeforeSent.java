@@ -54,6 +54,11 @@ public final class SyncedBeforeSent implements Invariant {
       hasSyncedTipLag = store.getSalvage().getTipLag() > 0;
     }
 
+    boolean isLockedAt(VoteStatement vote) {
+      EngineState state = syncedStates.get(vote.engine());
+      return state != null && !vote.getRank().isAbove(state.lock().getRank());
+    }
+
     boolean covers(EngineId engine, View view, @Nullable Rank vote) {
       EngineState state = syncedStates.get(engine);
       return state != null
@@ -110,6 +115,9 @@ public final class SyncedBeforeSent implements Invariant {
         statement instanceof VoteStatement vote
             ? getDisk(machine).covers(vote.engine(), vote.view(), vote.getRank())
             : getDisk(machine).covers(statement.engine(), ((ViewStatement) statement).view(), null);
+    if (statement instanceof VoteStatement vote && vote.isCommitVote()) {
+      isSynced &= getDisk(machine).isLockedAt(vote);
+    }
     if (!isSynced || getDisk(machine).isRestoringTip) {
       throw createViolation("%s sends its signature of %s before syncing it", machine, statement);
     }

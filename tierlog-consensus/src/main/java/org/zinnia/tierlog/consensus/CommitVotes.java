@@ -1,0 +1,55 @@
+package org.zinnia.tierlog.consensus;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+
+/** A lane leader's collection of the commit votes for its certified proposals. */
+final class CommitVotes {
+  private final EngineConfig config;
+  private final Peers peers;
+  private final Deadline timeout;
+
+  /** By height. A later proposal's certificate commits them too, which bounds their number. */
+  private final NavigableMap<Long, Request> requests = new TreeMap<>();
+
+  private record Request(VoteStatement statement, SignatureCollector votes) {}
+
+  CommitVotes(EngineConfig config, Peers peers, StepClock clock) {
+    this.config = config;
+    this.peers = peers;
+    this.timeout = new Deadline(clock);
+  }
+
+  /** Starts to collect the votes for a certificate that the leader is about to announce. */
+  void addRequest(QuorumCertificate certificate) {
+    VoteStatement statement = certificate.statement().toCommitVote();
+    requests.put(
+        statement.proposal().height(),
+        new Request(statement, new SignatureCollector(config.validators(), peers, statement)));
+    timeout.restart(config.roundTripMs());
+  }
+
+  /** Returns whether votes may still be on their way. They are never requested a second time. */
+  boolean isPending() {
+    return !requests.isEmpty() && !timeout.hasExpired();
+  }
+
+  /** Collects a commit vote, and returns the certificate that it completes. */
+  @Nullable QuorumCertificate onVote(int member, EngineMessage.Vote vote) {
+    Request request = requests.get(vote.statement().proposal().height());
+    if (request == null || !request.statement().equals(vote.statement())) {
+      return null;
+    }
+    AggregateSignature signature = request.votes().addShare(member, vote.signature());
+    return signature == null ? null : new QuorumCertificate(request.statement(), signature);
+  }
+
+  void removeUpTo(long committedHeight) {
+    requests.headMap(committedHeight, true).clear();
+  }
+}
