@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.core.context.EpochStart;
@@ -24,7 +25,7 @@ final class BlockChain implements Chain {
   private final List<Lane> lanes;
 
   /** In insertion order, so each block follows its parent. */
-  private final Map<ProposalRef, Node> nodes = new LinkedHashMap<>();
+  private final SequencedMap<ProposalRef, Node> nodes = new LinkedHashMap<>();
 
   private HeldBlock root;
 
@@ -64,6 +65,12 @@ final class BlockChain implements Chain {
 
   HeldBlock getRootBlock() {
     return root;
+  }
+
+  /** Returns the ordered tip of {@code lane} in the newest held block. */
+  ProposalRef getProposedTip(int lane) {
+    HeldBlock newest = nodes.isEmpty() ? root : nodes.lastEntry().getValue().block();
+    return newest.log().cut().get(lane).batch();
   }
 
   /** Returns a held block, or the root. */

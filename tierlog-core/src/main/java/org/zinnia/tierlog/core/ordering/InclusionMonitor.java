@@ -28,6 +28,7 @@ final class InclusionMonitor {
   private final Epoch epoch;
   private final Timing timing;
   private final List<Lane> lanes;
+  private final BlockChain chain;
   private final List<LaneQueue> queues;
   private final Deadline nextReportReminder;
   private int reportCount;
@@ -39,11 +40,12 @@ final class InclusionMonitor {
   /** The unordered commits of one lane, oldest first. The lane's window bounds them. */
   private record LaneQueue(Deque<Commit> commits, Deadline nextReminder) {}
 
-  InclusionMonitor(ReplicaContext context, Epoch epoch, List<Lane> lanes) {
+  InclusionMonitor(ReplicaContext context, Epoch epoch, List<Lane> lanes, BlockChain chain) {
     this.context = context;
     this.epoch = epoch;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
+    this.chain = chain;
     this.queues =
         Stream.generate(() -> new LaneQueue(new ArrayDeque<>(), context.createDeadline()))
             .limit(epoch.getLaneCount())
@@ -91,7 +93,10 @@ final class InclusionMonitor {
       commits.add(new Commit(newest, context.getNowMs()));
     }
     long sinceMs = commits.getFirst().sinceMs();
-    if (takeReminder(sinceMs, queue.nextReminder())) {
+    boolean isProposed =
+        chain.getProposedTip(lane.getIndex()).height()
+            >= commits.getFirst().certificate().getCommitted().height();
+    if (!isProposed && takeReminder(sinceMs, queue.nextReminder())) {
       // Most certificates are never verified, but a complaint must not rest on a forged one.
       if (!lane.verifyCertificate(newest)) {
         commits.clear();

@@ -93,7 +93,7 @@ public final class TopLayer extends TierHost {
     this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
     this.probe = new StatusProbe(context, epoch, lanes, statuses);
 
-    this.monitor = new InclusionMonitor(context, epoch, lanes);
+    this.monitor = new InclusionMonitor(context, epoch, lanes, chain);
     this.lanes = lanes;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
 
