@@ -57,7 +57,9 @@ class HubTest {
     DROPS_VOTES,
     FORGES_VOTES,
     FORGES_BROADCASTS,
-    HIDES_BATCHES
+    HIDES_BATCHES,
+    /** Drops votes, and accuses each correct hub in order to replace it. */
+    CLAIMS_THE_ROLE
   }
 
   @Test
@@ -218,7 +220,9 @@ class HubTest {
     faultCount += message instanceof GroupBroadcast ? 1 : 0;
     return switch (message) {
       case PeerMessage.Agreement(EngineMessage.Vote vote) when vote.getEngine().isTopLayer() ->
-          null;
+          fault == HubFault.CLAIMS_THE_ROLE
+              ? new PeerMessage.DirectRouteRequest(vote.getEngine())
+              : null;
       case GroupBroadcast _ when fault == HubFault.DROPS_BROADCASTS -> null;
       case GroupBroadcast(
               int author,
@@ -252,7 +256,7 @@ class HubTest {
     Map<Integer, PeerMessage.Status> statuses = new TreeMap<>(report.statuses());
     votes.remove(hub);
     switch (fault) {
-      case DROPS_VOTES -> votes.clear();
+      case DROPS_VOTES, CLAIMS_THE_ROLE -> votes.clear();
       case FORGES_VOTES ->
           votes.replaceAll(
               (_, vote) ->

@@ -66,6 +66,7 @@ class LiarSimulationTest {
             List.of(Deviation.WITHHELD_DATA, Deviation.FALSE_STATUS)),
         Arguments.of(Lie.WITHHOLD_DATA, Placement.PACKED, List.of(Deviation.WITHHELD_DATA)),
         Arguments.of(Lie.DELAY_PROPOSALS, Placement.EVEN, List.of(Deviation.DELAYED_MESSAGE)),
+        Arguments.of(Lie.DELAY_TO_DEADLINES, Placement.EVEN, List.of(Deviation.DELAYED_MESSAGE)),
         Arguments.of(Lie.DELAY_PROPOSALS, Placement.PACKED, List.of(Deviation.DELAYED_MESSAGE)),
         Arguments.of(
             Lie.DEMAND_LEADER_CHANGE,
