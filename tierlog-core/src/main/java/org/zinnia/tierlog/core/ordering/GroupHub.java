@@ -41,7 +41,7 @@ final class GroupHub {
 
   /** Takes a vote or a status of this replica or of a member of its group. */
   void addAnswer(int member, PeerMessage.Scoped answer) {
-    if (members.isEmpty() || (member != context.getSelf() && !members.contains(member))) {
+    if (member != context.getSelf() && !members.contains(member)) {
       return;
     }
     if (isEmpty()) {

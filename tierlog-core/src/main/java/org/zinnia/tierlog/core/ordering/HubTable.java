@@ -1,51 +1,62 @@
 package org.zinnia.tierlog.core.ordering;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.RegionGroups;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
  * The hubs through which one leader of tier 2 reaches the other replicas.
  *
- * <p>A member that had to bypass its hub becomes the next hub. The leader cannot tell which of the
- * two is lying, so it blames neither, and prefers the one that it has replaced less often. Liars
- * can therefore take the role only as often as the correct members of their group lose it.
+ * <p>The leader cannot tell a lying hub from a lying member, so it blames nobody. A member that had
+ * to bypass its hub is served directly from then on, and a hub that most of its group bypasses is
+ * replaced. Only a change of routes can delay a block, so changes are made together and seldom.
  */
 final class HubTable {
   static final int NO_HUB = -1;
 
+  /**
+   * Hubs are replaced too seldom for validators to take the resulting retries for a slow leader.
+   */
+  private static final int REVIEW_INTERVAL_TIMEOUTS = 4;
+
+  /** One review in this many returns all members to their hubs. */
+  private static final int REVIEWS_PER_RESET = 16;
+
   private final ReplicaContext context;
-  private final int hubTimeoutMs;
+  private final Timing timing;
   private final IntPredicate isLaneLeader;
   private final List<Group> groups = new ArrayList<>();
   private final Map<Integer, Group> groupsByMember = new HashMap<>();
-  private final int[] replacementCounts;
+  private final Deadline nextReview;
 
-  /** Random, so that answering first does not make a member the hub. */
-  private final int[] tieBreakers;
+  /** Pending while answers on the routes before the last review may still arrive. */
+  private final Deadline oldRoutesEnd;
+
+  private int reviewCount;
 
   /** The leader sends to {@code hub}, or with {@link #NO_HUB} to each of {@code members}. */
   record Route(int hub, List<Integer> members) {}
 
   private static final class Group {
     final List<Integer> members;
+    final Set<Integer> bypassingMembers = new TreeSet<>();
 
-    /** The members for which the hub has passed on an invalid vote. */
-    final Set<Integer> ignoredMembers = new HashSet<>();
+    /** The members whose votes for the last proposal the hub may deliver. */
+    final Set<Integer> routedMembers = new TreeSet<>();
 
     int hub = NO_HUB;
-    int nextHub = NO_HUB;
-    long appointedMs;
 
     /** When the first proposal since the hub's last report was sent. */
     long unansweredSinceMs = Long.MAX_VALUE;
@@ -53,20 +64,15 @@ final class HubTable {
     Group(List<Integer> members) {
       this.members = members;
     }
-
-    Route getRoute() {
-      return new Route(hub, members.stream().filter(member -> member != hub).toList());
-    }
   }
 
-  /** Creates a table without hubs. */
+  /** Creates a table without hubs. The answers to the leader's claim yield the first ones. */
   HubTable(ReplicaContext context, Epoch epoch, IntPredicate isLaneLeader) {
     this.context = context;
-    this.hubTimeoutMs = epoch.getTiming().hubTimeoutMs();
+    this.timing = epoch.getTiming();
     this.isLaneLeader = isLaneLeader;
-    this.replacementCounts = new int[epoch.getMembers().size()];
-    this.tieBreakers = new int[replacementCounts.length];
-    Arrays.setAll(tieBreakers, _ -> context.random().nextInt());
+    this.nextReview = context.createDeadline();
+    this.oldRoutesEnd = context.createDeadline();
     for (List<Integer> members : listGroups(epoch, context.getSelf())) {
       Group group = new Group(members);
       groups.add(group);
@@ -81,35 +87,57 @@ final class HubTable {
     return RegionGroups.splitMembers(epoch, others, (int) Math.ceil(Math.sqrt(others.size())));
   }
 
-  /**
-   * Updates the routes for a new proposal. A group whose hub has gone silent is addressed directly,
-   * and its answers then yield the next hub.
-   */
+  /** Updates the routes for a new proposal. */
   void onProposal() {
     long nowMs = context.getNowMs();
     for (Group group : groups) {
-      if (group.nextHub != NO_HUB || nowMs - group.unansweredSinceMs > hubTimeoutMs) {
-        replaceHub(group);
+      if (nowMs - group.unansweredSinceMs > timing.hubTimeoutMs()) {
+        group.hub = NO_HUB;
       }
-      group.unansweredSinceMs = Math.min(group.unansweredSinceMs, nowMs);
+    }
+    if (nextReview.restartIfExpired((long) REVIEW_INTERVAL_TIMEOUTS * timing.blockTimeoutMs())) {
+      reviewCount++;
+      groups.forEach(this::reviewGroup);
+    }
+    for (Group group : groups) {
+      group.routedMembers.clear();
+      if (group.hub != NO_HUB) {
+        group.routedMembers.addAll(group.members);
+        group.routedMembers.removeAll(group.bypassingMembers);
+        group.unansweredSinceMs = Math.min(group.unansweredSinceMs, nowMs);
+      }
     }
   }
 
+  /** Lists the routes of the last proposal: one for each hub, and then the direct one. */
   List<Route> listRoutes() {
-    return groups.stream().map(Group::getRoute).toList();
+    List<Route> routes = new ArrayList<>();
+    List<Integer> directMembers = new ArrayList<>();
+    for (Group group : groups) {
+      if (group.hub != NO_HUB) {
+        routes.add(
+            new Route(
+                group.hub,
+                group.routedMembers.stream().filter(member -> member != group.hub).toList()));
+      }
+      group.members.stream()
+          .filter(member -> !group.routedMembers.contains(member))
+          .forEach(directMembers::add);
+    }
+    routes.add(new Route(NO_HUB, directMembers));
+    return routes;
   }
 
   /** Reports that {@code member} has sent directly what no hub has delivered. */
   void onBypass(int member) {
     Group group = groupsByMember.get(member);
-    if (group == null || group.members.size() == 1 || !mayReplaceHub(group, member)) {
-      return;
+    if (group != null && member != group.hub && oldRoutesEnd.hasExpired()) {
+      group.bypassingMembers.add(member);
     }
-    Comparator<Integer> preference =
-        Comparator.comparingInt(this::getPenalty).thenComparingInt(other -> tieBreakers[other]);
-    if (group.nextHub == NO_HUB || preference.compare(member, group.nextHub) < 0) {
-      group.nextHub = member;
-    }
+  }
+
+  boolean isBypassing(int member) {
+    return getGroup(member).bypassingMembers.contains(member);
   }
 
   /** Returns the members that {@code sender} may report for: none unless it is a hub. */
@@ -119,43 +147,38 @@ final class HubTable {
       return List.of();
     }
     group.unansweredSinceMs = Long.MAX_VALUE;
-    return group.members.stream().filter(member -> !group.ignoredMembers.contains(member)).toList();
+    return List.copyOf(group.routedMembers);
   }
 
-  /** Returns whether the next proposal will replace {@code hub}. */
-  boolean isBypassed(int hub) {
-    return getGroup(hub).nextHub != NO_HUB;
-  }
-
-  /**
-   * Stops taking {@code member}'s votes from its hub, because each invalid one costs pairings. If
-   * the member is correct and its vote is needed, it will bypass the hub.
-   */
+  /** Has {@code member} vote directly, where an invalid signature is provably its own. */
   void onInvalidVote(int member) {
-    getGroup(member).ignoredMembers.add(member);
-  }
-
-  /** What was sent before a new hub's first proposal arrived is not held against that hub. */
-  private boolean mayReplaceHub(Group group, int member) {
-    return group.hub == NO_HUB
-        || (member != group.hub
-            && context.getNowMs() - group.appointedMs > hubTimeoutMs
-            && getPenalty(member) <= getPenalty(group.hub));
-  }
-
-  private void replaceHub(Group group) {
-    if (group.hub != NO_HUB) {
-      replacementCounts[group.hub]++;
+    Group group = getGroup(member);
+    group.routedMembers.remove(member);
+    if (member == group.hub) {
+      group.hub = NO_HUB;
+      group.routedMembers.clear();
+    } else {
+      group.bypassingMembers.add(member);
     }
-    group.hub = group.nextHub;
-    group.nextHub = NO_HUB;
-    group.appointedMs = context.getNowMs();
-    group.unansweredSinceMs = Long.MAX_VALUE;
-    group.ignoredMembers.clear();
   }
 
-  private int getPenalty(int member) {
-    return replacementCounts[member] + (isLaneLeader.test(member) ? 1 : 0);
+  private void reviewGroup(Group group) {
+    if (group.bypassingMembers.isEmpty() || group.members.size() == 1) {
+      return;
+    }
+    boolean needsHub =
+        group.hub == NO_HUB || 2 * group.bypassingMembers.size() > group.members.size();
+    if (needsHub) {
+      // Those that have answered directly are alive. Answering first must not help a liar.
+      List<Integer> candidates = new ArrayList<>(group.bypassingMembers);
+      Collections.shuffle(candidates, context.random());
+      group.hub = Collections.min(candidates, Comparator.comparing(isLaneLeader::test));
+      group.unansweredSinceMs = Long.MAX_VALUE;
+    }
+    if (needsHub || reviewCount % REVIEWS_PER_RESET == 0) {
+      group.bypassingMembers.clear();
+      oldRoutesEnd.restart(timing.hubTimeoutMs());
+    }
   }
 
   private Group getGroup(int member) {

@@ -145,8 +145,8 @@ final class LeaderLink {
     }
     for (int member : hubs.onReport(sender)) {
       PeerMessage.Status status = report.statuses().get(member);
-      // A bypassed hub must not overwrite what its members have sent directly.
-      if (status != null && !hubs.isBypassed(sender)) {
+      // A hub must not overwrite what a member has sent directly.
+      if (status != null && !hubs.isBypassing(member)) {
         statuses.update(member, status);
       }
       EngineMessage.Vote vote = report.votes().get(member);
@@ -179,7 +179,9 @@ final class LeaderLink {
   void onNewBroadcast(GroupBroadcast broadcast) {
     if (broadcast.hub() == context.getSelf()
         && broadcast.leader() == leader
-        && broadcast.members().equals(groupPeers)) {
+        && broadcast
+            .members()
+            .equals(groupPeers.stream().filter(broadcast.members()::contains).toList())) {
       groupHub.forwardBroadcast(broadcast);
     }
   }
@@ -242,6 +244,7 @@ final class LeaderLink {
         .filter(group -> group.contains(context.getSelf()))
         .flatMap(List::stream)
         .filter(member -> member != context.getSelf())
+        .sorted()
         .toList();
   }
 }
