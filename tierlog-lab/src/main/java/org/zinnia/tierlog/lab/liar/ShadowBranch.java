@@ -85,6 +85,13 @@ final class ShadowBranch {
   /** Returns the counterpart of a real certificate, or null if there is none. */
   @Nullable QuorumCertificate translateCertificate(QuorumCertificate original) {
     Link link = links.get(original.getProposal());
+    if (link != null && original.statement().isCommitVote()) {
+      VoteStatement statement = link.proposal.createVoteStatement().toCommitVote();
+      AggregateSignature signature = context.completeQuorum(validators, statement, Map.of());
+      if (signature != null) {
+        return new QuorumCertificate(statement, signature);
+      }
+    }
     if (link != null && link.certificate == null) {
       VoteStatement statement = link.proposal.createVoteStatement();
       AggregateSignature signature =
