@@ -378,11 +378,21 @@ public final class Replica {
 
   private void pollSync() {
     TopLayer topLayer = runtime.getTopLayer();
+    history.setBusy(isLeading() || runtime.getFlowControl().isOverloaded());
     history.poll();
     snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
+    if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
+      backfill.onCongestion(history.getLogBytesPerSecond());
+    }
     if (!topLayer.isCatchingUp()) {
       backfill.poll();
     }
+  }
+
+  private boolean isLeading() {
+    int self = context.getSelf();
+    return runtime.getTopLayer().getEngine().getLeader() == self
+        || runtime.getLanes().get(getEpoch().getLane(self)).getLeader() == self;
   }
 
   private void onSyncMessage(int sender, SyncMessage message) {
@@ -426,6 +436,7 @@ public final class Replica {
       if (isCurrent) {
         caughtUpAtMs = context.clock().getWallClockMs();
       }
+      history.onCommitted(block);
       executedStates.onCommitted(block.getCheckpoint());
       context.listener().onCommitted(block);
       entry.onCommitted(block, isCurrent);

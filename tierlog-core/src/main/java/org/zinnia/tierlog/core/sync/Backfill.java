@@ -64,6 +64,11 @@ public final class Backfill {
     this.retryDeadline = context.createDeadline();
   }
 
+  /** Reports that live traffic is late, on this replica or in the cluster. */
+  public void onCongestion(long logBytesPerSecond) {
+    pacer.onCongestion(logBytesPerSecond);
+  }
+
   /** The snapshot may end the last span below the height that it was being extended to. */
   public void onSnapshotInstalled() {
     if (isExtendingTip) {
@@ -91,6 +96,7 @@ public final class Backfill {
   }
 
   private void extendRange(SpanExtender current) {
+    pacer.updateRate(context.getNowMs());
     long height = current.getHeight();
     while (current.isSalvageDue() && context.clock().isDue(pacer.getAvailableAtMs())) {
       pacer.chargeBytes(current.salvageNextBlock(), context.getNowMs());

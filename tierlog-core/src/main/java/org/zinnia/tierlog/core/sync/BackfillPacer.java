@@ -5,33 +5,39 @@ import java.util.function.Supplier;
 import org.zinnia.tierlog.core.flow.TokenBucket;
 
 /**
- * The rate of backfill, which follows the machine's spare CPU time. Without a measurement of that,
- * the rate stays at its minimum.
+ * The rate of backfill. It yields to live traffic, and exceeds its base rate only while the machine
+ * is known to have spare CPU time.
  */
 final class BackfillPacer {
   private static final int PERIOD_MS = 500;
   private static final int IDLE_CPU_PERCENT = 65;
   private static final int BUSY_CPU_PERCENT = 80;
-
   private static final int MAX_SPEEDUP = 16;
 
-  private final long minBytesPerSecond;
+  /** Backfill must end even in a cluster that is always overloaded. */
+  private static final int MAX_SLOWDOWN = 8;
+
+  private final long baseBytesPerSecond;
   private final Supplier<OptionalInt> cpuMeter;
   private final TokenBucket budget = TokenBucket.createPerSecond();
   private long bytesPerSecond;
   private long nextUpdateMs = Long.MIN_VALUE;
 
-  BackfillPacer(long minBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
-    this.minBytesPerSecond = minBytesPerSecond;
+  BackfillPacer(long baseBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
+    this.baseBytesPerSecond = baseBytesPerSecond;
     this.cpuMeter = cpuMeter;
-    this.bytesPerSecond = minBytesPerSecond;
+    this.bytesPerSecond = baseBytesPerSecond;
+  }
+
+  /** Makes room for live traffic, which a replica both receives and relays. */
+  void onCongestion(long logBytesPerSecond) {
+    bytesPerSecond =
+        Math.max(
+            Math.ceilDiv(baseBytesPerSecond, MAX_SLOWDOWN),
+            baseBytesPerSecond - 2 * logBytesPerSecond);
   }
 
   void chargeBytes(long byteCount, long nowMs) {
-    if (nowMs >= nextUpdateMs) {
-      nextUpdateMs = nowMs + PERIOD_MS;
-      cpuMeter.get().ifPresent(this::updateRate);
-    }
     budget.chargeCost(byteCount, bytesPerSecond, nowMs);
   }
 
@@ -40,11 +46,21 @@ final class BackfillPacer {
     return budget.getAvailableAtMs();
   }
 
-  private void updateRate(int cpuPercent) {
-    if (cpuPercent >= BUSY_CPU_PERCENT) {
-      bytesPerSecond = Math.max(bytesPerSecond / 2, minBytesPerSecond);
-    } else if (cpuPercent < IDLE_CPU_PERCENT) {
-      bytesPerSecond = Math.min(bytesPerSecond * 5 / 4, minBytesPerSecond * MAX_SPEEDUP);
+  /** Changes the rate if a period has passed. */
+  void updateRate(long nowMs) {
+    if (nowMs < nextUpdateMs) {
+      return;
     }
+    nextUpdateMs = nowMs + PERIOD_MS;
+    int cpuPercent = cpuMeter.get().orElse(BUSY_CPU_PERCENT);
+    long limit = bytesPerSecond;
+    if (cpuPercent < IDLE_CPU_PERCENT) {
+      limit = baseBytesPerSecond * MAX_SPEEDUP;
+    } else if (cpuPercent >= BUSY_CPU_PERCENT) {
+      limit = bytesPerSecond / 2;
+    }
+    // The CPU load includes other programs, so it never pushes the rate below its base.
+    bytesPerSecond =
+        Math.min(Math.ceilDiv(bytesPerSecond * 5, 4), Math.max(limit, baseBytesPerSecond));
   }
 }

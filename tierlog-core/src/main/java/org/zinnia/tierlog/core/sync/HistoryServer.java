@@ -2,15 +2,19 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.execution.StateTransfer;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
@@ -25,7 +29,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  */
 public final class HistoryServer {
   /** A requester that is at most this far behind is voting, or about to. */
-  private static final int RECENT_BLOCKS = 32;
+  private static final int RECENT_BLOCKS = 16;
 
   private static final int MAX_RUNNING_RECENT_READS = 16;
 
@@ -35,6 +39,8 @@ public final class HistoryServer {
   private final SnapshotSource snapshots;
   private final ReadQueue recentReads;
   private final ReadQueue bulkReads;
+  private final ServingRate bulkRate;
+  private final StepClock clock;
 
   public HistoryServer(
       ReplicaContext context,
@@ -48,9 +54,24 @@ public final class HistoryServer {
     this.snapshots = new SnapshotSource(context, network, states, options);
     Predicate<Runnable> readThreads = context.listener()::submitRead;
     int timeoutMs = 2 * parameters.blockTimeoutMs();
+    this.clock = context.clock();
+    this.bulkRate = new ServingRate(options.totalBytesPerSecond(), clock.getNowMs());
     this.recentReads =
-        new ReadQueue(context.clock(), readThreads, options, MAX_RUNNING_RECENT_READS, timeoutMs);
-    this.bulkReads = new ReadQueue(context.clock(), readThreads, options, 1, timeoutMs);
+        new ReadQueue(
+            clock,
+            readThreads,
+            options.peerBytesPerSecond(),
+            options::totalBytesPerSecond,
+            MAX_RUNNING_RECENT_READS,
+            timeoutMs);
+    this.bulkReads =
+        new ReadQueue(
+            clock,
+            readThreads,
+            options.peerBytesPerSecond(),
+            bulkRate::getBytesPerSecond,
+            1,
+            timeoutMs);
   }
 
   /**
@@ -67,7 +88,11 @@ public final class HistoryServer {
             ? boundaries.get((int) epoch).checkpoint().height()
             : store.getCommittedHeight();
     getQueue(request.blockHeight())
-        .addRead(peer, () -> reader.sendBatches(peer, request, lastHeight, unordered));
+        .addRead(
+            peer,
+            () -> reader.sendBatches(peer, request, lastHeight, unordered),
+            // A request that waits would time out, and be answered by two peers.
+            () -> network.send(peer, new PeerMessage.BatchResponseEnd(request.engine())));
   }
 
   /** Sends committed blocks above the requester's, ending with one that has a certificate. */
@@ -108,6 +133,19 @@ public final class HistoryServer {
           case SyncMessage.BatchesRequest batches ->
               () -> reader.sendBackfillBatches(peer, batches);
         });
+  }
+
+  public void onCommitted(CommittedBlock block) {
+    bulkRate.onOrdered(block.runs().stream().mapToLong(StoredRun::length).sum(), clock.getNowMs());
+  }
+
+  /** Reports whether this replica leads either tier, or is overloaded. */
+  public void setBusy(boolean isBusy) {
+    bulkRate.setBusy(isBusy);
+  }
+
+  public long getLogBytesPerSecond() {
+    return bulkRate.getLogBytesPerSecond();
   }
 
   public void poll() {

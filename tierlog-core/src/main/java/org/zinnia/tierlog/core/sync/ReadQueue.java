@@ -33,18 +33,25 @@ final class ReadQueue {
   /** A finished read sends no event, so waiting requests look for one this often. */
   private static final int COMPLETION_POLL_MS = 2;
 
+  private static final int BURST_MS = 100;
+
+  /** After this many refusals a peer's read waits for its turn, so greedy peers starve nobody. */
+  private static final int MAX_CONSECUTIVE_REFUSALS = 4;
+
   private static final class Read {
     final int peer;
     final long expiryMs;
     final LongSupplier task;
+    final @Nullable Runnable refusal;
 
     /** The bytes that the task read, or negative until it has finished. */
     volatile long byteCount = -1;
 
-    Read(int peer, long expiryMs, LongSupplier task) {
+    Read(int peer, long expiryMs, LongSupplier task, @Nullable Runnable refusal) {
       this.peer = peer;
       this.expiryMs = expiryMs;
       this.task = task;
+      this.refusal = refusal;
     }
 
     void runTask() {
@@ -59,10 +66,12 @@ final class ReadQueue {
 
   private final StepClock clock;
   private final Predicate<Runnable> readThreads;
-  private final SyncOptions options;
+  private final int peerBytesPerSecond;
   private final int maxRunningCount;
   private final int timeoutMs;
-  private final TokenBucket totalBudget = TokenBucket.createPerSecond();
+  private final LongSupplier totalBytesPerSecond;
+  private final TokenBucket totalBudget = new TokenBucket(BURST_MS);
+  private final Map<Integer, Integer> refusalCountsByPeer = new HashMap<>();
   private final Map<Integer, TokenBucket> budgetsByPeer = new HashMap<>();
 
   /** In the order of their turns. No queue is empty. */
@@ -74,20 +83,27 @@ final class ReadQueue {
   ReadQueue(
       StepClock clock,
       Predicate<Runnable> readThreads,
-      SyncOptions options,
+      int peerBytesPerSecond,
+      LongSupplier totalBytesPerSecond,
       int maxRunningCount,
       int timeoutMs) {
     this.clock = clock;
     this.readThreads = readThreads;
-    this.options = options;
+    this.peerBytesPerSecond = peerBytesPerSecond;
+    this.totalBytesPerSecond = totalBytesPerSecond;
     this.maxRunningCount = maxRunningCount;
     this.timeoutMs = timeoutMs;
   }
 
   /** Queues a task that answers {@code peer} and returns how many bytes it read. */
   void addRead(int peer, LongSupplier task) {
+    addRead(peer, task, null);
+  }
+
+  /** Runs {@code refusal} instead of a task that would have to wait for the shared budget. */
+  void addRead(int peer, LongSupplier task, @Nullable Runnable refusal) {
     Deque<Read> queue = queuesByPeer.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-    queue.add(new Read(peer, clock.getNowMs() + timeoutMs, task));
+    queue.add(new Read(peer, clock.getNowMs() + timeoutMs, task, refusal));
     if (queue.size() > MAX_QUEUED_PER_PEER) {
       queue.removeFirst();
     }
@@ -95,6 +111,9 @@ final class ReadQueue {
 
   void poll() {
     running.removeIf(this::chargeIfFinished);
+    if (!totalBudget.hasCredit(clock.getNowMs())) {
+      queuesByPeer.values().removeIf(queue -> queue.removeIf(this::tryRefuse) && queue.isEmpty());
+    }
     while (!queuesByPeer.isEmpty() && clock.isDue(totalBudget.getAvailableAtMs())) {
       if (running.size() >= maxRunningCount) {
         clock.isDue(clock.getNowMs() + COMPLETION_POLL_MS);
@@ -106,6 +125,7 @@ final class ReadQueue {
       }
       if (read.expiryMs > clock.getNowMs() && readThreads.test(read::runTask)) {
         running.add(read);
+        refusalCountsByPeer.remove(read.peer);
         chargeBytes(read.peer, REQUEST_COST_BYTES);
       }
     }
@@ -126,6 +146,16 @@ final class ReadQueue {
     return null;
   }
 
+  private boolean tryRefuse(Read read) {
+    if (read.refusal == null
+        || refusalCountsByPeer.getOrDefault(read.peer, 0) == MAX_CONSECUTIVE_REFUSALS) {
+      return false;
+    }
+    refusalCountsByPeer.merge(read.peer, 1, Integer::sum);
+    read.refusal.run();
+    return true;
+  }
+
   private boolean chargeIfFinished(Read read) {
     long byteCount = read.byteCount;
     if (byteCount >= 0) {
@@ -135,8 +165,11 @@ final class ReadQueue {
   }
 
   private void chargeBytes(int peer, long byteCount) {
-    totalBudget.chargeCost(byteCount, options.totalBytesPerSecond(), clock.getNowMs());
-    getBudget(peer).chargeCost(byteCount, options.peerBytesPerSecond(), clock.getNowMs());
+    totalBudget.chargeCost(
+        byteCount,
+        Math.ceilDiv(totalBytesPerSecond.getAsLong() * BURST_MS, 1000),
+        clock.getNowMs());
+    getBudget(peer).chargeCost(byteCount, peerBytesPerSecond, clock.getNowMs());
   }
 
   private TokenBucket getBudget(int peer) {

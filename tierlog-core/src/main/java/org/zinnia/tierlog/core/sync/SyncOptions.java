@@ -9,10 +9,11 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  *
  * @param snapshotLagBlocks how far behind a replica must be to load a snapshot instead of replaying
  * @param stateRangeBytes how much of a snapshot one request asks for
- * @param backfillBytesPerSecond the minimum rate of the {@link BackfillPacer}
+ * @param backfillBytesPerSecond the base rate of the {@link BackfillPacer}
  * @param peerBytesPerSecond the limit on the old history that this replica serves to one peer, and
  *     separately on the recent batches and blocks
- * @param totalBytesPerSecond those two limits for all peers together
+ * @param totalBytesPerSecond those two limits for all peers together; {@link ServingRate} lowers
+ *     the first
  */
 public record SyncOptions(
     int snapshotLagBlocks,

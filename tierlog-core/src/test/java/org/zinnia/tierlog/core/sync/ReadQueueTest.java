@@ -3,8 +3,10 @@ package org.zinnia.tierlog.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,12 +14,12 @@ import org.zinnia.tierlog.consensus.StepClock;
 
 class ReadQueueTest {
   private static final int MIB = 1 << 20;
-  private static final SyncOptions OPTIONS = new SyncOptions(1, 1, 1, 10 * MIB, 30 * MIB);
   private static final int SECONDS = 20;
 
   private final StepClock clock = new StepClock(0, 0);
   private final Deque<Runnable> readThreads = new ArrayDeque<>();
-  private final ReadQueue queue = new ReadQueue(clock, readThreads::add, OPTIONS, 1, 1000);
+  private final ReadQueue queue =
+      new ReadQueue(clock, readThreads::add, 10 * MIB, () -> 30 * MIB, 1, 1000);
   private final Map<Integer, Integer> answerCounts = new HashMap<>();
 
   @Test
@@ -33,7 +35,7 @@ class ReadQueueTest {
 
     assertThat(answerCounts.values())
         .hasSize(10)
-        .allSatisfy(count -> assertThat(count).isBetween(3 * SECONDS, 3 * (SECONDS + 1) + 1));
+        .allSatisfy(count -> assertThat(count).isBetween(3 * SECONDS - 1, 3 * SECONDS));
   }
 
   @Test
@@ -48,6 +50,29 @@ class ReadQueueTest {
     queue.poll();
 
     assertThat(readThreads).isEmpty();
+  }
+
+  @Test
+  void refusesAReadOverBudgetButNotForEver() {
+    List<String> answers = new ArrayList<>();
+    for (int nowMs = 0; !answers.contains("served"); nowMs += 5) {
+      assertThat(nowMs).isLessThan(1000);
+      clock.setTime(nowMs, 0);
+      queue.addRead(0, () -> 6 * MIB);
+      queue.addRead(
+          1,
+          () -> {
+            answers.add("served");
+            return MIB;
+          },
+          () -> answers.add("refused"));
+      queue.poll();
+      while (!readThreads.isEmpty()) {
+        readThreads.remove().run();
+      }
+    }
+
+    assertThat(answers).containsExactly("refused", "refused", "refused", "refused", "served");
   }
 
   private void floodWithRequests(int peerCount) {

@@ -23,8 +23,7 @@ public final class Processor {
   private final SharedLink link;
   private final double bytesPerUs;
   private final Usage usage = new Usage();
-  private long lastSampleMs;
-  private long lastSampleBusyUs;
+  private final LoadMeter meter = new LoadMeter();
 
   Processor(Scheduler scheduler, double megabytesPerS) {
     this.scheduler = scheduler;
@@ -39,11 +38,21 @@ public final class Processor {
 
   /** Returns the load since the last call. */
   int measureLoadPercent() {
-    long busyUs = usage.getCount(Usage.Counter.BUSY_US) - lastSampleBusyUs;
-    long elapsedMs = Math.max(1, scheduler.getNowMs() - lastSampleMs);
-    lastSampleMs = scheduler.getNowMs();
-    lastSampleBusyUs += busyUs;
-    return (int) Math.min(100, busyUs / 10 / elapsedMs);
+    return meter.measurePercent(this);
+  }
+
+  /** Measures the load of one processor between its own calls. */
+  static final class LoadMeter {
+    private long lastMs;
+    private long lastBusyUs;
+
+    int measurePercent(Processor processor) {
+      long busyUs = processor.usage.getCount(Usage.Counter.BUSY_US) - lastBusyUs;
+      long elapsedMs = processor.scheduler.getNowMs() - lastMs;
+      lastMs += elapsedMs;
+      lastBusyUs += busyUs;
+      return (int) Math.min(100, busyUs / 10 / Math.max(1, elapsedMs));
+    }
   }
 
   void setPaused(boolean isPaused) {

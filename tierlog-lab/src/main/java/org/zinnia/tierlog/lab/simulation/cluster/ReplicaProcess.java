@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
@@ -222,6 +223,15 @@ final class ReplicaProcess implements ReplicaListener {
     return cluster.getBatchCache() == null
         ? OptionalInt.empty()
         : OptionalInt.of(machine.getProcessor().measureLoadPercent());
+  }
+
+  @Override
+  public Supplier<OptionalInt> createCpuMeter() {
+    Processor.LoadMeter meter = new Processor.LoadMeter();
+    return () ->
+        cluster.getBatchCache() == null
+            ? OptionalInt.empty()
+            : OptionalInt.of(meter.measurePercent(machine.getProcessor()));
   }
 
   @Override
