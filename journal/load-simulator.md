@@ -9,12 +9,16 @@ end of a fault. Its default network was not the documented one.
 ## Calibration
 
 The median four-core VM used 1.5 cores at 120,000/s and 2.4 at 320,000/s, tunnel included. That is 180 MB/s, in plus out,
-for each further core, or 730 MB/s for the machine without its fixed costs. The default is 480 MB/s, with a spread of a third:
-a guess between that and the 265 MB/s that the slowest machines demonstrably carried. It was not fitted to any fault.
+for each further core, or 730 MB/s for the machine without its fixed costs. The first default was 480 MB/s, with a spread of a third.
+
+**That was too generous.** On 120 VMs the median machine peaked at 130 MB/s each way, and the slowest used 2.7 cores at the base
+load against a median of 1.75. The default is now 300 MB/s with a spread of 40%. With it the simulator reproduces what those
+machines did after a split on `a0a2f4e`: honest lane leaders fall during the drain, and a quarter of the received bytes are never
+ordered. It gives 13.4 s against a real 9.7 s. It does not reproduce the collapse when a paused third catches up (2.5 s against 14 s).
 
 ## Check against release 0.1.0
 
-300 members, seed 1, one run each, with the simulator's copy of the old client. The simulated faults were not undone.
+300 members of 480 MB/s, seed 1, one run each, with the simulator's copy of the old client. The simulated faults were not undone.
 
 | Scenario | Real | Simulated | Same cause? |
 |---|---|---|---|

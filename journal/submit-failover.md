@@ -42,6 +42,13 @@ The first version returned to the member's own replica after one healthy probe. 
 moved 56 times in 2 s, while those replicas were saturated by catching up. A client now waits for 6 healthy probes, or 30
 if it is busy. That change was not measured by itself.
 
+Two more changes followed on the redesigned protocol:
+
+| Change | Scenario, seed 1 | Before | After |
+|---|---|---|---|
+| Late results count after two timeouts, not one. Candidates called the log normal while it still drained | `pause:even`, 120 members: moves in seconds 3 to 5; worst second at the return | 70; 2.5 s | 4; 1.3 s |
+| Leave a late replica that lags by 0.5 s, also in overload | `overload_2x`, 60 members: p99 from the commit to the receipt | 2.4 s | 0.44 s, with other capacity options |
+
 ## Limits
 
 - A lying candidate can report a normal log during an overload, and so attract a late client. The backoff bounds that to

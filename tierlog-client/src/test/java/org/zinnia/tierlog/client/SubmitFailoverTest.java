@@ -78,7 +78,7 @@ class SubmitFailoverTest {
     transport.resultDelayMs =
         callIndex -> callIndex == 0 ? 100 * transport.sentBundles.size() : 500;
 
-    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(TIMEOUT_MS + 1000);
+    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(2 * TIMEOUT_MS + 1000);
   }
 
   @ParameterizedTest

@@ -5,6 +5,9 @@ final class EntryMonitor {
   /** Silence is counted in pings, so that a pause of the client itself adds at most one. */
   private static final int MAX_UNANSWERED_PINGS = 3;
 
+  /** Results that keep coming are late after any short fault, when a move would only add load. */
+  private static final int MIN_BACKOFF_FACTOR = 2;
+
   private static final int MAX_BACKOFF_FACTOR = 8;
 
   /**
@@ -23,7 +26,7 @@ final class EntryMonitor {
   private long blockTimeMs;
 
   /** Doubles with each move away from a replica that gave results, until one is punctual. */
-  private int backoffFactor = 1;
+  private int backoffFactor = MIN_BACKOFF_FACTOR;
 
   EntryMonitor(SendQueue<?> queue, long timeoutMs) {
     this.queue = queue;
@@ -54,7 +57,7 @@ final class EntryMonitor {
     unansweredPingCount = 0;
     lastResultMs = nowMs;
     if (queue.getLongestWaitMs(nowMs) < timeoutMs) {
-      backoffFactor = 1;
+      backoffFactor = MIN_BACKOFF_FACTOR;
     }
   }
 

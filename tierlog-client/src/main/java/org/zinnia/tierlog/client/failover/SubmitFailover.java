@@ -185,7 +185,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       }
       moveTo(replica);
     } else if (health.logState() != SubmitTransport.LogState.NORMAL) {
-      excusedUntilMs = transport.getNowMs() + timeoutMs / 2;
+      excusedUntilMs = transport.getNowMs() + timeoutMs;
     }
   }
 

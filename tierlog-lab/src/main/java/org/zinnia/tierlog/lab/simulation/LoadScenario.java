@@ -40,7 +40,7 @@ public record LoadScenario(
           null);
 
   /** A cluster sustains a log of about this fraction of its mean machine's capacity. */
-  private static final double SUSTAINABLE_FRACTION = 0.27;
+  private static final double SUSTAINABLE_FRACTION = 1.0 / 3;
 
   public LoadScenario {
     faultS = fault.action().getOutageS() > 0 ? fault.action().getOutageS() : faultS;
