@@ -49,10 +49,14 @@ Two more changes followed on the redesigned protocol:
 | Late results count after two timeouts, not one. Candidates called the log normal while it still drained | `pause:even`, 120 members: moves in seconds 3 to 5; worst second at the return | 70; 2.5 s | 4; 1.3 s |
 | Leave a late replica that lags by 0.5 s, also in overload | `overload_2x`, 60 members: p99 from the commit to the receipt | 2.4 s | 0.44 s, with other capacity options |
 
+Repeating the whole window was wrong for slow links: 40 MiB are 16 s of 20 Mbit/s. Repeats now follow the rate of results. Unlike
+the old hedge's limit, this one applies to a call that keeps all traffic, and to no bundle that is sent for the first time.
+
 ## Limits
 
 - A lying candidate can report a normal log during an overload, and so attract a late client. The backoff bounds that to
   one window in eight timeouts, while bundles get results.
-- Each censoring entry replica in a row costs one resend timeout.
+- Each censoring entry replica in a row costs one resend timeout, the first from its last result. A busy client that has never had a result needs one
+  commit more, because its repeats start at 1 MiB: 7.3 s behind three censors, where the unlimited move stayed under 7 s.
 - The lab's censor spares the clients of liars, so `censor third:busiest` censors member 1, whose own replica is usually honest.
   Only `SubmitFailoverTest` has a busy client behind censoring entry replicas.

@@ -67,6 +67,8 @@ class SubmitFailoverTest {
 
   @Test
   void eachCensoringReplicaCostsOneTimeout() {
+    offerLoad(3000, BUSY_INTERVAL_MS);
+    transport.runFor(500);
     transport.resultDelayMs = callIndex -> callIndex < 3 ? NEVER_MS : 500;
 
     assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(3 * TIMEOUT_MS + 1000);
@@ -100,6 +102,21 @@ class SubmitFailoverTest {
     offerLoad(10_000, BUSY_INTERVAL_MS);
 
     assertThat(transport.entryReplicas).hasSize(2);
+  }
+
+  @Test
+  void moveAfterAnOutageRepeatsOnlyWhatTheEarlierRateSupports() {
+    offerLoad(5000, 200);
+    transport.logState = LogState.STALLED;
+    transport.resultDelayMs = _ -> NEVER_MS;
+    offerLoad(60_000, 200);
+    transport.logState = LogState.NORMAL;
+    offerLoad(TIMEOUT_MS + 500, 200);
+
+    List<Long> requestIds = listSentRequestIds();
+    assertThat(requestIds.size() - Set.copyOf(requestIds).size())
+        .as("of 300 bundles")
+        .isBetween(20, 80);
   }
 
   @Test

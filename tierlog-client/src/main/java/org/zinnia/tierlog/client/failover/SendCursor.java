@@ -17,6 +17,9 @@ final class SendCursor {
   /** The streams with request ids below {@link #nextRequestId} that were refused or skipped. */
   private final Map<Integer, DeferredStream> deferredStreams = new TreeMap<>();
 
+  /** Earlier calls have sent the request ids below this. */
+  private final long resendEndId;
+
   private long nextRequestId;
 
   private static final class DeferredStream {
@@ -25,7 +28,17 @@ final class SendCursor {
   }
 
   SendCursor(SendQueue<?> queue) {
+    this(queue, 0);
+  }
+
+  private SendCursor(SendQueue<?> queue, long resendEndId) {
     this.queue = queue;
+    this.resendEndId = resendEndId;
+  }
+
+  /** Returns the cursor of the next call, which starts at the oldest bundle. */
+  SendCursor rewind() {
+    return new SendCursor(queue, Math.max(resendEndId, nextRequestId));
   }
 
   /** Takes the next unsent request id of an unpaused stream, or returns null. */
@@ -42,6 +55,9 @@ final class SendCursor {
     for (Long requestId = queue.findWindowRequestId(nextRequestId);
         requestId != null;
         requestId = queue.findWindowRequestId(nextRequestId)) {
+      if (requestId < resendEndId && requestId > queue.findLastResendableRequestId()) {
+        return null;
+      }
       nextRequestId = requestId + 1;
       DeferredStream stream = deferredStreams.get(getStream(requestId));
       if (stream == null || stream.requestIds.isEmpty()) {

@@ -17,6 +17,11 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   /** Below what an entry replica holds for a member, so that a correct one refuses nothing. */
   private static final long MIN_WINDOW_COST = 40 << 20;
 
+  private static final long MIN_RESEND_COST = 1 << 20;
+
+  /** Covers what arrives while the client detects a censoring replica, and one commit more. */
+  private static final int RESEND_HORIZON_COUNT = 4;
+
   /** Stands for the work that a bundle causes on every replica, whatever its size. */
   private static final long SIGNATURE_COST = 8 << 10;
 
@@ -43,6 +48,23 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   /** Returns the window's first request id from {@code requestId} on, or null. */
   @Nullable Long findWindowRequestId(long requestId) {
     return window.ceilingKey(requestId);
+  }
+
+  /**
+   * Returns the last request id that a new call may repeat now. That follows the rate of results,
+   * so a move does not fill a slow link with the backlog of an outage.
+   */
+  long findLastResendableRequestId() {
+    long room = MIN_RESEND_COST + RESEND_HORIZON_COUNT * resolved.getCost();
+    if (room < windowCost) {
+      for (Map.Entry<Long, WindowEntry<B>> entry : window.entrySet()) {
+        room -= getCost(entry.getValue().bundle());
+        if (room <= 0) {
+          return entry.getKey();
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   @Nullable B findBundle(long requestId) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps sending bundles until each has a result. It sends through one entry replica at a time. If
  * that fails, or its {@link EntryMonitor} suspects it, the client probes other replicas and
- * <em>moves</em>: it sends its whole window through the first suitable one. One thread owns it.
+ * <em>moves</em>: it sends its window again through the first suitable one. One thread owns it.
  */
 public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private static final int TICKS_PER_TIMEOUT = 20;
@@ -221,7 +221,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       call.stopSending();
     }
     call = transport.openCall(replica);
-    cursor = new SendCursor(queue);
+    cursor = cursor.rewind();
     rounds = new ProbeRounds(ranking);
     healthyReturnProbeCount = 0;
     monitor.onCallOpened(transport.getNowMs());
