@@ -61,27 +61,26 @@ final class CommitTimer {
       if (!followsSlowCommit(vote)) {
         firstSlowCommitMs = NONE;
       }
-      if (isSlow(vote)) {
+      if (nowMs - vote.timeMs() >= slowCommitMs) {
         firstSlowCommitMs = Math.min(firstSlowCommitMs, nowMs);
         lastSlowCommitMs = nowMs;
       }
     }
   }
 
-  boolean isLeaderSlow() {
+  /**
+   * Returns whether the leader is slow, even if the pending commit may take {@code slackMs} longer.
+   */
+  boolean isLeaderSlow(long slackMs) {
     SentVote vote = votes.peekFirst();
     return vote != null
         && vote.timeMs() - firstSlowCommitMs >= getToleranceMs()
         && followsSlowCommit(vote)
-        && isSlow(vote);
+        && clock.isDue(vote.timeMs() + slowCommitMs + slackMs);
   }
 
   private boolean followsSlowCommit(SentVote vote) {
     return vote.timeMs() - lastSlowCommitMs <= 2L * timeoutMs;
-  }
-
-  private boolean isSlow(SentVote vote) {
-    return clock.isDue(vote.timeMs() + slowCommitMs);
   }
 
   private long getToleranceMs() {

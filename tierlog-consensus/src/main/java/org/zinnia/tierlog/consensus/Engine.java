@@ -49,6 +49,7 @@ public final class Engine {
   private final Pacemaker pacemaker;
 
   private final CommitTimer commitTimer;
+  private final OverloadSlack overloadSlack;
   private final Recovery recovery;
   private final NoncePool nonces;
 
@@ -93,6 +94,7 @@ public final class Engine {
     this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
 
     this.commitTimer = new CommitTimer(config, clock);
+    this.overloadSlack = new OverloadSlack(config.baseTimeoutMs(), host::isOverloaded, clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
     this.highest = state.lock();
@@ -355,12 +357,15 @@ public final class Engine {
     if (!recovery.mayComplain()) {
       return;
     }
+    long slackMs = overloadSlack.pollSlackMs();
     pacemaker.poll(
-        handover.hasLeaderResigned(pacemaker.getRound()),
+        handover.hasLeaderResigned(pacemaker.getRound())
+            || (getView().round() == pacemaker.getRound() && commitTimer.isLeaderSlow(slackMs)),
         // The first leader may start later, so it has two timeouts.
         handover.isLeaderSilent(pacemaker.getRound())
             && (!isFirstViewUnused() || !recovery.isStarting()),
-        isNonceOverdue || host.isLeaderCensoring() || commitTimer.isLeaderSlow(),
+        isNonceOverdue || host.isLeaderCensoring(),
+        slackMs,
         this::getProgress);
   }
 
@@ -546,6 +551,9 @@ public final class Engine {
 
   private void enterView(View view) {
     if (view.isAbove(getView()) && isUsable(view)) {
+      if (view.round() > getView().round()) {
+        overloadSlack.onNewRound();
+      }
       safety.enterView(view);
       pacemaker.enterRound(view.round());
       voter = createVoter(view);

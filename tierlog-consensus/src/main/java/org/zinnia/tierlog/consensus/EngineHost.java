@@ -55,6 +55,11 @@ public interface EngineHost {
   /** Returns whether the leader has left out something that it should have included by now. */
   boolean isLeaderCensoring();
 
+  /** Returns whether queues are likely to delay a correct leader, and a view change is costly. */
+  default boolean isOverloaded() {
+    return false;
+  }
+
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 

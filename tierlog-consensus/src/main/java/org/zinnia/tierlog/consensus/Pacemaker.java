@@ -28,6 +28,8 @@ final class Pacemaker {
   /** After this many base timeouts of progress, earlier failures and complaints are forgotten. */
   private static final int STABLE_TIMEOUTS = 4;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final EngineConfig config;
   private final SafetyRules safety;
   private final Peers peers;
@@ -42,6 +44,7 @@ final class Pacemaker {
   private long roundStartMs;
   private long firstFailedRound;
   private long timelySinceMs;
+  private long lateSinceMs = NEVER;
 
   private @Nullable Bytes complaintSignature;
   private @Nullable CandidateSweep complaintSweep;
@@ -136,6 +139,7 @@ final class Pacemaker {
 
   void onLeaderLost(View view) {
     if (view.round() == round) {
+      lateSinceMs = Long.MIN_VALUE;
       progressTimer.expire();
       roundGrace.expire();
     }
@@ -166,11 +170,19 @@ final class Pacemaker {
     return signature == null ? null : new ComplaintCertificate(statement, signature);
   }
 
-  /** The start grace covers a leader that waits for its voters, but not a silent one. */
+  /**
+   * Complains if that is due.
+   *
+   * @param hasLeaderFailed whether the leader has resigned or proved slow, which no grace excuses
+   * @param isLeaderSilent the start grace covers a leader that waits for its voters, but not a
+   *     silent one
+   * @param slackMs for how long the leader may be late
+   */
   void poll(
-      boolean hasLeaderResigned,
+      boolean hasLeaderFailed,
       boolean isLeaderSilent,
       boolean isWorkOverdue,
+      long slackMs,
       Supplier<Progress> progress) {
     if (safety.getState().view().round() < round) {
       if (roundStartSweep == null) {
@@ -182,8 +194,12 @@ final class Pacemaker {
     if (isLate) {
       timelySinceMs = clock.getNowMs();
     }
-    if (hasLeaderResigned
-        || (isLate && roundGrace.hasExpired() && (isLeaderSilent || startGrace.hasExpired()))) {
+    lateSinceMs =
+        isLate && roundGrace.hasExpired() ? Math.min(lateSinceMs, clock.getNowMs()) : NEVER;
+    if (hasLeaderFailed
+        || (lateSinceMs != NEVER
+            && clock.isDue(lateSinceMs + slackMs)
+            && (isLeaderSilent || startGrace.hasExpired()))) {
       if (complaintSweep == null) {
         complaintSweep = new CandidateSweep(config, peers, clock, round + 1);
       }

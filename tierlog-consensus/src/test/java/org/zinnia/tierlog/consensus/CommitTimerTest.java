@@ -29,7 +29,7 @@ class CommitTimerTest {
     IntStream.rangeClosed(1, EngineConfig.PIPELINE_DEPTH).forEach(timer::onVote);
     for (int committed = 1; committed <= EngineConfig.PIPELINE_DEPTH; committed++) {
       advanceTime(TIMEOUT_MS);
-      assertThat(timer.isLeaderSlow()).isFalse();
+      assertThat(timer.isLeaderSlow(0)).isFalse();
       timer.onCommit(committed);
     }
   }
@@ -72,7 +72,7 @@ class CommitTimerTest {
   private boolean commitAfter(int delayMs) {
     timer.onVote(++height);
     advanceTime(delayMs);
-    boolean isSlow = timer.isLeaderSlow();
+    boolean isSlow = timer.isLeaderSlow(0);
     timer.onCommit(height);
     return isSlow;
   }

@@ -23,6 +23,18 @@ class PacemakerTest {
   private final Pacemaker pacemaker =
       new Pacemaker(fixture.config, fixture.createSafetyRules(), peers, fixture.clock, 0);
 
+  private long slackMs;
+
+  @Test
+  void slackPostponesAComplaintUnlessTheLeaderIsLost() {
+    slackMs = TIMEOUT_MS;
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo(2 * TIMEOUT_MS);
+
+    pacemaker.enterRound(1);
+    pacemaker.onLeaderLost(new View(1, 0));
+    assertThat(measureTimeUntilComplaintMs()).isOne();
+  }
+
   @Test
   void theGracePeriodHoldsForFiveSecondsOfFailedRoundsAndThenGrowsToEightTimesTheBase() {
     List<Long> factors = new ArrayList<>();
@@ -116,7 +128,11 @@ class PacemakerTest {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
       fixture.clock.setTime(fixture.clock.getNowMs() + 1, 0);
       pacemaker.poll(
-          false, false, isLeaderCensoring, () -> new Progress(fixture.genesis, null, null));
+          false,
+          false,
+          isLeaderCensoring,
+          slackMs,
+          () -> new Progress(fixture.genesis, null, null));
       boolean hasComplained = !fixture.host.takeSent(Complaint.class).isEmpty();
       for (EngineMessage own = peers.takeLoopback(); own != null; own = peers.takeLoopback()) {
         hasComplained |= own instanceof Complaint;

@@ -221,6 +221,11 @@ final class LaneValidator extends TierHost {
   }
 
   @Override
+  public boolean isOverloaded() {
+    return environment.flow().isOverloaded();
+  }
+
+  @Override
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
   }
