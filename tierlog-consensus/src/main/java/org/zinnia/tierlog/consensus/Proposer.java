@@ -132,12 +132,9 @@ final class Proposer {
       return null;
     }
     recordCommit(commit);
-    // A busy lane's members learn of a commit from the next certificates, which saves them a
-    // pairing.
-    if (committedHeight >= contentHeight) {
-      justify = justify.isAbove(commit) ? justify : commit;
-      sendHeartbeat(commit);
-    }
+    justify = justify.isAbove(commit) ? justify : commit;
+    // Members time their commits, so they must not learn of this one only with later batches.
+    sendHeartbeat(commit);
     return commit;
   }
 
