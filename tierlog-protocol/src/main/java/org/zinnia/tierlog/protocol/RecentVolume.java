@@ -18,6 +18,11 @@ public final class RecentVolume {
     return (long) cost;
   }
 
+  /** Reports that what was in flight has been sent in vain. */
+  public void halveCost() {
+    cost /= 2;
+  }
+
   public void addCost(long acknowledgedCost, long nowMs) {
     double horizonCount = Math.clamp((nowMs - updatedMs) / horizonMs, 0, 0.5);
     cost = cost * StrictMath.exp(-horizonCount) + (double) acknowledgedCost;

@@ -147,8 +147,7 @@ public final class EntryReplica {
       streams.forEach(
           (id, stream) -> {
             if (stream.getLane() == lane.getIndex()) {
-              stream.onLeaderChange(counters.getNextSequence(id), context.getNowMs());
-              router.sendUnsent(stream);
+              router.onLeaderChange(id, stream, lane);
             }
           });
     }

@@ -132,9 +132,7 @@ final class PendingStream {
 
     long window =
         Math.min(
-                MAX_WINDOW_COST,
-                (hasBacklog ? 0 : allowance) + WINDOW_GAIN * batchedVolume.getCost())
-            >> Math.clamp(failureCount - 1, 0, Integer.SIZE);
+            MAX_WINDOW_COST, (hasBacklog ? 0 : allowance) + WINDOW_GAIN * batchedVolume.getCost());
     List<VerifiedBundle> unsent = new ArrayList<>();
     while (sentSequence < contiguousSequence && unbatchedCost <= window) {
       VerifiedBundle bundle = findBundle(sentSequence);
@@ -212,6 +210,7 @@ final class PendingStream {
   /** Starts over with the leader of {@code nextLane}, from the first unordered sequence. */
   void restartOn(int nextLane, long nextSequence, long nowMs) {
     lane = nextLane;
+    batchedVolume.halveCost();
     hasChangedLeader = false;
     sentSequence = nextSequence;
     batchedSequence = nextSequence;
@@ -223,6 +222,7 @@ final class PendingStream {
   /** Starts over with the lane's new leader. Further changes do not restart the timeouts. */
   void onLeaderChange(long nextSequence, long nowMs) {
     if (hasChangedLeader) {
+      batchedVolume.halveCost();
       rewind(nextSequence, nowMs);
     } else {
       restartOn(lane, nextSequence, nowMs);

@@ -78,11 +78,19 @@ final class StreamRouter {
     sendUnsent(stream);
   }
 
+  /** Sends a lane's new leader what the lane has not committed. */
+  void onLeaderChange(StreamId id, PendingStream stream, Lane lane) {
+    long committedSequence = lane.getChain().findEndSequence(id, lane.getStatus().committed());
+    stream.onLeaderChange(
+        Math.max(committedSequence, counters.getNextSequence(id)), context.getNowMs());
+    sendUnsent(stream);
+  }
+
   /** Sends what the stream's window allows. A burst may use half of the lane's free window. */
   void sendUnsent(PendingStream stream) {
     Lane lane = lanes.get(stream.getLane());
     long freeCost =
-        flow.isLaneOverloaded(lane.getIndex())
+        (flow.isLaneOverloaded(lane.getIndex()) || progress.isStalled())
             ? 0
             : Math.max(0, flow.getWindow(lane.getIndex()) - lane.getBacklogCost());
     for (VerifiedBundle bundle : stream.takeUnsent(freeCost / 2, context.getNowMs())) {
@@ -104,7 +112,8 @@ final class StreamRouter {
     if (refusal.isDuplicate()) {
       // The batch may have arrived before the bundle did. The leader's word alone counts for
       // nothing.
-      long heldSequence = lane.getChain().findEndSequence(refusal.stream());
+      long heldSequence =
+          lane.getChain().findEndSequence(refusal.stream(), lane.getChain().getNewest());
       stream.acknowledge(Math.min(refusal.sequence(), heldSequence), nowMs);
     } else {
       long sequence = Math.max(refusal.sequence(), counters.getNextSequence(refusal.stream()));
@@ -136,7 +145,7 @@ final class StreamRouter {
     boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex());
     boolean isLate = unbatchedMs > timing.batchingTimeoutMs();
 
-    if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * timing.targetDelayMs()
+    if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
         || (isLate
             && !isOverloaded
             // If no lane does better, the cause is more likely this replica or the network.

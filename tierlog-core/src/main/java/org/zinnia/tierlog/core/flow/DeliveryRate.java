@@ -8,13 +8,14 @@ import java.util.TreeMap;
  * The rate at which batches are known to complete. A window of this rate times a target delay has
  * that delay when it is full, by Little's law, whether the bottleneck is CPU, disk or bandwidth.
  *
- * <p>The rate rises to each higher sample at once. It falls slowly, and only while batches are late
- * or the sender has a queue, so a fault or an idle period leaves the rate that the backlog will
- * need. See journal/flow-control.md.
+ * <p>While the sender has a queue or batches are late, the rate follows the measured one, but stays
+ * above a multiple of the earlier load: a fault delays batches just as congestion does. Otherwise
+ * it never falls, so a fault or an idle period leaves the rate that the backlog will need. See
+ * journal/flow-control.md.
  */
 final class DeliveryRate {
-  /** The time constant of the decrease, in target delays. It outlasts a change of leader. */
-  private static final int DECAY_TARGET_DELAYS = 3;
+  /** The time constant of the averages, in target delays. It outlasts a change of leader. */
+  private static final int SMOOTHING_TARGET_DELAYS = 2;
 
   /** A sample of less than this share of the target delay would measure a burst, not a rate. */
   private static final double MIN_SAMPLE_SHARE = 0.25;
@@ -24,18 +25,36 @@ final class DeliveryRate {
    */
   private static final double MAX_STEP_SHARE = 0.4;
 
+  /**
+   * The load before a fault is remembered for this many time constants, unless batches are very
+   * late.
+   */
+  private static final int LOAD_MEMORY_FACTOR = 32;
+
   private static final double MIN_COST_PER_MS = 250;
 
   private final double headroom;
 
-  /** For each batch in flight that has bundles, by height: the progress when it was sent. */
-  private final NavigableMap<Long, Progress> flights = new TreeMap<>();
+  /** The batches in flight that have bundles, by height. */
+  private final NavigableMap<Long, Flight> flights = new TreeMap<>();
 
   private Progress progress;
+
+  /** The mean rate while there was no queue. */
+  private double loadPerMs;
+
   private double costPerMs;
 
   /** The time of an acknowledgement, and the total that had been acknowledged by then. */
   private record Progress(long timeMs, long cost) {}
+
+  /**
+   * A batch in flight.
+   *
+   * @param spanMs the time over which it and the batches in flight before it were sent
+   * @param isOwn whether this replica sent it. A receiver that lags sees bursts, and not the rate.
+   */
+  private record Flight(Progress start, long spanMs, boolean isOwn) {}
 
   /** Creates a rate that assumes {@code headroom} times what a sender without a queue achieves. */
   DeliveryRate(double initialCostPerMs, double headroom, long nowMs) {
@@ -53,10 +72,11 @@ final class DeliveryRate {
   }
 
   /** Reports a new batch, which replaces those of another branch from its height on. */
-  void onSent(long height, boolean hasBundles) {
+  void onSent(long height, boolean hasBundles, boolean isOwn) {
     flights.tailMap(height, true).clear();
     if (hasBundles) {
-      flights.put(height, progress);
+      Progress oldest = flights.isEmpty() ? progress : flights.firstEntry().getValue().start();
+      flights.put(height, new Flight(progress, progress.timeMs() - oldest.timeMs(), isOwn));
     }
   }
 
@@ -68,7 +88,7 @@ final class DeliveryRate {
   void onAcknowledged(long height, long cost, int targetDelayMs, boolean isSaturated, long nowMs) {
     double gapShare = (double) (nowMs - progress.timeMs()) / targetDelayMs;
     progress = new Progress(nowMs, progress.cost() + cost);
-    if (gapShare > DECAY_TARGET_DELAYS) {
+    if (gapShare > SMOOTHING_TARGET_DELAYS) {
       // An outage says nothing about the capacity.
       flights.clear();
     }
@@ -76,17 +96,22 @@ final class DeliveryRate {
       return;
     }
 
-    Progress start =
+    Flight flight =
         Objects.requireNonNullElse(flights.floorEntry(height), flights.firstEntry()).getValue();
     flights.headMap(height, true).clear();
+    Progress start = flight.start();
     double delayMs = (double) (nowMs - start.timeMs());
-    double sample =
-        (progress.cost() - start.cost()) / Math.max(delayMs, MIN_SAMPLE_SHARE * targetDelayMs);
+    double sampleMs =
+        Math.max(Math.max(delayMs, (double) flight.spanMs()), MIN_SAMPLE_SHARE * targetDelayMs);
+    double sample = (progress.cost() - start.cost()) / sampleMs;
+    double step = Math.min(gapShare, MAX_STEP_SHARE) / SMOOTHING_TARGET_DELAYS;
+    double rate = costPerMs;
     if (isSaturated || delayMs > targetDelayMs) {
-      double step = Math.min(gapShare, MAX_STEP_SHARE) / DECAY_TARGET_DELAYS;
-      setCostPerMs(Math.max(sample, costPerMs + step * (sample - costPerMs)));
+      rate += step * (sample - rate);
+      loadPerMs -= loadPerMs * step / (delayMs > headroom * targetDelayMs ? 1 : LOAD_MEMORY_FACTOR);
     } else {
-      setCostPerMs(Math.max(costPerMs, headroom * sample));
+      loadPerMs += step * (sample - loadPerMs);
     }
+    setCostPerMs(Math.max(Math.max(rate, headroom * loadPerMs), flight.isOwn() ? sample : 0));
   }
 }

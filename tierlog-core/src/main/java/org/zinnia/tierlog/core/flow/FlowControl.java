@@ -22,7 +22,7 @@ public final class FlowControl {
   /**
    * A lane without a queue is assumed to carry this multiple of its load, which drains a backlog.
    */
-  private static final double HEADROOM = 1.5;
+  private static final double HEADROOM = 2;
 
   private static final int INITIAL_COST_PER_MS = 2500;
 
@@ -30,6 +30,8 @@ public final class FlowControl {
   private static final int REPAIR_SHARE_DIVISOR = 8;
 
   private static final int REPAIR_REFILL_TARGET_DELAYS = 2;
+
+  private static final int MAX_NOTICE_TARGET_DELAYS = 3;
   private static final int CPU_SAMPLE_INTERVAL_MS = 1000;
   private static final int SATURATED_CPU_PERCENT = 95;
 
@@ -40,8 +42,9 @@ public final class FlowControl {
   private final List<DeliveryRate> rates;
   private final TokenBucket repairBudget;
 
-  /** By lane: until when its leader's last overload notice applies. */
+  // By lane: until when, and for how many more batches, the last overload notice applies.
   private final long[] noticeExpiriesMs;
+  private final int[] noticeBatchCounts;
 
   private OptionalInt cpuPercent = OptionalInt.empty();
   private long cpuSampledMs;
@@ -59,6 +62,7 @@ public final class FlowControl {
 
     this.repairBudget = new TokenBucket((long) REPAIR_REFILL_TARGET_DELAYS * targetDelayMs);
     this.noticeExpiriesMs = new long[laneCount];
+    this.noticeBatchCounts = new int[laneCount];
     this.cpuSampledMs = context.getNowMs();
   }
 
@@ -73,9 +77,10 @@ public final class FlowControl {
     targetDelay.onProgress(certifiedHeight, committedHeight, context.getNowMs());
   }
 
-  /** Reports a batch that this replica now holds. */
-  public void onBatch(int lane, long height, boolean hasBundles) {
-    rates.get(lane).onSent(height, hasBundles);
+  /** Reports a batch that this replica now holds, and whether it is the proposer. */
+  public void onBatch(int lane, long height, boolean hasBundles, boolean isOwn) {
+    noticeBatchCounts[lane] = Math.max(0, noticeBatchCounts[lane] - 1);
+    rates.get(lane).onSent(height, hasBundles, isOwn);
   }
 
   /** Reports a committed block that orders {@code cost} of {@code lane}, up to {@code height}. */
@@ -104,13 +109,19 @@ public final class FlowControl {
     return targetDelay.getDelayMs();
   }
 
-  /** Reports that the lane's leader has said that bundles wait in its queue. Nothing proves it. */
+  /**
+   * Reports that the lane's leader has said that bundles wait in its queue. Nothing proves it. The
+   * notice lapses as batches arrive without another, so it outlasts a change of leader, which
+   * empties no queue.
+   */
   public void onOverloadNotice(int lane) {
-    noticeExpiriesMs[lane] = context.getNowMs() + timing.batchingTimeoutMs();
+    noticeExpiriesMs[lane] =
+        context.getNowMs() + (long) MAX_NOTICE_TARGET_DELAYS * timing.targetDelayMs();
+    noticeBatchCounts[lane] = timing.batchingTimeoutMs() / timing.laneIntervalMs();
   }
 
   public boolean isLaneOverloaded(int lane) {
-    return context.getNowMs() < noticeExpiriesMs[lane];
+    return noticeBatchCounts[lane] > 0 && context.getNowMs() < noticeExpiriesMs[lane];
   }
 
   /** Returns whether half of the lanes are overloaded, which a few liars cannot bring about. */
@@ -125,7 +136,11 @@ public final class FlowControl {
 
   /** Returns whether bytes are likely to be late because they are queued, and not lost. */
   public boolean isOverloaded() {
-    return cpuPercent.orElse(0) >= SATURATED_CPU_PERCENT || isClusterOverloaded();
+    return isCpuSaturated() || isClusterOverloaded();
+  }
+
+  public boolean isCpuSaturated() {
+    return cpuPercent.orElse(0) >= SATURATED_CPU_PERCENT;
   }
 
   public boolean hasRepairCredit() {

@@ -10,8 +10,10 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  * its view.
  */
 public final class Pacer {
-  /** The vote window's share of the target delay. Two such rounds fit in a lane's timeout. */
-  private static final double VOTE_SHARE = 0.27;
+  /**
+   * The vote window's share of the target delay. With the commit vote, it fits in a lane's timeout.
+   */
+  private static final double VOTE_SHARE = 1.0 / 3;
 
   /** A leader proposes at up to this multiple of its known rate, which finds spare capacity. */
   private static final double PACING_GAIN = 2;
@@ -55,7 +57,7 @@ public final class Pacer {
       awaitedSinceMs = nowMs;
       voteRate.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
     }
-    voteRate.onSent(height, true);
+    voteRate.onSent(height, true, true);
     uncertifiedCosts.put(height, cost);
     uncertifiedCost += cost;
     lastBatchMs = nowMs;

@@ -6,8 +6,11 @@ package org.zinnia.tierlog.core.flow;
  * also covers the time that tier 2 needs for its votes, which do not queue behind batches.
  */
 final class TargetDelay {
-  /** A batch is ordered within five rounds of votes, and a window needs slack to grow. */
-  private static final int ROUND_COUNT = 7;
+  /**
+   * A batch is ordered within five rounds of votes, and a window needs slack to grow and for
+   * repairs.
+   */
+  private static final int ROUND_COUNT = 8;
 
   private static final int MAX_FACTOR = 3;
   private static final double SMOOTHING = 0.125;

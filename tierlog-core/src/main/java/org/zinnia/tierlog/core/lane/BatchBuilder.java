@@ -42,6 +42,7 @@ final class BatchBuilder {
   /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
   @Nullable BatchBody takeBody(ProposalRef parent) {
     long nowMs = context.getNowMs();
+    intake.inheritSequences(lane.getChain(), parent);
     if (pacer == null || intake.isEmpty()) {
       return null;
     }
@@ -50,7 +51,7 @@ final class BatchBuilder {
       return null;
     }
 
-    BatchBody body = intake.takeBatch(limit, lane.getChain(), parent);
+    BatchBody body = intake.takeBatch(limit);
     pacer.onProposed(
         parent.height() + 1,
         Cost.computeBatchCost(body.getBatch(), body.getBundles().size()),

@@ -78,7 +78,11 @@ final class BatchReceiver {
     if (!environment.isCatchingUp().getAsBoolean()) {
       environment
           .flow()
-          .onBatch(lane.getIndex(), proposal.getHeight(), !arrival.bundles().isEmpty());
+          .onBatch(
+              lane.getIndex(),
+              proposal.getHeight(),
+              !arrival.bundles().isEmpty(),
+              sender == context.getSelf());
       relay.pushBatch(new BatchDelivery(proposal, null, false, arrival.body()));
     }
   }

@@ -83,9 +83,12 @@ public final class LaneChain implements Chain {
     return getPath(height, tip).stream().anyMatch(batch -> !batch.bundles().isEmpty());
   }
 
-  /** Returns the sequence that follows the stream's held bundles, or 0 if there are none. */
-  public long findEndSequence(StreamId stream) {
-    return batches.values().stream()
+  /**
+   * Returns the sequence that follows the stream's bundles up to {@code tip}, or 0 if there are
+   * none.
+   */
+  public long findEndSequence(StreamId stream, ProposalRef tip) {
+    return getPath(0, tip).stream()
         .flatMap(batch -> batch.bundles().stream())
         .map(HeldBatch.Slot::header)
         .filter(header -> header.stream().equals(stream))

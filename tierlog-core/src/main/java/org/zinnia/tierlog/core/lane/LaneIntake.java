@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.lane;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
@@ -94,15 +95,21 @@ final class LaneIntake {
   }
 
   /**
-   * Takes the batch that follows {@code parent}. It omits what was resent although an earlier
-   * view's batch has it, and what another lane has ordered meanwhile.
+   * Before a view's first batch, which follows {@code parent}, notes what earlier views have taken.
    */
-  BatchBody takeBatch(long maxCost, LaneChain chain, ProposalRef parent) {
+  void inheritSequences(LaneChain chain, ProposalRef parent) {
     if (inheritedSequences == null) {
       inheritedSequences = findEndSequences(chain.getPath(0, parent));
       inheritedSequences.forEach((stream, end) -> admittedSequences.merge(stream, end, Math::max));
     }
-    Map<StreamId, Long> inherited = inheritedSequences;
+  }
+
+  /**
+   * Takes a batch. It omits what an earlier view's batch has, and what another lane has ordered
+   * meanwhile.
+   */
+  BatchBody takeBatch(long maxCost) {
+    Map<StreamId, Long> inherited = Objects.requireNonNull(inheritedSequences);
     return BatchBody.concatenate(
         queue.take(
             maxCost,

@@ -84,8 +84,8 @@ final class LaneRepair {
   void onDelivery(int sender, BatchDelivery delivery) {
     ProposalRef batch = delivery.proposal().getRef();
     boolean isDuplicate = chain.hasReached(batch);
-    // A late push is the supplier's waste, unless it was late because of a queue.
-    if (isDuplicate && (delivery.pulled() || flow.isOverloaded())) {
+    // A late push is the supplier's waste, unless it waited for this machine.
+    if (isDuplicate && (delivery.pulled() || flow.isCpuSaturated())) {
       flow.tryChargeRepair(delivery.proposal().getBatch().byteCount());
     }
 

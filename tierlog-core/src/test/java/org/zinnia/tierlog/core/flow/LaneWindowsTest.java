@@ -105,7 +105,7 @@ class LaneWindowsTest {
         busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + weight / capacityBytesPerMs;
         long readyMs = (long) busyUntilMs + baseDelayMs - random.nextLong(baseDelayMs / 10);
         batches.add(new Batch(lane, nowMs, weight, nowMs, readyMs));
-        flow.onBatch(lane, nowMs, true);
+        flow.onBatch(lane, nowMs, true, true);
       }
     }
 
