@@ -38,7 +38,7 @@ class OversizedBlocksTest {
     int acceptedCount = 0;
     for (int index = 0; index < 5; index++) {
       Proposal block =
-          index == 0 ? createBlock(tip, 250, Proposal.MAX_NONCES) : createBlock(tip, 246, 0);
+          index == 0 ? createBlock(tip, 250, Proposal.MAX_NONCES) : createBlock(tip, 248, 0);
       acceptedCount +=
           deliver(new PeerMessage.Agreement(new EngineMessage.Propose(block, null))) ? 1 : 0;
       tip = block.getRef();
