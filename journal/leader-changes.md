@@ -71,7 +71,7 @@ view. The leader then left itself out of its quorum of statuses, and ordered not
 
 ## Result
 
-Seed 4, machines of 300 MB/s ± 40%, 8 s from the fault on. No correct leader was deposed.
+Seed 4, machines of 300 MB/s ± 40%, 8 or 10 s from the fault on. No correct leader was deposed.
 
 | Fault | Tier 2's new view after | p99 |
 |---|---|---|
@@ -80,6 +80,10 @@ Seed 4, machines of 300 MB/s ± 40%, 8 s from the fault on. No correct leader wa
 | `end_epoch` | | 1.3 s |
 | `crash:even` | 164 ms | 1.7 s |
 | `pause:even` | 844 ms | 3.2 s |
+| `throttle_upload:leaders` | 772 ms | 4.4 s |
+| `withhold_data:even` | 6,964 ms | 2.6 s |
+| `demand_leader_change:even` | 756 ms | 3.2 s |
+| `censor:even` | 1,428 ms | 5.5 s |
 | `delay_to_deadlines:even`, which no rule detects | Never | 2.1 s, then 1.8 s |
 
 Open: an epoch whose first leader is already dead waits for the start's grace period, about 1.5 s.

@@ -194,8 +194,11 @@ final class Pacemaker {
     if (isLate) {
       timelySinceMs = clock.getNowMs();
     }
-    lateSinceMs =
-        isLate && roundGrace.hasExpired() ? Math.min(lateSinceMs, clock.getNowMs()) : NEVER;
+    // A slow network delays a leader's messages but does not stop them, so silence earns no growth.
+    boolean isGraceOver =
+        roundGrace.hasExpired()
+            || (isLeaderSilent && clock.isDue(roundStartMs + config.getFirstTimeoutMs()));
+    lateSinceMs = isLate && isGraceOver ? Math.min(lateSinceMs, clock.getNowMs()) : NEVER;
     if (hasLeaderFailed
         || (lateSinceMs != NEVER
             && clock.isDue(lateSinceMs + slackMs)

@@ -24,6 +24,15 @@ class PacemakerTest {
       new Pacemaker(fixture.config, fixture.createSafetyRules(), peers, fixture.clock, 0);
 
   private long slackMs;
+  private boolean isLeaderSilent;
+
+  @Test
+  void aSilentLeaderGetsOnlyTheBaseGracePeriod() {
+    isLeaderSilent = true;
+    pacemaker.enterRound(100);
+
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
+  }
 
   @Test
   void slackPostponesAComplaintUnlessTheLeaderIsLost() {
@@ -129,7 +138,7 @@ class PacemakerTest {
       fixture.clock.setTime(fixture.clock.getNowMs() + 1, 0);
       pacemaker.poll(
           false,
-          false,
+          isLeaderSilent,
           isLeaderCensoring,
           slackMs,
           () -> new Progress(fixture.genesis, null, null));
