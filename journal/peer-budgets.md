@@ -53,3 +53,18 @@ We removed three checks in turn, and ran eight seeds of 10 s on each. Without th
 stopped a replica, and without that of a status's length one did. Without that of a broadcast's leader none did.
 The only unplanted crash was in the lab's tracer, which expected a bundle in a message that the reader had left
 unverified. Only real processes showed it.
+
+## Results of the flood
+
+`flood third:even` on the continental network, with real processes unless a row says otherwise. No replica stopped,
+and every instruction was saved.
+
+| Run | p99 before | p99 | Worst second | Note |
+|---|---|---|---|---|
+| 8 replicas, 2 liars, 100/s, one hour, epochs of 60 s, four shared cores, `718102b` | 0.88 s | 1.98 s | 7.8 s | `check history` passed. Live heap 35 to 40 MB after 58 minutes; at most 339 MiB on each disk |
+| 28 replicas, 8 liars, 500/s, 60 s, eight shared cores, `fdd90c6` | 0.84 s | **7.3 s** | 8.5 s | P4 failed. Replicas and liars took 7.1 of the cores, so this does not predict separate machines |
+| Simulator, 28 members, 60 s, three seeds, the worst client | | 1.9 to 2.3 s | | In the seed that we traced, only the first seconds exceeded 2 s, while the lying leaders were replaced |
+| Simulator, 4 to 16 members, every placement, 100 seeds of 20 s, the worst client | | Median 1.9 s, at most 3.2 s | | No invariant broke |
+
+In the hour, the logs show about 60 changes away from an honest lane leader. We did not separate the flood's part in
+that from the machine's load. Four simulated runs of 120 s at that size had at most one change for each engine.
