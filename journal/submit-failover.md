@@ -52,6 +52,13 @@ Two more changes followed on the redesigned protocol:
 Repeating the whole window was wrong for slow links: 40 MiB are 16 s of 20 Mbit/s. Repeats now follow the rate of results. Unlike
 the old hedge's limit, this one applies to a call that keeps all traffic, and to no bundle that is sent for the first time.
 
+On 120 machines the busiest member drained its backlog after a split at a flat 30 MB/s, on an idle cluster. Two guesses:
+
+| Guess | Change | Result |
+|---|---|---|
+| The window outgrows the 48 MiB that a replica holds for another member, which causes refusals | It grows only at the own replica | Simulated split at 60 members, seed 2: a fifth fewer bytes submitted in the tail, the same latency. The simulator has no such ceiling |
+| After two moves the client was on a replica 66 ms away, and HTTP/2 flow control bound it. Nearer ones carried 40 to 49 MB/s | Two of every three candidates are near, not only the first two | Not measured by itself |
+
 ## Limits
 
 - A lying candidate can report a normal log during an overload, and so attract a late client. The backoff bounds that to

@@ -1,11 +1,14 @@
 package org.zinnia.tierlog.client.failover;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Shuffle;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -25,7 +28,7 @@ public final class ReplicaRanking {
 
   private static final long MAX_STALL_AVOIDANCE_MS = 64_000;
 
-  private static final int NEAR_FALLBACK_COUNT = 2;
+  private static final int NEAR_REPLICAS_PER_FAR = 2;
 
   private record Stall(long avoidedUntilMs, long avoidanceMs) {}
 
@@ -92,8 +95,8 @@ public final class ReplicaRanking {
 
   /**
    * Prefers the member's own replica, then other committees, since a committee may fail as a whole.
-   * So may a region, so only the first two of those are chosen from the member's region. The rest
-   * is a shuffle that differs for each member, so that the clients of failed replicas spread.
+   * So may a region, so every third candidate is from another one. The order is otherwise a shuffle
+   * that differs for each member, so that the clients of failed replicas spread.
    */
   private List<Integer> computePreferences(Epoch epoch) {
     String region = epoch.getMember(member).region();
@@ -102,22 +105,22 @@ public final class ReplicaRanking {
             epoch.getValidators().getMembers(),
             epoch.getSeed(),
             out -> out.writeString("failover").writeInt(member));
-    Comparator<Integer> byCommittee =
-        Comparator.comparing(replica -> epoch.getLane(replica) == epoch.getLane(member));
-    List<Integer> nearFallbacks =
+    Map<Boolean, Deque<Integer>> byNearness =
         shuffled.stream()
             .filter(replica -> replica != member)
             .sorted(
-                byCommittee.thenComparing(
-                    replica -> !epoch.getMember(replica).region().equals(region)))
-            .limit(NEAR_FALLBACK_COUNT)
-            .toList();
-    return Stream.of(
-            shuffled.stream().filter(replica -> replica == member),
-            nearFallbacks.stream(),
-            shuffled.stream().sorted(byCommittee))
-        .flatMap(Function.identity())
-        .distinct()
-        .toList();
+                Comparator.comparing(replica -> epoch.getLane(replica) == epoch.getLane(member)))
+            .collect(
+                Collectors.partitioningBy(
+                    replica -> epoch.getMember(replica).region().equals(region),
+                    Collectors.toCollection(ArrayDeque::new)));
+    Deque<Integer> near = Objects.requireNonNull(byNearness.get(true));
+    Deque<Integer> far = Objects.requireNonNull(byNearness.get(false));
+    List<Integer> ranked = new ArrayList<>(shuffled.contains(member) ? List.of(member) : List.of());
+    for (int position = 1; ranked.size() < shuffled.size(); position++) {
+      boolean prefersFar = position % (NEAR_REPLICAS_PER_FAR + 1) == 0;
+      ranked.add((near.isEmpty() || (prefersFar && !far.isEmpty()) ? far : near).removeFirst());
+    }
+    return ranked;
   }
 }

@@ -33,12 +33,18 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   /** Its request ids are above those of the window. */
   private final NavigableMap<Long, B> backlog = new TreeMap<>();
 
+  private boolean isGrowthAllowed = true;
   private long windowCost;
   private long nextRequestId;
 
   /** The window grows by what has got results in about the last {@code horizonMs}. */
   SendQueue(long horizonMs) {
     this.resolved = new RecentVolume(horizonMs);
+  }
+
+  /** A replica holds more than the least window only for its own member. */
+  void setGrowthAllowed(boolean isAllowed) {
+    isGrowthAllowed = isAllowed;
   }
 
   int getWindowSize() {
@@ -99,7 +105,8 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   }
 
   private void fillWindow(long nowMs) {
-    while (!backlog.isEmpty() && windowCost < MIN_WINDOW_COST + resolved.getCost()) {
+    long maxCost = MIN_WINDOW_COST + (isGrowthAllowed ? resolved.getCost() : 0);
+    while (!backlog.isEmpty() && windowCost < maxCost) {
       Map.Entry<Long, B> oldest = backlog.pollFirstEntry();
       window.put(oldest.getKey(), new WindowEntry<>(oldest.getValue(), nowMs));
       windowCost += getCost(oldest.getValue());

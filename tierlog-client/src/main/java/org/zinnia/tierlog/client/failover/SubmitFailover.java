@@ -222,6 +222,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     }
     call = transport.openCall(replica);
     cursor = cursor.rewind();
+    queue.setGrowthAllowed(replica == preferredReplica);
     rounds = new ProbeRounds(ranking);
     healthyReturnProbeCount = 0;
     monitor.onCallOpened(transport.getNowMs());
