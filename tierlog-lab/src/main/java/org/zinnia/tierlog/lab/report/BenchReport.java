@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.bench.BenchResult;
+import org.zinnia.tierlog.lab.fault.Fault;
+import org.zinnia.tierlog.lab.fault.FaultSelector;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.json.Json;
 
@@ -132,18 +136,24 @@ public final class BenchReport {
         run.result().timeline().stream()
             .map(second -> new LatencyPlot.Point(second.startS(), second.p50Ms(), second.p99Ms()))
             .toList();
-    List<LatencyPlot.Band> bands =
-        run.result().faults().stream()
-            .map(
-                fault ->
-                    new LatencyPlot.Band(
-                        fault.startUs() / 1e6,
-                        fault.endUs() / 1e6,
-                        fault.action() + " " + fault.selector()))
-            .toList();
+    // Each shard reports every fault.
+    Map<Fault, LatencyPlot.Band> bands = new LinkedHashMap<>();
+    for (BenchResult.ResolvedFault fault : run.result().faults()) {
+      String target =
+          fault.selector() instanceof FaultSelector.Role role
+              ? role.toString()
+              : fault.members().size() + " members";
+      bands.putIfAbsent(
+          new Fault(fault.atS(), fault.action(), fault.selector(), fault.durationS()),
+          new LatencyPlot.Band(
+              fault.startUs() / 1e6, fault.endUs() / 1e6, fault.action() + " " + target));
+    }
     String title =
         "%s: %s instructions/s".formatted(run.name(), formatFigure(run.computeOfferedPerS()));
-    addPlot(fileStem, title, LatencyPlot.drawPlot(title, "scheduled time, s", points, bands));
+    addPlot(
+        fileStem,
+        title,
+        LatencyPlot.drawPlot(title, "scheduled time, s", points, List.copyOf(bands.values())));
   }
 
   private void addPlot(String fileStem, String description, Markup svg) throws IOException {
