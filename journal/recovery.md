@@ -21,6 +21,9 @@ would never clear its marker again.
 The directory's id was first the content of a file. `DamagedDisksTest` flipped a byte of it on every replica and halted the
 log in two of three seeds, so it is now a file name.
 
+The mark first kept one inode for life. An independent check restored data and mark with `cp -a` over the existing files, which
+keeps their inodes, and forked the log. Each sync now replaces the file.
+
 With the mark, the two timeouts that a trusted disk waited for a stall protected nothing that was promised, and were removed.
 In the simulator (60 members, 24 MB/s, seed 1, with that day's other changes) tier 2's new leader proposes 0.3 s after a power cut ends.
 The wait alone had been 1.4 s, and 2.4 s at 300 members.

@@ -35,6 +35,11 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
   private void admitPlan(RecoveryCertificate certificate, ReadScheduler.Scope scope)
       throws InterruptedException, StatusException {
     Epoch epoch = epochs.getLatestEpoch();
+    // The plan's first commit may have ended its epoch. The report then shows the caller the
+    // result.
+    if (certificate.statement().engine().epoch() < epoch.getNumber()) {
+      return;
+    }
     if (!scope.readStore(() -> certificate.verify(epoch.getValidators()))) {
       throw Status.FAILED_PRECONDITION
           .withDescription(

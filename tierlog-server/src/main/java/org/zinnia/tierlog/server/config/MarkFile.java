@@ -6,10 +6,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,7 +26,8 @@ import org.zinnia.tierlog.storage.MarkStorage;
 /**
  * A replica's high-water mark, as a file beside its key directory. Where that is read-only the file
  * is beside the data directory, or else inside it. It records its own inode and creation time, so a
- * copy of it is invalid. See docs/recovery.md.
+ * copy of it is invalid. Each sync replaces it by a new file, so earlier content that is written
+ * back over it is invalid too. See docs/recovery.md.
  */
 public final class MarkFile implements MarkStorage, AutoCloseable {
   /** A vote does not wait for this file's sync, which may be on a slow disk. */
@@ -39,7 +43,13 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("mark-sync").daemon().factory());
 
-  private volatile @Nullable OpenFile openFile;
+  /**
+   * The current file, and during a sync its successor. It is the lock of {@link #latestMark} too.
+   */
+  private final List<OpenFile> openFiles = new ArrayList<>();
+
+  private @Nullable Mark latestMark;
+  private @Nullable Future<?> periodicSync;
 
   /**
    * What a copy of a file does not keep. An inode number alone is often reused.
@@ -90,7 +100,7 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
     }
   }
 
-  private record OpenFile(FileChannel channel, Identity identity, Future<?> periodicSync) {}
+  private record OpenFile(FileChannel channel, Identity identity) {}
 
   /** Reads the mark of a replica that has locked its data directory. */
   public MarkFile(ReplicaConfig config, Hash clusterId) throws IOException {
@@ -137,15 +147,19 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
   @Override
   public void writeMark(Mark mark) {
     try {
-      OpenFile file = openFile == null ? open() : openFile;
-      openFile = file;
-      if (file.periodicSync().state() == Future.State.FAILED) {
-        throw new IOException(file.periodicSync().exceptionNow());
+      synchronized (openFiles) {
+        latestMark = mark;
+        for (OpenFile file : openFiles) {
+          writeContent(file, mark);
+        }
       }
-      long generation = found == null ? 1 : found.generation() + 1;
-      ByteBuffer bytes = new Content(generation, file.identity(), mark).encode();
-      while (bytes.hasRemaining()) {
-        file.channel().write(bytes, bytes.position());
+      if (periodicSync == null) {
+        sync();
+        periodicSync =
+            syncThread.scheduleWithFixedDelay(
+                this::sync, SYNC_INTERVAL_MS, SYNC_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      } else if (periodicSync.state() == Future.State.FAILED) {
+        throw new IOException(periodicSync.exceptionNow());
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + path + ": " + e, e);
@@ -153,12 +167,18 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
   }
 
   @Override
-  public void sync() {
-    OpenFile file = openFile;
+  public synchronized void sync() {
+    Path draft = path.resolveSibling(path.getFileName() + ".draft");
     try {
-      if (file != null) {
-        file.channel().force(false);
+      OpenFile successor = createFile(draft);
+      synchronized (openFiles) {
+        openFiles.add(successor);
+        writeContent(successor, Objects.requireNonNull(latestMark, "no mark has been written"));
       }
+      successor.channel().force(true);
+      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+      SmallFiles.syncParentDirectory(path);
+      discardPredecessor();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync " + path + ": " + e, e);
     }
@@ -172,30 +192,47 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
   @Override
   public void close() throws IOException {
     syncThread.close();
-    OpenFile file = openFile;
-    if (file != null) {
-      try (FileChannel channel = file.channel()) {
-        channel.force(false);
+    try {
+      if (periodicSync != null) {
+        sync();
+      }
+    } finally {
+      periodicSync = null;
+      for (OpenFile file : openFiles) {
+        file.channel().close();
       }
     }
   }
 
-  private OpenFile open() throws IOException {
-    FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      SmallFiles.syncParentDirectory(path);
-      // Where no creation time is recorded, the JDK reports the modification time in its place.
-      Files.setLastModifiedTime(path, FileTime.fromMillis(0));
-      return new OpenFile(
-          channel,
-          Identity.read(path),
-          syncThread.scheduleWithFixedDelay(
-              this::sync, SYNC_INTERVAL_MS, SYNC_INTERVAL_MS, TimeUnit.MILLISECONDS));
-    } catch (IOException e) {
-      channel.close();
-      throw e;
+  private void writeContent(OpenFile file, Mark mark) throws IOException {
+    long generation = found == null ? 1 : found.generation() + 1;
+    ByteBuffer bytes = new Content(generation, file.identity(), mark).encode();
+    while (bytes.hasRemaining()) {
+      file.channel().write(bytes, bytes.position());
     }
+  }
+
+  /** Empties the replaced file, which a backup made of hard links would otherwise keep valid. */
+  private void discardPredecessor() throws IOException {
+    OpenFile predecessor;
+    synchronized (openFiles) {
+      if (openFiles.size() == 1) {
+        return;
+      }
+      predecessor = openFiles.removeFirst();
+    }
+    try (FileChannel channel = predecessor.channel()) {
+      channel.truncate(0);
+    }
+  }
+
+  private static OpenFile createFile(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    Files.createFile(file);
+    // Where no creation time is recorded, the JDK reports the modification time in its place.
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    Identity identity = Identity.read(file);
+    return new OpenFile(FileChannel.open(file, StandardOpenOption.WRITE), identity);
   }
 
   /** The parent of a mount point may be a container's root, which does not outlive the process. */

@@ -60,6 +60,18 @@ class MarkFileTest {
   }
 
   @Test
+  void distrustsABackupWhoseMarkIsWrittenBackInPlace() throws IOException {
+    Path mark = root.resolve("host/etc/mark-0-" + Hash.ZERO);
+    runReplica("host", "data");
+    copyTree("host/var/data", "host/var/backup");
+    byte[] earlierContent = Files.readAllBytes(mark);
+    runReplica("host", "data");
+
+    Files.write(mark, earlierContent);
+    assertThat(runReplica("host", "backup")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  @Test
   void distrustsADirectoryWhoseMarkIsMissing() throws IOException {
     runReplica("host", "data");
     Files.delete(root.resolve("host/etc/mark-0-" + Hash.ZERO));
