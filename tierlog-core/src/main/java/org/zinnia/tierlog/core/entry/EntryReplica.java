@@ -143,7 +143,7 @@ public final class EntryReplica {
 
   private void followLane(LaneCursor cursor) {
     Lane lane = cursor.getLane();
-    if (cursor.takeLeaderChange()) {
+    if (cursor.takeViewChange()) {
       streams.forEach(
           (id, stream) -> {
             if (stream.getLane() == lane.getIndex()) {

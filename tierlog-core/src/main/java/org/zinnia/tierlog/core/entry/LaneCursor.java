@@ -5,18 +5,19 @@ import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneChain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
 
 /**
  * How far an entry replica has read one lane. A batch acknowledges its bundles without a message.
  */
 final class LaneCursor {
   private final Lane lane;
-  private int leader;
+  private View view;
   private ProposalRef newest;
 
   LaneCursor(Lane lane) {
     this.lane = lane;
-    this.leader = lane.getLeader();
+    this.view = lane.getView();
     this.newest = lane.getChain().getNewest();
   }
 
@@ -24,14 +25,17 @@ final class LaneCursor {
     return lane;
   }
 
-  /** Returns whether the lane's leader has changed since the last call. */
-  boolean takeLeaderChange() {
-    int previous = leader;
-    leader = lane.getLeader();
-    return leader != previous;
+  /** Returns whether the lane's view has changed since the last call. */
+  boolean takeViewChange() {
+    View previous = view;
+    view = lane.getView();
+    return !view.equals(previous);
   }
 
-  /** Returns the batches that have arrived since the last call. */
+  /**
+   * Returns the batches that have arrived since the last call, without those of earlier views,
+   * which may be abandoned.
+   */
   List<HeldBatch> takeNewBatches() {
     LaneChain chain = lane.getChain();
     ProposalRef previous = newest;
@@ -39,6 +43,10 @@ final class LaneCursor {
     if (newest.equals(previous)) {
       return List.of();
     }
-    return chain.getPath(chain.isAncestor(previous, newest) ? previous.height() : 0, newest);
+    return chain
+        .getPath(chain.isAncestor(previous, newest) ? previous.height() : 0, newest)
+        .stream()
+        .filter(batch -> !view.isAbove(batch.proposal().getView()))
+        .toList();
   }
 }

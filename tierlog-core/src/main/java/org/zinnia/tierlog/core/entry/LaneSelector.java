@@ -47,7 +47,7 @@ final class LaneSelector {
   /** Returns whether the lane is suspended, or holds bundles that tier 2 does not order. */
   boolean isStalled(Lane lane) {
     return lane.isSuspended()
-        || progress.limitToRunningMs(lane.getWaitingMs()) > timing.targetDelayMs();
+        || progress.limitToRunningMs(lane.getWaitingMs()) > flow.getTargetDelayMs();
   }
 
   boolean isHealthy(Lane lane) {
@@ -107,7 +107,7 @@ final class LaneSelector {
   }
 
   private boolean isActive(Lane lane) {
-    return lane.getSilenceMs() < timing.batchingTimeoutMs() / 2;
+    return lane.getSilenceMs() < flow.getBatchingTimeoutMs() / 2;
   }
 
   private @Nullable Suspicion findSuspicion(Lane lane) {

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.protocol.RecentVolume;
@@ -44,6 +45,7 @@ final class PendingStream {
   /** Whether a new leader has restarted the timeouts since the lane last took a bundle. */
   private boolean hasChangedLeader;
 
+  private boolean isProbed;
   private int failureCount;
   private long pausedUntilMs;
   private long assignedMs;
@@ -160,6 +162,7 @@ final class PendingStream {
     }
 
     batchedSequence = sequence;
+    isProbed = false;
     hasChangedLeader = false;
     sentSequence = Math.max(sentSequence, sequence);
     while (!unbatched.isEmpty() && unbatched.getFirst().endSequence() <= sequence) {
@@ -197,10 +200,18 @@ final class PendingStream {
     sentSequence = Math.min(sentSequence, sequence);
     batchedSequence = Math.min(batchedSequence, sequence);
     pausedUntilMs = resumeMs;
+    isProbed = false;
     hasBacklog = !bundles.isEmpty();
     while (!unbatched.isEmpty() && unbatched.getLast().endSequence() > sequence) {
       unbatchedCost -= unbatched.removeLast().cost();
     }
+  }
+
+  /** Returns the end of what has been sent, once between two acknowledgements. */
+  OptionalLong takeProbeSequence() {
+    boolean wasProbed = isProbed;
+    isProbed = true;
+    return wasProbed ? OptionalLong.empty() : OptionalLong.of(sentSequence);
   }
 
   void recordFailure() {
@@ -215,6 +226,8 @@ final class PendingStream {
     sentSequence = nextSequence;
     batchedSequence = nextSequence;
     assignedMs = nowMs;
+    unbatched.clear();
+    unbatchedCost = 0;
     unbatchedSinceMs = Long.MAX_VALUE;
     rewind(nextSequence, nowMs);
   }

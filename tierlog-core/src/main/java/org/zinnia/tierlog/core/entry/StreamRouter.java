@@ -7,6 +7,7 @@ import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -117,7 +118,7 @@ final class StreamRouter {
       stream.acknowledge(Math.min(refusal.sequence(), heldSequence), nowMs);
     } else {
       long sequence = Math.max(refusal.sequence(), counters.getNextSequence(refusal.stream()));
-      stream.rewind(sequence, nowMs + timing.laneIntervalMs());
+      stream.rewind(sequence, nowMs + timing.roundTripMs() / 2);
     }
   }
 
@@ -143,19 +144,36 @@ final class StreamRouter {
     long unbatchedMs = Math.min(assignedMs, stream.getUnbatchedMs(nowMs));
     long unorderedMs = Math.min(assignedMs, stream.getUnorderedMs(nowMs));
     boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex());
-    boolean isLate = unbatchedMs > timing.batchingTimeoutMs();
+    boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
 
     if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
         || (isLate
             && !isOverloaded
             // If no lane does better, the cause is more likely this replica or the network.
-            && (unbatchedMs > 2L * timing.batchingTimeoutMs() || selector.hasBetterLane(lane)))) {
+            && (unbatchedMs > 2L * flow.getBatchingTimeoutMs() || selector.hasBetterLane(lane)))) {
       onFailure(id, stream, lane);
     } else if (lane.isSuspended() || isWorthLeaving(stream, lane, isLate)) {
       moveStream(id, stream, selector.chooseOtherLane(lane));
     } else {
       sendUnsent(stream);
+      // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
+      long settledMs = 2L * flow.getTargetDelayMs();
+      if (isLate && (assignedMs < settledMs || unbatchedMs > settledMs)) {
+        sendProbe(id, stream, lane);
+      }
     }
+  }
+
+  /** A lost bundle looks like one that waits in the leader's queue. */
+  private void sendProbe(StreamId id, PendingStream stream, Lane lane) {
+    EngineId engine = lane.getCommittee().getEngine();
+    stream
+        .takeProbeSequence()
+        .ifPresent(
+            sequence ->
+                context
+                    .outbox()
+                    .send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
   }
 
   /** When the whole cluster has a queue, a move only adds copies to it. */

@@ -73,15 +73,20 @@ public final class Fetcher {
   /**
    * Sends {@code request} to the first of {@code likelyHolders} that is not avoided, or to the peer
    * that helped last. Failing that, members of the committee alternate with members of the cluster,
-   * since a committee may be corrupted.
+   * since a committee may be corrupted. The {@code leader}, which is the busiest, is drawn only
+   * after many failures.
    */
-  public void sendRequest(List<Integer> likelyHolders, PeerMessage request) {
+  public void sendRequest(List<Integer> likelyHolders, int leader, PeerMessage request) {
     List<Integer> pool = failureCount % 2 == 0 ? committee : members;
     requestedMs = context.getNowMs();
     source =
         Stream.of(
                 likelyHolders,
-                List.of(lastHelpfulPeer, drawPeer(pool), drawPeer(pool), drawPeer(members)))
+                List.of(
+                    lastHelpfulPeer,
+                    drawPeer(pool, leader),
+                    drawPeer(pool, leader),
+                    drawPeer(members, leader)))
             .flatMap(List::stream)
             .filter(peer -> peer != NONE && peer != context.getSelf())
             .min(Comparator.comparingLong(this::getRemainingAvoidanceMs))
@@ -153,8 +158,9 @@ public final class Fetcher {
     return Math.max(0, avoidedUntilMs.getOrDefault(peer, 0L) - context.getNowMs());
   }
 
-  private int drawPeer(List<Integer> peers) {
-    int index = context.random().nextInt(peers.size());
-    return peers.get(peers.get(index) == context.getSelf() ? (index + 1) % peers.size() : index);
+  private int drawPeer(List<Integer> peers, int leader) {
+    int peer = peers.get(context.random().nextInt(peers.size()));
+    boolean isSpared = peer == leader && failureCount < MAX_QUICK_RETRIES;
+    return (peer == context.getSelf() || isSpared) ? drawPeer(peers, leader) : peer;
   }
 }

@@ -67,6 +67,10 @@ final class DeliveryRate {
     return costPerMs;
   }
 
+  boolean hasFlights() {
+    return !flights.isEmpty();
+  }
+
   void setCostPerMs(double rate) {
     costPerMs = Math.max(rate, MIN_COST_PER_MS);
   }

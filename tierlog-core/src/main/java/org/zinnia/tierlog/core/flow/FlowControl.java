@@ -31,6 +31,9 @@ public final class FlowControl {
 
   private static final int REPAIR_REFILL_TARGET_DELAYS = 2;
 
+  /** A duplicate batch counts this many times while it displaces useful ones. */
+  private static final int OVERLOAD_DUPLICATE_FACTOR = 4;
+
   private static final int MAX_NOTICE_TARGET_DELAYS = 3;
   private static final int CPU_SAMPLE_INTERVAL_MS = 1000;
   private static final int SATURATED_CPU_PERCENT = 95;
@@ -74,7 +77,11 @@ public final class FlowControl {
 
   /** Reports the highest heights that tier 2 is known to have certified and committed. */
   public void onTopLayerProgress(long certifiedHeight, long committedHeight) {
-    targetDelay.onProgress(certifiedHeight, committedHeight, context.getNowMs());
+    targetDelay.onProgress(
+        certifiedHeight,
+        committedHeight,
+        rates.stream().anyMatch(DeliveryRate::hasFlights),
+        context.getNowMs());
   }
 
   /** Reports a batch that this replica now holds, and whether it is the proposer. */
@@ -103,6 +110,15 @@ public final class FlowControl {
   /** No lane is held below the mean, so lanes with one bottleneck converge. */
   double getRate(int lane) {
     return Math.max(rates.get(lane).getCostPerMs(), getTotalRate() / rates.size());
+  }
+
+  /** Returns how long a bundle may be in no batch. It grows with the target delay. */
+  public long getBatchingTimeoutMs() {
+    return (long) timing.batchingTimeoutMs() * getTargetDelayMs() / timing.targetDelayMs();
+  }
+
+  int getVoteDelayMs() {
+    return targetDelay.getVoteDelayMs();
   }
 
   public int getTargetDelayMs() {
@@ -157,6 +173,10 @@ public final class FlowControl {
           byteCount, getTotalWindow() / REPAIR_SHARE_DIVISOR, context.getNowMs());
     }
     return hasCredit;
+  }
+
+  public void onDuplicateBatch(long byteCount) {
+    tryChargeRepair(byteCount * (isOverloaded() ? OVERLOAD_DUPLICATE_FACTOR : 1));
   }
 
   public LoadState getLoadState() {

@@ -10,16 +10,17 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  * its view.
  */
 public final class Pacer {
-  /**
-   * The vote window's share of the target delay. With the commit vote, it fits in a lane's timeout.
-   */
-  private static final double VOTE_SHARE = 1.0 / 3;
 
   /** A leader proposes at up to this multiple of its known rate, which finds spare capacity. */
   private static final double PACING_GAIN = 2;
 
   /** A batch may make up for this many lane intervals, which covers a late proposal. */
   private static final int MAX_BATCH_INTERVALS = 2;
+
+  /**
+   * Each batch costs a round of messages, so a busy leader waits for this part of its vote window.
+   */
+  private static final int MIN_ROOM_DIVISOR = 4;
 
   private final FlowControl flow;
   private final int lane;
@@ -45,17 +46,21 @@ public final class Pacer {
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    long voteWindow = (long) (voteRate.getCostPerMs() * getVoteDelayMs());
+    long voteWindow = (long) (voteRate.getCostPerMs() * flow.getVoteDelayMs());
     long room = Math.min(flow.getWindow(lane) - unorderedCost, voteWindow - uncertifiedCost);
     double costPerMs = Math.min(flow.getRate(lane), voteRate.getCostPerMs());
     long pacedMs = Math.min(nowMs - lastBatchMs, (long) MAX_BATCH_INTERVALS * laneIntervalMs);
-    return Math.min(room, (long) (PACING_GAIN * costPerMs * pacedMs));
+
+    long pacedCost = (long) (PACING_GAIN * costPerMs * pacedMs);
+    boolean isTooSmall =
+        !uncertifiedCosts.isEmpty() && voteWindow - uncertifiedCost < voteWindow / MIN_ROOM_DIVISOR;
+    return isTooSmall ? 0 : Math.min(room, pacedCost);
   }
 
   public void onProposed(long height, long cost, long nowMs) {
     if (uncertifiedCosts.isEmpty()) {
       awaitedSinceMs = nowMs;
-      voteRate.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
+      voteRate.onAcknowledged(0, 0, flow.getVoteDelayMs(), false, nowMs);
     }
     voteRate.onSent(height, true, true);
     uncertifiedCosts.put(height, cost);
@@ -71,16 +76,12 @@ public final class Pacer {
     if (certifiedCost > 0) {
       uncertifiedCost -= certifiedCost;
       awaitedSinceMs = nowMs;
-      voteRate.onAcknowledged(height, certifiedCost, getVoteDelayMs(), false, nowMs);
+      voteRate.onAcknowledged(height, certifiedCost, flow.getVoteDelayMs(), false, nowMs);
     }
   }
 
   /** Returns for how long batches have awaited their votes without any being certified. */
   public long getVoteWaitMs(long nowMs) {
     return uncertifiedCosts.isEmpty() ? 0 : nowMs - awaitedSinceMs;
-  }
-
-  private int getVoteDelayMs() {
-    return (int) Math.ceil(VOTE_SHARE * flow.getTargetDelayMs());
   }
 }

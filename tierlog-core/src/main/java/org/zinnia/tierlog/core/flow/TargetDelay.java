@@ -10,16 +10,16 @@ final class TargetDelay {
    * A batch is ordered within five rounds of votes, and a window needs slack to grow and for
    * repairs.
    */
-  private static final int ROUND_COUNT = 8;
+  private static final int ROUND_COUNT = 7;
 
   private static final int MAX_FACTOR = 3;
-  private static final double SMOOTHING = 0.125;
+  private static final double SMOOTHING = 0.25;
 
   private final int configuredMs;
   private long timedHeight;
   private long certifiedMs;
+  private boolean wasBusy;
 
-  /** It falls at once and rises slowly, since an idle log leaves long gaps between its rounds. */
   private double roundMs;
 
   TargetDelay(int configuredMs) {
@@ -30,13 +30,20 @@ final class TargetDelay {
     return Math.max(configuredMs, (int) (ROUND_COUNT * roundMs));
   }
 
+  /** Returns the share of it for a lane's votes. With the commit vote, that fits in a timeout. */
+  int getVoteDelayMs() {
+    return Math.max(Math.ceilDiv(configuredMs, 3), (int) (2 * roundMs));
+  }
+
   /** Times one block after another, from its certificate to its commit. */
-  void onProgress(long certifiedHeight, long committedHeight, long nowMs) {
+  void onProgress(long certifiedHeight, long committedHeight, boolean isBusy, long nowMs) {
     if (committedHeight >= timedHeight && certifiedHeight > timedHeight) {
       double sampleMs =
           Math.min(
               (double) (nowMs - certifiedMs), (double) MAX_FACTOR * configuredMs / ROUND_COUNT);
-      roundMs = Math.min(sampleMs, roundMs + SMOOTHING * (sampleMs - roundMs));
+      // An idle log leaves gaps between its rounds.
+      roundMs += (wasBusy && isBusy) ? SMOOTHING * (sampleMs - roundMs) : 0;
+      wasBusy = isBusy;
       timedHeight = certifiedHeight;
       certifiedMs = nowMs;
     }

@@ -86,7 +86,7 @@ final class BatchBuilder {
         && hasQuorum
         && pacer.getVoteWaitMs(context.getNowMs()) < timing.laneTimeoutMs()
         && intake.getQueuedMs() > timing.overloadDelayMs()
-        && nextNotice.restartIfExpired(timing.batchingTimeoutMs() / 2)) {
+        && nextNotice.restartIfExpired(timing.batchingTimeoutMs() - timing.laneIntervalMs())) {
       context
           .outbox()
           .multicast(

@@ -66,10 +66,13 @@ final class BatchReceiver {
   private void storeBatch(Arrival arrival) {
     Proposal proposal = arrival.proposal();
     int sender = arrival.sender();
+    // A lying leader can fill every quota through correct relays, which must not stop its
+    // successor.
+    boolean usesReserve = !arrival.isRelayed() && lane.hasNewViewSinceOrdered();
 
     if (chain.holds(proposal.getRef())
         || (sender != context.getSelf()
-            && !chain.getQuotas().hasRoom(sender, HeldBatch.computeSize(proposal)))) {
+            && !chain.getQuotas().hasRoom(sender, HeldBatch.computeSize(proposal), usesReserve))) {
       return;
     }
 

@@ -41,6 +41,7 @@ public final class Lane {
   private boolean isSuspended;
   private View view = View.FIRST;
   private int leader;
+  private boolean hasNewViewSinceOrdered;
   private long orderedByteCount;
   private long lastContentMs = Long.MIN_VALUE / 2;
 
@@ -76,7 +77,12 @@ public final class Lane {
     return certificates;
   }
 
-  /** Returns the leader of the highest view that this replica has seen proof of. */
+  /** Returns the highest view that this replica has seen proof of. */
+  public View getView() {
+    return view;
+  }
+
+  /** Returns the leader of that view. */
   public int getLeader() {
     return leader;
   }
@@ -188,10 +194,16 @@ public final class Lane {
     return committed == null ? ordered : committed;
   }
 
+  /** Returns whether the view has changed since the ordered tip last moved. */
+  boolean hasNewViewSinceOrdered() {
+    return hasNewViewSinceOrdered;
+  }
+
   /** Follows a view that a verified certificate, or this replica's own engine, has shown. */
   void followView(View proven) {
     if (proven.isAbove(view) && committee.getLeader(proven) >= 0) {
       view = proven;
+      hasNewViewSinceOrdered = true;
       leader = committee.getLeader(proven);
     }
   }
@@ -256,6 +268,7 @@ public final class Lane {
     followView(certificate.getView());
     waitingSinceMs = chain.hasContentAbove(tip.height()) ? context.getNowMs() : Long.MAX_VALUE;
     ordered = certificate;
+    hasNewViewSinceOrdered = false;
     committed = null;
     markCertificatesChanged();
   }

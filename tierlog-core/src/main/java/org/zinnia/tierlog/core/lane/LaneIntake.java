@@ -31,12 +31,6 @@ final class LaneIntake {
   private final BundleQueue queue = new BundleQueue();
 
   /**
-   * For a refused stream, until when the bundles that were already on their way are dropped without
-   * an answer.
-   */
-  private final Map<StreamId, Long> quietUntilMs = new HashMap<>();
-
-  /**
    * For each stream, the end of what this leader has admitted without a gap from the committed log.
    * All of that is ordered if the view lasts, so a resent copy would only use up the window.
    */
@@ -70,7 +64,6 @@ final class LaneIntake {
     if (leader != currentLeader) {
       leader = currentLeader;
       queue.clear();
-      quietUntilMs.clear();
     }
   }
 
@@ -82,6 +75,15 @@ final class LaneIntake {
       admit(sender, bundle);
     } else if (route == Route.ENTRY) {
       context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
+    }
+  }
+
+  void onProbe(int sender, PeerMessage.StreamProbe probe) {
+    long nextSequence = getNextSequence(probe.stream(), admittedSequences);
+    if (leader == context.getSelf() && nextSequence < probe.sequence()) {
+      context
+          .outbox()
+          .send(sender, new PeerMessage.BundleRefusal(engine, probe.stream(), nextSequence, false));
     }
   }
 
@@ -141,29 +143,17 @@ final class LaneIntake {
     BundleHeader header = bundle.getHeader();
     StreamId stream = header.stream();
     long nextSequence = getNextSequence(stream, admittedSequences);
-    if (header.firstSequence() > nextSequence) {
-      if (context.getNowMs() >= quietUntilMs.getOrDefault(stream, Long.MIN_VALUE)) {
-        refuse(sender, stream, nextSequence);
-      }
-    } else if (header.getEndSequence() > nextSequence) {
-      lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
-      if (queue.offer(bundle, parameters.laneWindowBytes())) {
-        admittedSequences.put(stream, header.getEndSequence());
-        quietUntilMs.remove(stream);
-      } else {
-        refuse(sender, stream, nextSequence);
-      }
+    boolean isDuplicate = header.getEndSequence() <= nextSequence;
+    lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
+
+    if (!isDuplicate
+        && header.firstSequence() <= nextSequence
+        && queue.offer(bundle, parameters.laneWindowBytes())) {
+      admittedSequences.put(stream, header.getEndSequence());
     } else {
       context
           .outbox()
-          .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, true));
+          .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, isDuplicate));
     }
-  }
-
-  private void refuse(int sender, StreamId stream, long nextSequence) {
-    quietUntilMs.put(stream, context.getNowMs() + parameters.roundTripMs());
-    context
-        .outbox()
-        .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, false));
   }
 }

@@ -86,14 +86,18 @@ final class LaneRepair {
     boolean isDuplicate = chain.hasReached(batch);
     // A late push is the supplier's waste, unless it waited for this machine.
     if (isDuplicate && (delivery.pulled() || flow.isCpuSaturated())) {
-      flow.tryChargeRepair(delivery.proposal().getBatch().byteCount());
+      flow.onDuplicateBatch(delivery.proposal().getBatch().byteCount());
     }
 
     if (delivery.pulled()) {
       onFetched(sender, delivery.proposal(), isDuplicate);
     } else {
       pushedHeight = batch.height();
-      pushedMs = context.getNowMs();
+      // A supplier that is behind the log is not worth waiting for, unless this machine is the
+      // cause.
+      if (batch.height() > chain.getRoot().height() || flow.isCpuSaturated()) {
+        pushedMs = context.getNowMs();
+      }
       isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
     }
   }
@@ -190,7 +194,8 @@ final class LaneRepair {
             && (isRelayBehind
                 || context.getNowMs() - Math.max(missingSinceMs, pushedMs)
                     >= timing.requestTimeoutMs());
-    fetcher.sendRequest(asksLeader ? List.of(lane.getLeader()) : listOfferers(), request);
+    fetcher.sendRequest(
+        asksLeader ? List.of(lane.getLeader()) : listOfferers(), lane.getLeader(), request);
   }
 
   /** Returns the highest held batch that is likely to be an ancestor of the missing one. */

@@ -145,7 +145,9 @@ public final class LaneRuntime {
   private void onBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
     if (delivery.pulled() ? repair.isExpected(sender) : acceptPush(sender, delivery)) {
       repair.onDelivery(sender, delivery);
-      receiver.addBatch(new Arrival(sender, delivery.proposal(), delivery.body(), bundles));
+      boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
+      receiver.addBatch(
+          new Arrival(sender, delivery.proposal(), delivery.body(), bundles, isRelayed));
     }
   }
 

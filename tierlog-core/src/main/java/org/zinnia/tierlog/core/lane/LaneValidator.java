@@ -110,6 +110,7 @@ final class LaneValidator extends TierHost {
       }
       case PeerMessage.BundleForward forward ->
           onBundle(sender, forward.route(), bundles.getFirst());
+      case PeerMessage.StreamProbe probe -> intake.onProbe(sender, probe);
       case PeerMessage.RelayReport report -> proposalSender.onReport(sender, report);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
@@ -202,7 +203,11 @@ final class LaneValidator extends TierHost {
   public void addOwnProposal(Proposal proposal) {
     receiver.addBatch(
         new Arrival(
-            context.getSelf(), proposal, proposedBody.getEncoding(), proposedBody.getBundles()));
+            context.getSelf(),
+            proposal,
+            proposedBody.getEncoding(),
+            proposedBody.getBundles(),
+            /* isRelayed= */ false));
   }
 
   @Override

@@ -29,8 +29,10 @@ final class SourceQuotas {
     this.windowBytes = windowBytes;
   }
 
-  boolean hasRoom(int source, long byteCount) {
-    return heldBytes.getOrDefault(source, 0L) + byteCount <= QUOTA_WINDOWS * windowBytes;
+  /** With {@code usesReserve} the quota is doubled. */
+  boolean hasRoom(int source, long byteCount, boolean usesReserve) {
+    return heldBytes.getOrDefault(source, 0L) + byteCount
+        <= QUOTA_WINDOWS * windowBytes * (usesReserve ? 2 : 1);
   }
 
   /** Returns whether {@code source} may send batches that this replica has not asked for. */

@@ -53,9 +53,13 @@ public final class TipGossip {
     return neighbors.contains(member);
   }
 
-  /** Announces the lanes that have advanced, at most once in a block interval. */
+  /**
+   * Announces the lanes that have advanced, at most once in a block interval. A lane leader
+   * announces nothing, since it has no capacity for answers.
+   */
   public void poll() {
-    if (!nextAnnouncement.hasExpired()) {
+    if (!nextAnnouncement.hasExpired()
+        || lanes.get(epoch.getLane(context.getSelf())).getLeader() == context.getSelf()) {
       return;
     }
 

@@ -327,6 +327,17 @@ public sealed interface PeerMessage extends Encodable {
   }
 
   /**
+   * Follows a stream's bundles up to {@code sequence}. A leader that lacks any answers with a
+   * refusal.
+   */
+  record StreamProbe(EngineId engine, StreamId stream, long sequence) implements Scoped {
+    @Override
+    public TrafficClass getTrafficClass() {
+      return TrafficClass.BULK;
+    }
+  }
+
+  /**
    * The lane leader has dropped a bundle, and expects the stream's one at {@code sequence}.
    *
    * @param isDuplicate whether it had the bundle already; otherwise it has seen a gap or has no

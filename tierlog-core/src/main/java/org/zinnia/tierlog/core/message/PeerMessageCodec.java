@@ -61,6 +61,7 @@ public final class PeerMessageCodec {
   private static final int RELAY_REPORT = 23;
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
+  private static final int STREAM_PROBE = 26;
 
   private PeerMessageCodec() {}
 
@@ -128,6 +129,8 @@ public final class PeerMessageCodec {
               .write(m.engine())
               .writeByte(encodeRoute(m.route()))
               .write(m.bundle());
+      case PeerMessage.StreamProbe m ->
+          out.writeByte(STREAM_PROBE).write(m.engine()).write(m.stream()).writeLong(m.sequence());
       case BundleRefusal m ->
           out.writeByte(BUNDLE_REFUSAL)
               .write(m.engine())
@@ -183,6 +186,8 @@ public final class PeerMessageCodec {
       case DIRECT_ROUTE_REQUEST -> new PeerMessage.DirectRouteRequest(EngineId.decode(in));
       case BUNDLE_FORWARD ->
           new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));
+      case STREAM_PROBE ->
+          new PeerMessage.StreamProbe(EngineId.decode(in), StreamId.decode(in), in.readLong());
       case BUNDLE_REFUSAL ->
           new BundleRefusal(
               EngineId.decode(in), StreamId.decode(in), in.readLong(), in.readBoolean());

@@ -91,7 +91,10 @@ final class BlockFetcher {
       nextPoll.restart(epoch.getTiming().roundTripMs());
       // A vote waits for a short gap, and only the leader is known to be alive and to hold it.
       boolean asksLeader = !isLeaderSilent && inbox.getCommitLag() <= EngineConfig.PIPELINE_DEPTH;
-      fetcher.sendRequest(asksLeader ? List.of(engine.getLeader()) : List.of(), createRequest());
+      fetcher.sendRequest(
+          asksLeader ? List.of(engine.getLeader()) : List.of(),
+          engine.getLeader(),
+          createRequest());
     }
   }
 

@@ -47,6 +47,17 @@ class PendingStreamTest {
   }
 
   @Test
+  void aNewLeaderIsSentWhatFollowsTheCommittedBundles() {
+    addBundle(0, 1);
+    addBundle(1, 1);
+    takeSequences(0);
+
+    stream.onLeaderChange(1, 0);
+
+    assertThat(takeSequences(0)).containsExactly(1L);
+  }
+
+  @Test
   void aRefusalDoesNotRestartTheTimeout() {
     addBundle(0, 1);
     takeSequences(0);

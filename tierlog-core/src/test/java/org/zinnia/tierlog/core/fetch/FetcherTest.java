@@ -67,7 +67,9 @@ class FetcherTest {
   private void sendRequest() {
     ProposalRef root = fixture.cluster.getLaneGenesis(0);
     fetcher.sendRequest(
-        List.of(1, 2), new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root));
+        List.of(1, 2),
+        /* leader= */ 3,
+        new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root));
   }
 
   private boolean isReadyAt(long nowMs) {

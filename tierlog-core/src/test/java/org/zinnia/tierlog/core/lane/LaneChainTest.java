@@ -69,11 +69,11 @@ class LaneChainTest {
   @Test
   void eachSourceHasItsOwnQuotaWhichDroppedBatchesReturn() {
     IntStream.range(0, 3).forEach(_ -> add(1, root));
-    assertThat(chain.getQuotas().hasRoom(1, batchSize)).isFalse();
-    assertThat(chain.getQuotas().hasRoom(2, batchSize)).isTrue();
+    assertThat(chain.getQuotas().hasRoom(1, batchSize, false)).isFalse();
+    assertThat(chain.getQuotas().hasRoom(2, batchSize, false)).isTrue();
 
     chain.advanceRoot(add(2, root));
-    assertThat(chain.getQuotas().hasRoom(1, batchSize)).isTrue();
+    assertThat(chain.getQuotas().hasRoom(1, batchSize, false)).isTrue();
   }
 
   private ProposalRef add(int source, ProposalRef parent) {

@@ -8,9 +8,13 @@ import org.zinnia.tierlog.core.LaneFixture;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.relay.RelayPlan;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -24,6 +28,24 @@ class SourceQuotasTest {
   private final Epoch epoch = fixture.start.epoch();
   private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
   private final LaneRuntime runtime = fixture.createRuntime(lane.getIndex());
+
+  @Test
+  void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {
+    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    for (int byteCount : List.of(Limits.MAX_BATCH_BYTES, 0)) {
+      Batch junk = new Batch(SigningCluster.createHash(1), byteCount);
+      for (ProposalRef parent = null; !lane.getChain().getNewest().equals(parent); ) {
+        parent = lane.getChain().getNewest();
+        pushBatch(supplier, parent, junk);
+      }
+    }
+    ProposalRef root = lane.getChain().getRoot();
+    assertThat(pushBatch(supplier, root, BatchBody.EMPTY.getBatch())).isFalse();
+
+    lane.followView(new View(1, lane.getCommittee().getCandidates(1).indexOf(supplier)));
+
+    assertThat(pushBatch(supplier, root, BatchBody.EMPTY.getBatch())).isTrue();
+  }
 
   /** Each block discards the supplier's branch, which frees its quota of unordered batches. */
   @Test
@@ -54,5 +76,13 @@ class SourceQuotasTest {
 
     long windowBytes = epoch.getParameters().laneWindowBytes();
     assertThat(storedBytes).isBetween(windowBytes, 2 * windowBytes);
+  }
+
+  /** Returns whether the lane then holds the batch. */
+  private boolean pushBatch(int sender, ProposalRef parent, Batch payload) {
+    Proposal batch = fixture.cluster.createBatch(lane.getIndex(), parent, payload);
+    runtime.onMessage(
+        sender, new PeerMessage.BatchDelivery(batch, null, false, Bytes.EMPTY), List.of());
+    return lane.getChain().holds(batch.getRef());
   }
 }

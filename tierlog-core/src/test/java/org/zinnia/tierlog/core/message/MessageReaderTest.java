@@ -122,6 +122,7 @@ class MessageReaderTest {
           new PeerMessage.Status(
               TOP_LAYER, 4, Collections.nCopies(2, new LaneStatus(batch.getParent(), ref))),
           new BundleForward(LANE, BundleForward.Route.ESCALATED, bundle.getBundle()),
+          new PeerMessage.StreamProbe(LANE, STREAM, 7),
           new BundleRefusal(LANE, STREAM, 7, true),
           new PeerMessage.Sync(new SyncMessage.SnapshotRequest(1, 9)),
           new PeerMessage.Sync(
