@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 class FetcherTest {
   private final LaneFixture fixture =
@@ -62,6 +64,23 @@ class FetcherTest {
     sendRequest();
 
     assertThat(isReadyAt(4L * timeoutMs)).isFalse();
+  }
+
+  @Test
+  void aCommitteeThatAlwaysAnswersIsNotTheOnlyOneAsked() {
+    ValidatorSet committee = epoch.getCommittees().getFirst();
+    List<Integer> asked = new ArrayList<>();
+    for (int nowMs = 0; asked.size() < 20; nowMs += 10) {
+      fetcher.sendRequest(List.of(), new PeerMessage.ReplyRequest(1));
+      asked.add(IntStream.range(0, 8).filter(fetcher::isExpected).findAny().orElseThrow());
+      assertThat(isReadyAt(nowMs)).isFalse();
+      if (committee.contains(asked.getLast())) {
+        fetcher.onProgress(asked.getLast());
+      }
+      fetcher.onAnswerEnd(asked.getLast(), false);
+    }
+
+    assertThat(asked).filteredOn(peer -> !committee.contains(peer)).hasSizeGreaterThanOrEqualTo(3);
   }
 
   private void sendRequest() {

@@ -56,12 +56,18 @@ public final class NoConflictingVotes implements Invariant {
     if (rolledBackEngines.getOrDefault(machine, Set.of()).contains(vote.engine())) {
       return;
     }
-    if (earlier != null && !earlier.proposal().equals(vote.proposal())) {
+    if (earlier != null && !areCompatible(earlier, vote)) {
       throw createViolation("%s votes for both %s and %s", machine, earlier, vote);
     }
     if (highest.isAbove(vote.view())) {
       throw createViolation("%s signs %s after it has voted in view %s", machine, vote, highest);
     }
+  }
+
+  private static boolean areCompatible(VoteStatement first, VoteStatement second) {
+    return first.equals(second)
+        || first.toCommitVote().equals(second)
+        || second.toCommitVote().equals(first);
   }
 
   @Override
