@@ -22,6 +22,26 @@ Only the chosen designs were built; the others were rejected by reasoning.
 [governance.md](governance.md) argued that an offline key protects nothing, since a quorum of vote keys can certify
 any boundary. That still holds. It overlooked the smaller case: one intruder supplied one member's approval.
 
+## Measurements
+
+Eight replicas in two committees ran `tierlog start` from the tarball. The staged build was the same code with
+`ProtocolVersion.LATEST` raised to 3, and member 7 staged it 12 s after the boundary. Each run saved all 69,797
+instructions at 2,000/s, and every process kept its id. `check history` passed P1 to P3, and reported the pause under P4.
+Other jobs used the same cores in every run.
+
+| Cores | Load average of 32 vCPUs | Longest time without a receipt |
+|---|---|---|
+| 6 | 74 | 24.0 s |
+| 6 | 65 | 33.8 s |
+| 12 | 82 | 25.7 s |
+| 12 | 67 | 10.9 s |
+| 12 | 68 | 16.9 s |
+
+In the best run, member 2 took 0.5 s from the boundary to `execv`, 6.4 s to start, and 1.2 s more to recover its lane.
+One start by itself cost 8.3 s of CPU time. A class data archive in the tarball should cut that; it was not tried.
+
+With the readiness check, 600 seeds of `simulate --governance` held every invariant.
+
 ## What failed
 
 - A replica that halts at a boundary requests no further poll, and its status was published only by a poll at
