@@ -71,7 +71,7 @@ class FetcherTest {
     ValidatorSet committee = epoch.getCommittees().getFirst();
     List<Integer> asked = new ArrayList<>();
     for (int nowMs = 0; asked.size() < 20; nowMs += 10) {
-      fetcher.sendRequest(List.of(), new PeerMessage.ReplyRequest(1));
+      fetcher.sendRequest(List.of(), -1, new PeerMessage.ReplyRequest(1));
       asked.add(IntStream.range(0, 8).filter(fetcher::isExpected).findAny().orElseThrow());
       assertThat(isReadyAt(nowMs)).isFalse();
       if (committee.contains(asked.getLast())) {
