@@ -55,6 +55,20 @@ tables and streams of two released instances, one stopped and one killed, and ea
 A paused writer that resumes would answer 404 for its successor's keys. A 404 therefore waits for one commit, which proves that no later
 writer exists.
 
+### Unnecessary and late takeovers
+
+An independent fault run found three faults of availability. Each key stayed in the log once.
+
+| Observation | Cause | Change |
+|---|---|---|
+| Two first gateways deposed each other for 18 s, in 1 of 4 labs | One read an empty election stream, read it again to retire old streams, and fenced the other's announcement | The first read decides. An announcement that wins sequence 0 proves that no earlier version wrote the stream |
+| Takeovers began up to 8.2 s after a kill | The 10 s standby period of a former writer applied to every failure | It does not protect a writer that has answered this gateway |
+| Every log outage over 5 s replaced the writer | A standby took "not ready" for the writer's own fault | It compares with its own probe for 4 s, which delays the replacement of an isolated writer by as much |
+
+Two options were rejected without a run. Skipping the standby period on "connection refused" makes gateways on separate hosts
+with loopback peer addresses depose each other without pause. So does ending the period at any answered ping, with two gateways
+on each side of a partition.
+
 ## The key table
 
 A day at 30,000/s is 2.6 billion keys, so the table is on disk. RocksDB's own TTL uses the host's clock, so expiry drops

@@ -38,11 +38,16 @@ public final class KeyIndex {
   /**
    * Fences the streams that the instances of earlier versions wrote, each with its own keys, so
    * that none of their payments can be ordered after the table has read them.
+   *
+   * @param termCount the election stream's next sequence when the caller found no writer there. A
+   *     later value could count another gateway's first announcement, which must not be fenced. If
+   *     0 is stale, the caller's announcement at sequence 0 loses, and it reads the stream again.
    */
-  public void retireStreams() {
+  public void retireStreams(long termCount) {
     StreamSet streams = StreamSet.createReserved(member);
     Map<Integer, Long> nextSequences = fetchNextSequences(streams);
     StreamSet.createWritable(member).getStreams().forEach(nextSequences::remove);
+    nextSequences.put(StreamSet.ELECTION_STREAM, termCount);
     nextSequences.values().removeIf(sequence -> sequence == 0);
     StreamFence.retireStreams(log, streams, List.copyOf(nextSequences.keySet()));
   }

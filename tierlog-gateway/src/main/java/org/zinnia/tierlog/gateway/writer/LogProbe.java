@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks periodically that the log commits, and accepts the gateway's key. Thread-safe. */
 public final class LogProbe implements AutoCloseable {
   private static final Logger LOGGER = System.getLogger(LogProbe.class.getName());
-  private static final Duration INTERVAL = Duration.ofSeconds(2);
+  static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /** The time within which a log that has its quorums commits. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);

@@ -32,9 +32,17 @@ final class PeerService extends WriterGrpc.WriterImplBase {
 
   @Override
   public void ping(BytesValue request, StreamObserver<BytesValue> responses) {
+    boolean isWriter = writer != null;
+    if (isWriter && !isLogReachable.getAsBoolean()) {
+      responses.onError(
+          Status.FAILED_PRECONDITION
+              .withDescription("the writer cannot reach the log")
+              .asException());
+      return;
+    }
     sendResponse(
         responses,
-        writer != null && isLogReachable.getAsBoolean()
+        isWriter
             ? CompletableFuture.completedFuture(BytesValue.getDefaultInstance())
             : createRefusal());
   }
@@ -65,7 +73,7 @@ final class PeerService extends WriterGrpc.WriterImplBase {
 
   private static <T> CompletableFuture<T> createRefusal() {
     return CompletableFuture.failedFuture(
-        new IllegalStateException("the gateway is not the writer, or cannot reach the log"));
+        new IllegalStateException("the gateway is not the writer"));
   }
 
   private static void sendResponse(

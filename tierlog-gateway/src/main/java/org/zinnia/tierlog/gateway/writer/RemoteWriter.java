@@ -59,6 +59,17 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
     return adaptFuture(stub.withDeadlineAfter(PING_TIMEOUT).ping(BytesValue.getDefaultInstance()));
   }
 
+  /** Completes with whether the writer reaches the log. Any other failure of the ping fails it. */
+  CompletableFuture<Boolean> fetchReadiness() {
+    return sendPing()
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                Status.fromThrowable(failure).getCode() == Status.Code.FAILED_PRECONDITION
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   @Override
   public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
     return adaptFuture(stub.submitPayments(encodeList(payments, PeerMessages::encodePayment)))

@@ -37,10 +37,17 @@ public final class WriterElection implements AutoCloseable {
   /** Gateways that reach the log but not each other take turns, each for about this long. */
   private static final Duration MIN_STANDBY_PERIOD = Duration.ofSeconds(10);
 
+  /**
+   * A standby replaces a writer that is not ready for this long while the standby is. It is twice
+   * the interval of {@link LogProbe}, by which two gateways' views of one log outage differ.
+   */
+  private static final Duration READINESS_TIMEOUT = LogProbe.INTERVAL.multipliedBy(2);
+
   /** One gateway's period as the writer. */
   public record Term(long number, PaymentStore store) {}
 
   private final LogAccess log;
+  private final LogProbe probe;
   private final MemberIdentity identity;
   private final KeyIndex keys;
   private final PeerService peerService;
@@ -71,6 +78,7 @@ public final class WriterElection implements AutoCloseable {
       int instance)
       throws IOException {
     this.log = log;
+    this.probe = probe;
     this.identity = identity;
     this.keys = keys;
     this.peerService = new PeerService(() -> probe.getFailure().isEmpty());
@@ -131,28 +139,44 @@ public final class WriterElection implements AutoCloseable {
         termCount == 0
             ? Optional.empty()
             : Announcement.parse(log.readEntry(createId(termCount - 1)).join().instruction());
+    boolean hasReachedWriter = false;
+    if (writer.isPresent() && !writer.get().equals(ownAnnouncement)) {
+      hasReachedWriter = runStandby(termCount - 1, writer.get());
+    }
+    if (termination.isDone()) {
+      return;
+    }
+    if (!hasReachedWriter && System.nanoTime() - earliestCandidacyNs < 0) {
+      waitForEvent(RETRY_DELAY, termination);
+      return;
+    }
     if (writer.isEmpty()) {
-      keys.retireStreams();
+      keys.retireStreams(termCount);
       // The election stream may itself have been among the retired ones.
       termCount = termCount == 0 ? 0 : fetchTermCount().join();
-    } else if (!writer.get().equals(ownAnnouncement)) {
-      runStandby(termCount - 1, writer.get());
     }
-    if (System.nanoTime() - earliestCandidacyNs < 0) {
-      waitForEvent(RETRY_DELAY, termination);
-    } else if (!termination.isDone()) {
+    if (!termination.isDone()) {
       runCandidate(termCount);
     }
   }
 
-  /** Returns when {@code writer} fails a ping. */
-  private void runStandby(long termNumber, Announcement writer) throws SSLException {
+  /** Blocks until {@code writer} is unusable, and returns whether it had answered a ping. */
+  private boolean runStandby(long termNumber, Announcement writer) throws SSLException {
+    boolean hasReachedWriter = false;
+    long readinessDeadlineNs = System.nanoTime() + READINESS_TIMEOUT.toNanos();
     try (RemoteWriter remote = new RemoteWriter(writer, identity)) {
       // A new writer answers pings at once, and other calls when it has recovered its keys.
       CompletableFuture<?> firstAnswer = remote.findPayments(List.of());
       while (!termination.isDone()) {
-        remote.sendPing().join();
-        if (!currentTerm.isDone() && firstAnswer.isDone()) {
+        boolean isWriterReady = remote.fetchReadiness().join();
+        hasReachedWriter = true;
+        if (isWriterReady || probe.getFailure().isPresent()) {
+          readinessDeadlineNs = System.nanoTime() + READINESS_TIMEOUT.toNanos();
+        } else if (System.nanoTime() - readinessDeadlineNs >= 0) {
+          LOGGER.log(Logger.Level.WARNING, "the writer, " + writer + ", cannot reach the log");
+          break;
+        }
+        if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {
           firstAnswer.join();
           LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
           currentTerm.complete(new Term(termNumber, remote));
@@ -170,6 +194,7 @@ public final class WriterElection implements AutoCloseable {
     } finally {
       endTerm();
     }
+    return hasReachedWriter;
   }
 
   private void updateTableIfDue() {

@@ -164,7 +164,7 @@ class PaymentWriterTest {
     KeyIndex keys =
         new KeyIndex(successor, ModelLog.MEMBER, successor.table, Payments.CIPHER, RETENTION);
 
-    keys.retireStreams();
+    keys.retireStreams(log.getStream(StreamSet.ELECTION_STREAM).size());
 
     assertThat(log.findOrderableBundles()).isEmpty();
     assertThat(keys.startWriter(Runnable::run).findPayment("saved")).isPresent();

@@ -1,0 +1,184 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.writer.LogProbe;
+import org.zinnia.tierlog.gateway.writer.MemberIdentity;
+import org.zinnia.tierlog.gateway.writer.WriterElection;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+
+/** Elections on a {@link ModelLog}, with peer connections over loopback. */
+@Timeout(60)
+class WriterElectionTest {
+  private static final Crypto CRYPTO = Crypto.createNative();
+
+  private final ModelLog log = new ModelLog();
+  private final List<ModelGateway> runningGateways = new ArrayList<>();
+  private boolean isFirstTermCountStale;
+  private FakeCluster cluster;
+  private ClientContext context;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = new FakeCluster();
+    context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    List.copyOf(runningGateways).reversed().forEach(ModelGateway::stopGateway);
+    context.close();
+    cluster.close();
+  }
+
+  @Test
+  void keepsAWriterThatWasAnnouncedAfterTheTermCountWasRead() throws Exception {
+    new ModelGateway().waitForTerm(0);
+    isFirstTermCountStale = true;
+
+    new ModelGateway().waitForTerm(0);
+
+    assertThat(getTermCount()).isEqualTo(1);
+  }
+
+  @Test
+  void fencesAnEarlierVersionOnTheElectionStreamDespiteAStaleTermCount() throws Exception {
+    InstructionId id = new InstructionId(ModelLog.MEMBER, StreamSet.ELECTION_STREAM, 0);
+    log.orderBundle(log.signBundle(id, List.of(GatewayRecord.encodeClaim(log.timeMs))));
+    isFirstTermCountStale = true;
+
+    long termNumber = new ModelGateway().election.getTerm().get().number();
+
+    assertThat(termNumber).isEqualTo(1 + StreamSet.createReserved(ModelLog.MEMBER).window());
+  }
+
+  @Test
+  void keepsTheWriterWhileNoGatewayReachesTheLog() throws Exception {
+    ModelGateway writer = new ModelGateway();
+    writer.waitForTerm(0);
+    ModelGateway standby = new ModelGateway();
+    standby.waitForTerm(0);
+
+    writer.setLogReachable(false);
+    standby.setLogReachable(false);
+    Thread.sleep(Duration.ofSeconds(5)); // Exceeds WriterElection.READINESS_TIMEOUT.
+    standby.setLogReachable(true);
+    writer.setLogReachable(true);
+
+    assertThat(getTermCount()).isEqualTo(1);
+  }
+
+  @Test
+  void replacesAnIsolatedWriterWhichTakesOverAgainWhenItsSuccessorStops() throws Exception {
+    ModelGateway first = new ModelGateway();
+    first.waitForTerm(0);
+    ModelGateway second = new ModelGateway();
+    second.waitForTerm(0);
+
+    first.setLogReachable(false);
+    second.waitForTerm(1);
+    first.isLogReachable = true;
+    first.waitForTerm(1);
+    second.stopGateway();
+
+    // The deadline precedes the end of WriterElection.MIN_STANDBY_PERIOD.
+    long deadlineNs = System.nanoTime() + Duration.ofSeconds(8).toNanos();
+    while (getTermCount() < 3 && System.nanoTime() - deadlineNs < 0) {
+      Thread.sleep(10);
+    }
+    assertThat(getTermCount()).isEqualTo(3);
+    first.waitForTerm(2);
+  }
+
+  private int getTermCount() {
+    synchronized (log) {
+      return log.getStream(StreamSet.ELECTION_STREAM).size();
+    }
+  }
+
+  /** Returns thread-safe access to the log. An election's first call reads the term count. */
+  private LogAccess createLogAccess(MemoryKeyTable table) {
+    ModelProcess process = new ModelProcess(log, table, new Random(1));
+    process.hasExactSequences = true;
+    AtomicBoolean isStale = new AtomicBoolean(isFirstTermCountStale);
+    return Reflection.newProxy(
+        LogAccess.class,
+        (_, method, arguments) -> {
+          if (isStale.getAndSet(false)) {
+            return CompletableFuture.completedFuture(List.of(0L));
+          }
+          synchronized (log) {
+            return method.invoke(process, arguments);
+          }
+        });
+  }
+
+  private final class ModelGateway {
+    volatile boolean isLogReachable = true;
+    final LogProbe probe = new LogProbe(this::refreshFloor, () -> false);
+    final WriterElection election;
+
+    ModelGateway() throws IOException {
+      MemoryKeyTable table = new MemoryKeyTable();
+      LogAccess access = createLogAccess(table);
+      int member = ModelLog.MEMBER;
+      election =
+          new WriterElection(
+              access,
+              probe,
+              new MemberIdentity(
+                  context.getEpochs(),
+                  member,
+                  CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(member))),
+              new KeyIndex(access, member, table, Payments.CIPHER, Duration.ofHours(1)),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              runningGateways.size());
+      runningGateways.add(this);
+    }
+
+    void waitForTerm(long minTermNumber) throws Exception {
+      while (election.getTerm().get().number() < minTermNumber) {
+        Thread.sleep(10);
+      }
+    }
+
+    /** Blocks until the probe reports {@code isReachable}. */
+    void setLogReachable(boolean isReachable) throws InterruptedException {
+      isLogReachable = isReachable;
+      while (probe.getFailure().isEmpty() != isReachable) {
+        Thread.sleep(10);
+      }
+    }
+
+    void stopGateway() {
+      runningGateways.remove(this);
+      election.resignWriter();
+      election.close();
+      probe.close();
+    }
+
+    private CompletableFuture<Void> refreshFloor() {
+      return isLogReachable
+          ? CompletableFuture.completedFuture(null)
+          : CompletableFuture.failedFuture(new TimeoutException());
+    }
+  }
+}
