@@ -1,5 +1,7 @@
 # Flow control
 
+This is the design of release 0.1.0. [One owner for flow control](flow-control.md) replaced it.
+
 ## Problem
 
 A fixed lane window of 96 MiB in all holds ten seconds of work on a cluster that orders 10 MB/s. Fair
