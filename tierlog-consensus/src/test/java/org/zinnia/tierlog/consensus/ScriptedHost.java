@@ -27,6 +27,7 @@ final class ScriptedHost implements EngineHost, Chain {
   boolean isDiskTrusted = true;
   boolean isTopLayerDiskTrusted;
   boolean isLeaderCensoring;
+  boolean hasPayloads = true;
 
   private final ProposalRef root;
   private final Supplier<Payload> payloads;
@@ -100,7 +101,7 @@ final class ScriptedHost implements EngineHost, Chain {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    return payloads.get();
+    return hasPayloads || isRequired ? payloads.get() : null;
   }
 
   @Override

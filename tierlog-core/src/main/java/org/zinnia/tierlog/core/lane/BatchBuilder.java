@@ -24,6 +24,7 @@ final class BatchBuilder {
   private final Lane lane;
   private final LaneIntake intake;
   private final Deadline nextNotice;
+  private final Deadline nextBatch;
   private boolean hasQuorum;
   private @Nullable View view;
   private @Nullable Pacer pacer;
@@ -37,13 +38,14 @@ final class BatchBuilder {
     this.lane = lane;
     this.intake = intake;
     this.nextNotice = context.createDeadline();
+    this.nextBatch = context.createDeadline();
   }
 
   /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
   @Nullable BatchBody takeBody(ProposalRef parent) {
     long nowMs = context.getNowMs();
     intake.inheritSequences(lane.getChain(), parent);
-    if (pacer == null || intake.isEmpty()) {
+    if (pacer == null || intake.isEmpty() || !nextBatch.hasExpired()) {
       return null;
     }
     long limit = pacer.getBatchLimit(lane.getChain().getCost(parent), nowMs);
@@ -56,6 +58,9 @@ final class BatchBuilder {
         parent.height() + 1,
         Cost.computeBatchCost(body.getBatch(), body.getBundles().size()),
         nowMs);
+    // A lane with a queue gains nothing from a burst of batches, and pays for their votes. Any
+    // other waits 1 ms, since the pacer grants nothing sooner.
+    nextBatch.restart(intake.isEmpty() ? 1 : timing.laneIntervalMs());
     return body;
   }
 
