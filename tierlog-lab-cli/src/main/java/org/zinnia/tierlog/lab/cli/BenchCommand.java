@@ -88,6 +88,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Replay a CSV file with the header offset_us,member,payload_bytes,key.")
   @Nullable Path traceFile;
 
+  @Option(names = "--fifo", description = "Each member writes one stream, which keeps its order.")
+  boolean isFifo;
+
   @Option(names = "--faults", paramLabel = "FILE", description = "Apply a JSON fault schedule.")
   @Nullable Path faultsFile;
 
@@ -140,6 +143,7 @@ final class BenchCommand implements Callable<Integer> {
             warmUpS,
             zipfExponent,
             seed,
+            isFifo,
             faultsFile == null ? FaultSchedule.EMPTY : FaultSchedule.readFile(faultsFile),
             readerCount,
             drainS,

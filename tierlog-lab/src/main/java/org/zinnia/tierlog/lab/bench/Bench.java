@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.LabClients;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
@@ -78,8 +79,7 @@ public final class Bench {
       progress.accept("connecting the clients");
       LoadTarget target =
           new ClientTarget(
-              connectClients(
-                  lab.getMemberCount(), member -> clients.configureClient(member).connect()));
+              connectClients(lab.getMemberCount(), member -> connectWriter(clients, member)));
       Map<Integer, TierlogClient> readerClients =
           connectClients(options.readerCount(), reader -> connectReader(clients, reader));
       TierlogClient statusClient = clients.configureDirectClient(0).createStatusClient();
@@ -181,6 +181,11 @@ public final class Bench {
           e);
     }
     return clients;
+  }
+
+  private CompletableFuture<TierlogClient> connectWriter(LabClients clients, int member) {
+    ClientBuilder builder = clients.configureClient(member);
+    return (options.isFifo() ? builder.setStreams(0, 1) : builder).connect();
   }
 
   /** Connecting raises the client's floor to the end of the log, where the reader starts. */

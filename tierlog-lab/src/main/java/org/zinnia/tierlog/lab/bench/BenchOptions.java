@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.Checks;
  *
  * @param warmUpS the first seconds of the run, which the result leaves out
  * @param zipfExponent the skew of payees, and for a rate load also of members
+ * @param isFifo whether each member writes one stream, instead of one for each lane
  * @param drainS how long to wait for receipts after the last row
  * @param shard null for a whole run, whose result then omits the state for merging
  * @param startAt null to start as soon as the clients are connected
@@ -20,6 +21,7 @@ public record BenchOptions(
     int warmUpS,
     double zipfExponent,
     long seed,
+    boolean isFifo,
     FaultSchedule faults,
     int readerCount,
     double drainS,
@@ -52,6 +54,7 @@ public record BenchOptions(
         0,
         DEFAULT_ZIPF_EXPONENT,
         DEFAULT_SEED,
+        false,
         faults,
         0,
         DEFAULT_DRAIN_S,

@@ -14,7 +14,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * members are not delayed. It runs on the caller's thread.
  */
 final class Sender {
-  private static final long BACKLOG_INTERVAL_US = 5_000;
+  /** With {@link #MAX_BACKLOG_ROWS_PER_PASS}, a backlog drains at a million rows a second. */
+  private static final long BACKLOG_INTERVAL_US = 1_000;
 
   /**
    * Waking for each row of a high rate costs more CPU than sending it. The delay counts as latency.
