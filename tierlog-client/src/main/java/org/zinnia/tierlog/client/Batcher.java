@@ -29,9 +29,6 @@ final class Batcher {
   /** Lets a caller's loop over its unanswered submissions fill a bundle. */
   private static final int RETRY_LINGER_MS = 5;
 
-  /** After a pause, this many bundles are sealed without a linger. */
-  private static final int MAX_BURST_BUNDLES = 3;
-
   private static final int OVERDUE_MS_PER_LINGER_MS = 3;
 
   private static final class StreamState {
@@ -297,7 +294,10 @@ final class Batcher {
     }
   }
 
-  /** A draft lingers only while the client seals more than one bundle per linger period. */
+  /**
+   * A draft lingers only while another bundle is in flight, or was sealed less than one linger
+   * period ago.
+   */
   private void appendToDraft(StreamState stream, HeldInstruction held) {
     RetryToken token = held.token;
     Draft draft = stream.openDraft;
@@ -305,7 +305,9 @@ final class Batcher {
       sealOpenDraft(stream);
       draft = new Draft(token);
       stream.openDraft = draft;
-      cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
+      cluster.scheduleTask(
+          unresolvedBundleCount > 0 ? lingerMs : nextSealMs - draft.openedMs,
+          () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
   }
@@ -335,9 +337,7 @@ final class Batcher {
       if (stream.equals(selectedStream)) {
         selectedStream = null;
       }
-      long nowMs = ClusterAccess.getNowMs();
-      nextSealMs =
-          Math.clamp(nextSealMs, nowMs - (MAX_BURST_BUNDLES - 1L) * lingerMs, nowMs) + lingerMs;
+      nextSealMs = ClusterAccess.getNowMs() + lingerMs;
     }
   }
 

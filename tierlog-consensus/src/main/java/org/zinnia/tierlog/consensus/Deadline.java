@@ -34,15 +34,6 @@ public final class Deadline {
     restart(Math.min(remainingMs + extensionMs, maxDelayMs));
   }
 
-  /**
-   * Moves the deadline on by {@code delayMs}, from at most {@code maxCreditMs} ago. As a rate limit
-   * it then allows a burst after a pause, like a token bucket.
-   */
-  void advance(long delayMs, long maxCreditMs) {
-    timeMs = Math.max(timeMs, clock.getNowMs() - maxCreditMs) + delayMs;
-    clock.isDue(timeMs);
-  }
-
   public void expire() {
     timeMs = Long.MIN_VALUE;
   }

@@ -62,22 +62,14 @@ public record EngineConfig(
     return timing.roundTripMs();
   }
 
-  /**
-   * Returns the shortest mean time between proposals with a payload. A block may follow a
-   * certificate as often as a lane makes batches, which the replicas' cores have been sized for.
-   */
-  int getProposalSpacingMs() {
-    return Math.min(proposalIntervalMs, timing.laneIntervalMs());
-  }
-
-  /** A block that left before its parent's certificate could not commit that parent. */
+  /** Further proposals would only delay the late certificate of a leader that needs hubs. */
   int getMaxUncertifiedCount() {
-    return isTopLayer() ? 1 : PIPELINE_DEPTH;
+    return usesHubs() ? 1 : PIPELINE_DEPTH;
   }
 
   /** Returns how long the leader waits for a vote before it repeats the proposal. */
   int getRetransmissionMs() {
-    return isTopLayer() ? timing.hubTimeoutMs() : baseTimeoutMs() / 2;
+    return usesHubs() ? timing.hubTimeoutMs() : baseTimeoutMs() / 2;
   }
 
   private boolean isTopLayer() {

@@ -21,9 +21,6 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * synced.
  */
 final class Proposer {
-  /** After a pause, this many proposals need not wait for their spacing. */
-  private static final int MAX_BURST_PROPOSALS = 3;
-
   private final EngineConfig config;
   private final Chain chain;
   private final EngineHost host;
@@ -89,8 +86,6 @@ final class Proposer {
     this.earlyCommitDeadline = new Deadline(clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
-    // A new leader has not paused, so it starts without credit for a burst.
-    nextProposal.restart(0);
   }
 
   /** Returns the proposal that the next one will extend. */
@@ -170,20 +165,20 @@ final class Proposer {
         coveredHeight < contentHeight
             && coveredHeight < justify.getProposal().height()
             && !commitVotes.isPending();
-    long spacingMs = config.getProposalSpacingMs();
     if (nextProposal.hasExpired()) {
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
       if (payload != null) {
-        nextProposal.advance(spacingMs, (MAX_BURST_PROPOSALS - 1) * spacingMs);
-        earlyCommitDeadline.restart(spacingMs * 2 / 3 - config.getFanOutMs() / 2);
+        nextProposal.restart(config.proposalIntervalMs());
+
+        earlyCommitDeadline.restart(
+            config.proposalIntervalMs() * 2L / 3 - config.getFanOutMs() / 2);
         propose(payload, nonces.takeAll());
       }
     } else if (isCommitOwed && uncertified.isEmpty() && !earlyCommitDeadline.hasExpired()) {
       Payload payload = host.createEmptyPayload(tip);
       if (payload != null) {
-        nextProposal.advance(config.proposalIntervalMs() - spacingMs, 0);
         propose(payload, List.of());
       }
     }

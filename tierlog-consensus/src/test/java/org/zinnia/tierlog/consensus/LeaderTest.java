@@ -128,20 +128,7 @@ class LeaderTest {
   void stopsProposingAtThePipelineDepth() {
     fixture.runFor(ValidatorFixture.TIMEOUT_MS);
 
-    assertThat(host.takeSent(Propose.class))
-        .hasSize(fixture.validators.getEngine().isTopLayer() ? 1 : EngineConfig.PIPELINE_DEPTH);
-  }
-
-  @Test
-  void proposesABurstAfterAPauseAndThenOncePerInterval() {
-    host.hasPayloads = false;
-    certifyProposals(ValidatorFixture.TIMEOUT_MS / 2);
-
-    host.hasPayloads = true;
-    fixture.engine.poll();
-
-    assertThat(certifyProposals(ValidatorFixture.INTERVAL_MS / 2)).isEqualTo(3);
-    assertThat(certifyProposals(4 * ValidatorFixture.INTERVAL_MS)).isEqualTo(4);
+    assertThat(host.takeSent(Propose.class)).hasSize(EngineConfig.PIPELINE_DEPTH);
   }
 
   @Test
@@ -203,20 +190,6 @@ class LeaderTest {
       fixture.engine.onMessage(sender, new NonceRequest(engine, new Nonce(round, 0), false));
       host.sent.clear();
     }
-  }
-
-  /** Votes for every proposal of the next {@code durationMs}, and returns their number. */
-  private int certifyProposals(int durationMs) {
-    int proposalCount = 0;
-    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-      for (Propose proposal : host.takeSent(Propose.class)) {
-        proposalCount++;
-        correctMembers.forEach(
-            member -> fixture.deliver(member, fixture.createVote(member, proposal)));
-      }
-      fixture.runFor(1);
-    }
-    return proposalCount;
   }
 
   private Propose takeProposal() {

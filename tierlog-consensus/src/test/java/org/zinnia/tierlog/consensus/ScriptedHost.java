@@ -27,7 +27,6 @@ final class ScriptedHost implements EngineHost, Chain {
   boolean isDiskTrusted = true;
   boolean isTopLayerDiskTrusted;
   boolean isLeaderCensoring;
-  boolean hasPayloads = true;
 
   private final ProposalRef root;
   private final Supplier<Payload> payloads;
@@ -101,7 +100,7 @@ final class ScriptedHost implements EngineHost, Chain {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    return hasPayloads || isRequired ? payloads.get() : null;
+    return payloads.get();
   }
 
   @Override

@@ -24,7 +24,6 @@ final class BatchBuilder {
   private final Lane lane;
   private final LaneIntake intake;
   private final Deadline nextNotice;
-  private final Deadline nextBatch;
   private boolean hasQuorum;
   private @Nullable View view;
   private @Nullable Pacer pacer;
@@ -38,14 +37,13 @@ final class BatchBuilder {
     this.lane = lane;
     this.intake = intake;
     this.nextNotice = context.createDeadline();
-    this.nextBatch = context.createDeadline();
   }
 
   /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
   @Nullable BatchBody takeBody(ProposalRef parent) {
     long nowMs = context.getNowMs();
     intake.inheritSequences(lane.getChain(), parent);
-    if (pacer == null || intake.isEmpty() || !nextBatch.hasExpired()) {
+    if (pacer == null || intake.isEmpty()) {
       return null;
     }
     long limit = pacer.getBatchLimit(lane.getChain().getCost(parent), nowMs);
@@ -58,9 +56,6 @@ final class BatchBuilder {
         parent.height() + 1,
         Cost.computeBatchCost(body.getBatch(), body.getBundles().size()),
         nowMs);
-    // A lane with a queue gains nothing from a burst of batches, and pays for their votes. Any
-    // other waits 1 ms, since the pacer grants nothing sooner.
-    nextBatch.restart(intake.isEmpty() ? 1 : timing.laneIntervalMs());
     return body;
   }
 
