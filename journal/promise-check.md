@@ -197,3 +197,57 @@ all of them, and the checker found nothing. The checker's author did not run it 
 | 17 paused | 2.0 s | 0.4 s |
 | Power loss of all; healed when the last one listens | 14.4 s | 0.4 s |
 | All paused for 6 s | 7.1 s | 1.2 s |
+
+## Repeat with lost disks, fresh clients and two gateways, `9c33698`
+
+A model that wrote none of the product wrote another recorder and checker, outside the repository. They use only the SDK,
+the commands and the gateway's HTTP API. Trials ran on `3c1724f`, `c830c12` and `0c710e9`, and the whole check on `9c33698`.
+
+Four labs had 8 replicas in 2 committees, the continental network, no optimising compiler, and 40 transfers/s of 400 B to
+1 MiB, plus the clients below. Two labs at a time shared 10 cores of a busy 32-vCPU guest.
+
+| Lab | Faults |
+|---|---|
+| 25 s epochs | Crashes, pauses, partitions, clock steps, power cuts, all nine lies, a parameter change, a key rotation; the gateway's writer killed, wiped and paused |
+| 30 s epochs | Every disk wiped or rolled back, in pairs; restarts of all; three disks restored at once; deleted segments, indexes and marks; damage to every disk; a stale quorum running alone, then a recovery plan |
+| One epoch | Three disks wiped at once, then seven, with a plan; wiped disks beside liars; the same gateway faults |
+| One epoch | A stale quorum whose marks were also restored in place, then a plan |
+
+The checker compares every answer with all 8 log dumps and its own replay of the ledger. It detected all of 27 violations planted in a
+record, and the real fork of finding 2. **Every promise below held.**
+
+| Promise | Evidence |
+|---|---|
+| P1, P2, one index, FIFO order | 35,184 submits, all with receipts; 903 retries; 898 conflicts; equal dumps |
+| P3 | 869 pages, 2,322 look-ups and four followers. 567 new clients and 848 refreshes covered everything that any process had saved before |
+| One receipt for equal concurrent submits | 168 pairs |
+| Exactly once across a crash | 55 kills of a client that follows the recipe, with 1,296 resumed payments; 19 kills of `submit --token-file` |
+| One payment for each idempotency key | 6,066 answers of two gateways, with each key sent to both at once |
+| Certified state; offline receipts | 2,103 balances, 857 outcomes; 237 receipts |
+
+**P4 was missed twice,** on saturated cores. Those faults and the slowest lie were then repeated three times in one lab alone, without
+1 MiB instructions. There the replicas' threads waited for a core at most 0.8 times as long as they ran, against 1.4 to 3.4 times.
+Healing is when the lab reports the fault's end.
+
+| Longest wait | Two labs, 1-6% idle | One lab, 17-65% idle |
+|---|---|---|
+| After `corrupt_disk all` | **6.0 s** | 2.7-3.6 s |
+| After `crash all` with three restored disks | **5.4 s** | 3.6-3.8 s |
+| During `twin third:even` | 7.4 s | 1.8-3.4 s |
+| After any other fault | 4.0 s | |
+
+With no idle CPU at all, the first trial waited up to 10.2 s.
+
+| Finding | Cause | State |
+|---|---|---|
+| 1. `recovery submit` reported a failure although the log had resumed | The first commit ended the epoch, and replicas checked the repeated plan against the new one | Fixed in `ee68709`, and repeated |
+| 2. **The log forked,** contradicting 223 receipts, after `cp -a` restored the data and the mark of four replicas | An overwritten file keeps its inode and creation time | Fixed in `ee68709`, and repeated |
+| 3. Two gateways that first started together deposed each other for 18 s | Each fenced the election stream, and then found no announcement at its end | Changed in `7526fd6`. Seen once, and not since |
+| 4. A standby waited 8 s to replace a killed writer, and each long outage of the log changed the writer | The 10 s wait after a gateway's own turn; a standby became ready first | Fixed in `7526fd6`. Takeovers start within 1.5 s of a kill and 4 s of a pause |
+| 5. Two replicas never finished recovering, so the log stopped at the next loss of three disks | See below | **Open** on `9c33698` |
+
+Finding 5 came from a first attempt at the repeat above. `corrupt_disk all` hit all 8 copies of one 1 MiB instruction, a loss that P1
+excludes. Six replicas continued. The other two replayed up to that block and stayed there, while their peers advanced by 1,600 blocks. By reading,
+`Replica.restoreTip` asks for a snapshot only if its own detached blocks are 30 s worth, and one of the two had 68. No answer contradicted the log that a follower had read.
+
+Not checked: membership changes, altered receipts, the gateway's gRPC and ISO 20022 calls, archives, and high load.
