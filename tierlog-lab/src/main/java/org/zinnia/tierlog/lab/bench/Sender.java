@@ -15,7 +15,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  */
 final class Sender {
   /** With {@link #MAX_BACKLOG_ROWS_PER_PASS}, a backlog drains at a million rows a second. */
-  private static final long BACKLOG_INTERVAL_US = 1_000;
+  private static final long BACKLOG_INTERVAL_US = 5_000;
 
   /**
    * Waking for each row of a high rate costs more CPU than sending it. The delay counts as latency.
@@ -23,7 +23,7 @@ final class Sender {
   private static final long MIN_PARK_US = 500;
 
   /** Bounds how long one member's backlog can delay the rows that are due. */
-  private static final int MAX_BACKLOG_ROWS_PER_PASS = 1024;
+  private static final int MAX_BACKLOG_ROWS_PER_PASS = 5000;
 
   private static final int HEAP_BYTES_PER_OUTSTANDING_ROW = 400;
   private static final int HEAP_BYTES_PER_RETAINED_PAYLOAD = 1100;
