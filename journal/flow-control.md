@@ -81,8 +81,37 @@ A leader's silence after a refusal did the same, so it now answers every bundle,
 | Pausing a supplier that is behind the log | Duplicates in a drain rose from 15 to 18% |
 | A pacing gain of 1.5 | Calmer under overload, but too slow to open a window on global links |
 
+## Simulated result
+
+`simulate load` on `9c33698`, with its defaults (300 members, 48 MB/s) and seed 1.
+
+| Fault | Worst second, ms | Honest leaders deposed: lanes + tier 2 |
+|---|---|---|
+| `censor:even` | 2,717 | 0+0 |
+| `censor:packed` | 1,222 | 0+0 |
+| `crash:even` | 1,689 | 1+0 |
+| `crash:lane_leaders` | 1,235 | 0+0 |
+| `cut_power` | 6,415 | 12+1 |
+| `delay_proposals:even` | 2,803 | 2+0 |
+| `delay_proposals:packed` | 1,649 | 0+0 |
+| `demand_leader_change:even` | 2,651 | 0+0 |
+| `demand_leader_change:packed` | 2,071 | 3+0 |
+| `end_epoch` | 1,346 | 0+0 |
+| `equivocate:even` | 2,935 | 0+3 |
+| `equivocate:packed` | 1,828 | 0+0 |
+| `pause:committee` | 1,731 | 0+0 |
+| `pause:even` | 3,017 | 1+0 |
+| `pause:top_leader` | 1,571 | 0+0 |
+| `slow_disk:leaders` | 815 | 0+0 |
+| `split` | 12,311 | 12+1 |
+| `throttle_upload:leaders` | 6,851 | 0+0 |
+| `withhold_data:even` | 2,293 | 0+0 |
+| `withhold_data:packed` | 3,545 | 2+3 |
+
 ## Open
 
+- On real machines at full load, replay has become barely faster than the log. The first run caught up at 120 MB/s, so
+  the suspects are the later serving budget and the way that `Fetcher` treats its refusals.
 - A client whose own replica is throttled stays with it while results trickle and the log is overloaded. With
   every leader throttled, that costs 7 to 13 s at 120 simulated members.
 - A drain still wastes about a tenth of its bytes on fetches that lose the race against the relay.
