@@ -26,7 +26,11 @@ different machines and a different order of faults.
   received 70 to 100 MB/s to order 40 to 50. After its machines were slowed to match, the simulator showed the same.
 - **Drains still waste bytes.** In the second run replicas received about 90 MB/s to order 55.
 
+- **The return became cheap, but catching up became slow.** On `9c33698b` restarted replicas replayed 6 to 12 blocks a second, beside a log of 9,
+  and no faster while the cluster was idle. The serving budget is the suspect; that was not traced.
+
 ## Mistakes of method
 
 Two starts were lost. Copying the build took longer than the lead time. Then one generator needed over 30 s to commit an initial
-heap of 8 GB, and missed its start. Neither reached a fault.
+heap of 8 GB, and missed its start. Neither reached a fault. The machines of the last run were released before the results of two shards
+had been copied.
