@@ -24,6 +24,15 @@ Two smaller changes make it hold across restarts: an index checkpoint follows ea
 replay over the hole, and a clean stop stores the certified state. After a crash of all replicas, a batch above the last
 snapshot that all have lost still stops the cluster.
 
+## A replay that stalls
+
+A replica asked for a snapshot only if it knew of 30 s worth of missing blocks. One that was restoring its own detached blocks knew of
+no others, and one that the quorum needed could never fall that far behind. Both waited for ever at a block that nobody had.
+
+A replay that commits nothing for four timeouts now accepts any higher state. Lowering the lag threshold instead would have given
+every short outage a gap to backfill. A source also renewed its pinned state only after a number of blocks, which a stopped log never
+reaches, so that age is now measured in time.
+
 ## The open segment
 
 Each sync now compares the path's inode with the open one. Stopping would have been enough for one replica, but would

@@ -244,7 +244,7 @@ With no idle CPU at all, the first trial waited up to 10.2 s.
 | 2. **The log forked,** contradicting 223 receipts, after `cp -a` restored the data and the mark of four replicas | An overwritten file keeps its inode and creation time | Fixed in `ee68709`, and repeated |
 | 3. Two gateways that first started together deposed each other for 18 s | Each fenced the election stream, and then found no announcement at its end | Changed in `7526fd6`. Seen once, and not since |
 | 4. A standby waited 8 s to replace a killed writer, and each long outage of the log changed the writer | The 10 s wait after a gateway's own turn; a standby became ready first | Fixed in `7526fd6`. Takeovers start within 1.5 s of a kill and 4 s of a pause |
-| 5. Two replicas never finished recovering, so the log stopped at the next loss of three disks | See below | **Open** on `9c33698` |
+| 5. Two replicas never finished recovering, so the log stopped at the next loss of three disks | See below | [Fixed](lost-blocks.md#a-replay-that-stalls) after this check |
 
 Finding 5 came from a first attempt at the repeat above. `corrupt_disk all` hit all 8 copies of one 1 MiB instruction, a loss that P1
 excludes. Six replicas continued. The other two replayed up to that block and stayed there, while their peers advanced by 1,600 blocks. By reading,

@@ -23,20 +23,23 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
- * Fetches a certified snapshot while the replica is far behind. Replay goes on meanwhile, so a
- * transfer that never succeeds costs nothing but its traffic.
+ * Fetches a certified snapshot while the replica is far behind, or its replay is stalled, as at a
+ * block that no peer has. Replay goes on meanwhile, so a transfer that never succeeds costs nothing
+ * but its traffic.
  *
  * <p>It follows the boundaries from the replica's epoch, verifies a manifest under the last of
  * them, and downloads the state from the same source. Each range must arrive whole and in time, and
  * the size is bounded, so a faulty source can waste at most one timeout for each range.
  */
 public final class SnapshotFetcher {
-  /** Each span costs files and memory permanently. Beyond this many, the replica only replays. */
+  /**
+   * Each span costs files and memory permanently. Beyond this many, only a stalled replay adds one.
+   */
   private static final int MAX_SPANS = 1024;
 
   /**
    * An installed snapshot discards what replay has fetched, so replay gets this long to close the
-   * rest of the lag.
+   * rest of the lag. A replay that commits no block for this long is stalled.
    */
   private static final int REPLAY_TIMEOUTS = 4;
 
@@ -46,6 +49,7 @@ public final class SnapshotFetcher {
   private final SourceRotation sources;
   private final Deadline laterEpochExpiry;
   private final Deadline replayEnd;
+  private final Deadline stallDeadline;
 
   /**
    * Verified boundaries that lead to {@link #verifiedEpoch} from an epoch that the replica has
@@ -56,8 +60,15 @@ public final class SnapshotFetcher {
   private Epoch verifiedEpoch;
   private @Nullable Download download;
 
-  /** The encoded state of a verified manifest, as far as it has arrived. */
-  private record Download(SnapshotManifest manifest, Encoder bytes) {}
+  /** The committed height when {@link #stallDeadline} was started; -1 while no block is missing. */
+  private long replayHeight = -1;
+
+  /**
+   * The encoded state of a verified manifest, as far as it has arrived.
+   *
+   * @param cancelHeight the committed height at which the snapshot is no longer needed
+   */
+  private record Download(SnapshotManifest manifest, Encoder bytes, long cancelHeight) {}
 
   public SnapshotFetcher(ReplicaContext context, StateTransfer states, SyncOptions options) {
 
@@ -67,6 +78,7 @@ public final class SnapshotFetcher {
     this.sources = new SourceRotation(context);
     this.laterEpochExpiry = context.createDeadline();
     this.replayEnd = context.createDeadline();
+    this.stallDeadline = context.createDeadline();
     this.verifiedEpoch = context.epochs().getEpoch(0);
   }
 
@@ -83,7 +95,9 @@ public final class SnapshotFetcher {
     if (sources.replaceIfOverdue()) {
       download = null;
     }
+    boolean isStalled = pollStall(commitLag);
     if (download == null
+        && !isStalled
         && commitLag < options.snapshotLagBlocks()
         && laterEpochExpiry.hasExpired()) {
       return;
@@ -95,15 +109,34 @@ public final class SnapshotFetcher {
       int offset = download.bytes().getLength();
       int length = Math.min(options.stateRangeBytes(), download.manifest().byteCount() - offset);
       sources.sendRequest(new StateRequest(download.manifest().getHeight(), offset, length));
-    } else if (store.getSpans().size() < MAX_SPANS) {
+    } else if (isStalled || store.getSpans().size() < MAX_SPANS) {
       if (epoch.getNumber() >= verifiedEpoch.getNumber()) {
         verifiedEpoch = epoch;
         boundaries.clear();
       }
+
       sources.sendRequest(
           new SnapshotRequest(
-              verifiedEpoch.getNumber(), store.getCommittedHeight() + options.snapshotLagBlocks()));
+              verifiedEpoch.getNumber(),
+              store.getCommittedHeight() + (isStalled ? 1 : options.snapshotLagBlocks())));
     }
+  }
+
+  /** Returns whether blocks are missing, and none has been committed for the replay timeout. */
+  private boolean pollStall(long commitLag) {
+    if (commitLag == 0) {
+      replayHeight = -1;
+      return false;
+    }
+    if (replayHeight != store.getCommittedHeight()) {
+      replayHeight = store.getCommittedHeight();
+      stallDeadline.restart(getReplayTimeoutMs());
+    }
+    return stallDeadline.hasExpired();
+  }
+
+  private long getReplayTimeoutMs() {
+    return (long) REPLAY_TIMEOUTS * verifiedEpoch.getParameters().blockTimeoutMs();
   }
 
   public void onOffer(int sender, SnapshotOffer offer) {
@@ -131,11 +164,11 @@ public final class SnapshotFetcher {
         || manifest.certificate().checkpoint().epoch() != verifiedEpoch.getNumber()) {
       sources.skipSource();
     } else {
-      startDownload(manifest);
+      startDownload(manifest, request.minHeight());
     }
   }
 
-  /** Returns the snapshot if this range completes it and it is still above the committed height. */
+  /** Returns the snapshot if this range completes it and it is still needed. */
   public @Nullable CertifiedSnapshot onRange(int sender, StateRange range) {
     Download current = download;
     if (current == null || !range.request().equals(sources.getRequestTo(sender))) {
@@ -143,7 +176,7 @@ public final class SnapshotFetcher {
     }
     download = null;
     if (range.bytes().getLength() != range.request().length()
-        || current.manifest().getHeight() <= store.getCommittedHeight()) {
+        || current.cancelHeight() <= store.getCommittedHeight()) {
       sources.skipSource();
       return null;
     }
@@ -157,7 +190,7 @@ public final class SnapshotFetcher {
       CertifiedSnapshot snapshot = verifySnapshot(current.manifest(), current.bytes().toBytes());
       sources.acceptAnswer();
       laterEpochExpiry.expire();
-      replayEnd.restart((long) REPLAY_TIMEOUTS * verifiedEpoch.getParameters().blockTimeoutMs());
+      replayEnd.restart(getReplayTimeoutMs());
       return snapshot;
     } catch (DecodeException | IllegalArgumentException e) {
       sources.rejectSource(
@@ -169,7 +202,7 @@ public final class SnapshotFetcher {
     }
   }
 
-  private void startDownload(SnapshotManifest manifest) {
+  private void startDownload(SnapshotManifest manifest, long minHeight) {
     long maxBytes =
         Math.min(
             states.getMaxStateBytes(verifiedEpoch.getConfiguration()),
@@ -179,7 +212,14 @@ public final class SnapshotFetcher {
             ? "it has " + manifest.byteCount() + " bytes, expected 1 to " + maxBytes
             : manifest.findFault(verifiedEpoch);
     if (fault == null) {
-      download = new Download(manifest, new Encoder(manifest.byteCount()));
+      // A snapshot leaves a gap, so a stalled replay that resumes is preferred to a near one.
+      boolean isFarAhead =
+          manifest.getHeight() - store.getCommittedHeight() >= options.snapshotLagBlocks();
+      download =
+          new Download(
+              manifest,
+              new Encoder(manifest.byteCount()),
+              isFarAhead ? manifest.getHeight() : minHeight);
       sources.acceptAnswer();
     } else {
       sources.rejectSource(

@@ -35,11 +35,13 @@ final class SnapshotSource {
 
   private static final class Pin {
     final CertifiedState state;
+    final long createdAtMs;
     long lastUseMs;
     private @Nullable Bytes encoding;
 
-    Pin(CertifiedState state) {
+    Pin(CertifiedState state, long createdAtMs) {
       this.state = state;
+      this.createdAtMs = createdAtMs;
     }
 
     long getHeight() {
@@ -113,12 +115,15 @@ final class SnapshotSource {
             > CertifiedSnapshot.MAX_STATE_BYTES) {
       return null;
     }
-    Pin fresh = new Pin(latest);
+    Pin fresh = new Pin(latest, context.getNowMs());
     // A state that came from a snapshot is offered only once its block has been backfilled.
     boolean hasBlock = store.getContiguousHeight(fresh.getHeight() - 1) >= fresh.getHeight();
-    boolean isDue =
-        pins.isEmpty()
-            || fresh.getHeight() - pins.getLast().getHeight() > options.snapshotLagBlocks() / 2;
+    // Age is in time, not in blocks: the log may be stopped until the requester has caught up.
+    long minAgeMs =
+        (long) options.snapshotLagBlocks()
+            * context.getLatestEpoch().getParameters().blockIntervalMs()
+            / 2;
+    boolean isDue = pins.isEmpty() || fresh.createdAtMs - pins.getLast().createdAtMs > minAgeMs;
     if (isDue && hasBlock && fresh.satisfies(request)) {
       pins.addLast(fresh);
       if (pins.size() > MAX_PINS) {

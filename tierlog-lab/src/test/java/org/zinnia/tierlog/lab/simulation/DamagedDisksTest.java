@@ -16,10 +16,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -163,6 +165,47 @@ class DamagedDisksTest {
     }
   }
 
+  /** Member 3 completes the quorum, so its lag never reaches {@code snapshotLagBlocks}. */
+  @ParameterizedTest(name = "hasCommittedBlock={0}")
+  @ValueSource(booleans = {false, true})
+  void replicaWhoseReplayStallsAtABatchThatAllHaveLostInstallsASnapshot(boolean hasCommittedBlock) {
+    SnapshotCluster run =
+        new SnapshotCluster(recordDisks(ClusterSpec.create(4, 1, NetworkProfile.LOCAL)), 1);
+    Machine stalled = run.getMachine(3);
+    // By the third round, both sources have pinned a state below the lost batch.
+    for (int round = 1; round <= 3; round++) {
+      run.cluster.getMachines().forEach(run::waitUntilActive);
+      if (!hasCommittedBlock) {
+        stalled.killProcess();
+      }
+      run.commitBlocks(4);
+      long firstHeight = run.cluster.getCommittedHeight();
+      run.commitBlocks(32);
+      long lostHeight =
+          LongStream.iterate(firstHeight, height -> height + 1)
+              .filter(height -> !run.getMachine(0).getLog().readBlock(height).runs().isEmpty())
+              .findFirst()
+              .orElseThrow();
+      for (Machine machine : run.cluster.getMachines().subList(0, hasCommittedBlock ? 4 : 3)) {
+        long position = machine.getLog().readBlock(lostHeight).batches().getFirst().position();
+        disksByMember.get(machine.getMember()).flipByte("00000000.log", position);
+      }
+      stalled.damageDisk(disk -> disk.deleteFile("heights.index"));
+      run.getMachine(2).setPaused(true);
+      stalled.startProcess();
+
+      long targetHeight = run.cluster.getCommittedHeight() + 8;
+      assertThat(
+              run.cluster
+                  .getScheduler()
+                  .runUntil(() -> run.cluster.getCommittedHeight() >= targetHeight, 25_000))
+          .as("the log resumes in round %d", round)
+          .isTrue();
+      assertThat(stalled.getLog().getSpans()).hasSize(round + 1);
+      run.getMachine(2).setPaused(false);
+    }
+  }
+
   /** Returns the last height that has its commit record or a batch in the segment. */
   private long findLastHeightInSegment(Machine machine, int segment) {
     List<StoredRecord> commits =
@@ -183,14 +226,18 @@ class DamagedDisksTest {
 
   private SnapshotCluster createCluster(int seed) {
     ClusterSpec spec = SnapshotCluster.createSpec(seed % 2 == 0 ? 4 : 8, 1 + seed % 2, 1 << 20);
+    SnapshotCluster run = new SnapshotCluster(recordDisks(spec).withEpochDurationMs(3000), seed);
+    run.commitBlocks(70 + seed % 30);
+    return run;
+  }
+
+  private ClusterSpec recordDisks(ClusterSpec spec) {
     for (int member = 0; member < spec.memberCount(); member++) {
       // Hooks of their own exempt the replicas from the cluster's filter of replay.
       spec =
           spec.withMachine(member, new ClusterSpec.MachineSpec(member, recordDisk(member), true));
     }
-    SnapshotCluster run = new SnapshotCluster(spec.withEpochDurationMs(3000), seed);
-    run.commitBlocks(70 + seed % 30);
-    return run;
+    return spec;
   }
 
   private ServerHooks recordDisk(int member) {
