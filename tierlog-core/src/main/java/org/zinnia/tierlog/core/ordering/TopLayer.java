@@ -37,7 +37,7 @@ public final class TopLayer extends TierHost {
    * A replica that knows of more missing commits than this is catching up, and neither relays nor
    * judges.
    */
-  private static final int CATCH_UP_BLOCKS = 16;
+  public static final int CATCH_UP_BLOCKS = 16;
 
   private final ReplicaContext context;
   private final Epoch epoch;

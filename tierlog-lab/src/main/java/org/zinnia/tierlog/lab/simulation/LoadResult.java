@@ -16,6 +16,8 @@ import org.zinnia.tierlog.protocol.agreement.View;
  * @param fairP99Ms of the members that offer at most an equal share of what is saved
  * @param recoveredS from when on each second's p99 is within 2 s, counted from the start of the
  *     fault or the end of an outage; null if the last second's is not
+ * @param caughtUpS from when on no running replica is catching up, counted from the end of the
+ *     fault; null if one still is in the last second
  * @param unsavedCount each of these instructions has its age at the end as its latency
  * @param goodputMegabytesPerS what was saved in the second half of the fault
  * @param duplicatePercent the batch bytes that were received and not stored, of those stored
@@ -29,6 +31,7 @@ public record LoadResult(
     long worstSmallP99Ms,
     long fairP99Ms,
     @Nullable Integer recoveredS,
+    @Nullable Integer caughtUpS,
     long unsavedCount,
     long deposedHonestLaneLeaderCount,
     long deposedHonestTopLeaderCount,
@@ -63,8 +66,10 @@ public record LoadResult(
    * @param total of all replicas
    * @param mean of the replicas that the fault does not select
    * @param maxBusyMs the CPU time of the busiest of those
+   * @param maxLagBlocks how far the slowest running replica is behind at the end of the second
    */
-  public record Traffic(long blockCount, Usage total, Usage mean, long maxBusyMs) {}
+  public record Traffic(
+      long blockCount, Usage total, Usage mean, long maxBusyMs, long maxLagBlocks) {}
 
   /**
    * The first entry of an honest replica into a round.

@@ -3,10 +3,12 @@ package org.zinnia.tierlog.lab.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.lab.bench.ZipfDistribution;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -233,7 +235,14 @@ public final class LoadSimulation {
         seconds.stream().mapToLong(second -> second.latencies().p99Ms()).max().orElseThrow(),
         seconds.stream().mapToLong(second -> second.latencies().smallP99Ms()).max().orElseThrow(),
         latencies.computeFairP99Ms(),
-        findRecoveredS(seconds),
+        findEndS(
+            seconds,
+            second -> second.latencies().p99Ms() > LATENCY_BOUND_MS,
+            scenario.fault().action().getOutageS()),
+        findEndS(
+            seconds,
+            second -> second.traffic().maxLagBlocks() > TopLayer.CATCH_UP_BLOCKS,
+            scenario.faultS()),
         unsavedCount,
         countDeposedHonestLeaders(changes, false),
         countDeposedHonestLeaders(changes, true),
@@ -249,16 +258,15 @@ public final class LoadSimulation {
         stageTimer.computeLatencies());
   }
 
-  private @Nullable Integer findRecoveredS(List<LoadResult.Second> seconds) {
-    int lastLateSecond =
-        seconds.stream()
-            .filter(second -> second.latencies().p99Ms() > LATENCY_BOUND_MS)
-            .mapToInt(LoadResult.Second::number)
-            .max()
-            .orElse(-1);
-    return lastLateSecond == seconds.getLast().number()
-        ? null
-        : Math.max(0, lastLateSecond + 1 - scenario.fault().action().getOutageS());
+  /**
+   * Returns from when on no second meets {@code condition}, counted from {@code originS}, or null
+   * if the last one does.
+   */
+  private static @Nullable Integer findEndS(
+      List<LoadResult.Second> seconds, Predicate<LoadResult.Second> condition, int originS) {
+    int lastSecond =
+        seconds.stream().filter(condition).mapToInt(LoadResult.Second::number).max().orElse(-1);
+    return lastSecond == seconds.getLast().number() ? null : Math.max(0, lastSecond + 1 - originS);
   }
 
   private long countDeposedHonestLeaders(

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -65,7 +66,17 @@ final class TrafficMeter implements Observer {
         blockCount,
         Usage.compute(counter -> streamCounts(increments, counter).sum()),
         Usage.compute(counter -> streamCounts(correct, counter).sum() / correct.size()),
-        streamCounts(correct, Usage.Counter.BUSY_US).max().orElseThrow() / 1000);
+        streamCounts(correct, Usage.Counter.BUSY_US).max().orElseThrow() / 1000,
+        computeMaxLagBlocks());
+  }
+
+  private long computeMaxLagBlocks() {
+    return cluster.getMachines().stream()
+        .map(Machine::getStatus)
+        .filter(Objects::nonNull)
+        .mapToLong(status -> cluster.getCommittedHeight() - status.checkpoint().height())
+        .max()
+        .orElse(0);
   }
 
   private static LongStream streamCounts(List<Usage> usages, Usage.Counter counter) {
