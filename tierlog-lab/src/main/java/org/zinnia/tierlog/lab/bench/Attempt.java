@@ -29,12 +29,16 @@ final class Attempt {
     this.original = original;
   }
 
+  /** Creates the instruction now, unless {@code payloads} can derive it at any time. */
+  void retainPayload(PayloadSource payloads) {
+    if (!isRetry() && !payloads.isDeterministic()) {
+      retainedPayload = payloads.createPayload(row);
+    }
+  }
+
   /** Returns the same bytes for every attempt of the instruction. */
   Bytes getPayload(PayloadSource payloads) {
     Attempt first = getFirstAttempt();
-    if (first.retainedPayload == null && !payloads.isDeterministic()) {
-      first.retainedPayload = payloads.createPayload(first.row);
-    }
     return first.retainedPayload != null
         ? first.retainedPayload
         : payloads.createPayload(first.row);

@@ -51,7 +51,10 @@ public final class Bench {
             options.seed());
     payloads =
         options.load() instanceof Load.Rate rate && rate.isPacs008()
-            ? new Pacs008Payloads(transfers, Configuration.createFirst(lab.getGenesis()))
+            ? new PrefetchedPayloads(
+                new Pacs008Payloads(transfers, Configuration.createFirst(lab.getGenesis())),
+                createWorkload(rate),
+                shard)
             : transfers;
   }
 
@@ -142,15 +145,7 @@ public final class Bench {
 
   private Workload openWorkload() throws IOException {
     return switch (options.load()) {
-      case Load.Rate(double ratePerS, double durationS, int payloadBytes, _) ->
-          new PoissonWorkload(
-              lab.getMemberCount(),
-              ratePerS,
-              options.warmUpS(),
-              durationS,
-              payloadBytes,
-              options.zipfExponent(),
-              options.seed());
+      case Load.Rate rate -> createWorkload(rate);
       case Load.Trace(Path file) -> {
         Path historyFile = options.historyFile();
         Checks.checkArgument(
@@ -162,6 +157,17 @@ public final class Bench {
         yield new TraceWorkload(file, lab.getMemberCount());
       }
     };
+  }
+
+  private Workload createWorkload(Load.Rate rate) {
+    return new PoissonWorkload(
+        lab.getMemberCount(),
+        rate.ratePerS(),
+        options.warmUpS(),
+        rate.durationS(),
+        rate.payloadBytes(),
+        options.zipfExponent(),
+        options.seed());
   }
 
   /** Connects the clients of this shard among {@code 0 .. count - 1}, all at once. */

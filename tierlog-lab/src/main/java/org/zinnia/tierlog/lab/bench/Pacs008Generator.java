@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.lab.bench;
 
 import com.google.common.base.Strings;
+import java.io.IOException;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
@@ -11,8 +13,9 @@ import java.util.random.RandomGenerator;
  * the gateway's canonical form. Not thread-safe.
  */
 public final class Pacs008Generator {
-  public static final String DOCUMENT_END = "</FIToFICstmrCdtTrf></Document>";
+  private static final String DOCUMENT_END = "</FIToFICstmrCdtTrf></Document>";
 
+  private static final int MAX_MESSAGE_CHARS = 2304;
   private static final String DATE = "2026-03-02";
   private static final String CONSONANTS = "bdfghklmnprstvwz";
   private static final String VOWELS = "aeiou";
@@ -20,100 +23,131 @@ public final class Pacs008Generator {
       List.of("SUPP", "SALA", "GDDS", "SCVE", "RENT", "TAXS");
 
   private final RandomGenerator random;
+  private final StringBuilder xml = new StringBuilder(MAX_MESSAGE_CHARS);
 
   public Pacs008Generator(RandomGenerator random) {
     this.random = random;
   }
 
-  public static String formatBic(int member) {
+  private static String formatBic(int member) {
     return "B" + padNumber(member, 3) + "DEFFXXX";
   }
 
   public String createMessage(int payerMember, int payeeMember, long amount) {
-    return createDocumentStart(1)
-        + createTransaction(payerMember, payeeMember, amount)
-        + DOCUMENT_END;
+    xml.setLength(0);
+    appendDocumentStart(1);
+    appendTransaction(payerMember, payeeMember, amount);
+    return xml.append(DOCUMENT_END).toString();
   }
 
-  public String createDocumentStart(int transactionCount) {
-    String time =
-        padNumber(random.nextInt(24), 2)
+  /** Writes one message with {@code transactionCount} transactions, one on each line. */
+  public void writeFile(
+      Writer output, int transactionCount, int payerMember, int payeeMember, long maxAmount)
+      throws IOException {
+    xml.setLength(0);
+    appendDocumentStart(transactionCount);
+    for (int i = 0; i < transactionCount; i++) {
+      appendTransaction(payerMember, payeeMember, random.nextLong(maxAmount) + 1);
+      output.append(xml.append('\n'));
+      xml.setLength(0);
+    }
+    output.append(DOCUMENT_END);
+  }
+
+  private void appendDocumentStart(int transactionCount) {
+    xml.append("<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\">");
+    xml.append("<FIToFICstmrCdtTrf><GrpHdr>");
+    appendElement("MsgId", "MSG" + drawDigits(16));
+    appendElement(
+        "CreDtTm",
+        DATE
+            + "T"
+            + padNumber(random.nextInt(24), 2)
             + ":"
             + padNumber(random.nextInt(60), 2)
             + ":"
-            + padNumber(random.nextInt(60), 2);
-    return "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf>"
-        + formatElement(
-            "GrpHdr",
-            formatElement("MsgId", "MSG" + drawDigits(16)),
-            formatElement("CreDtTm", DATE + "T" + time + "Z"),
-            formatElement("NbOfTxs", Integer.toString(transactionCount)),
-            "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>");
+            + padNumber(random.nextInt(60), 2)
+            + "Z");
+    appendElement("NbOfTxs", Integer.toString(transactionCount));
+    xml.append("<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>");
   }
 
   /** {@code amount} is in euro cents. */
-  public String createTransaction(int payerMember, int payeeMember, long amount) {
-    return formatElement(
-        "CdtTrfTxInf",
-        formatElement(
-            "PmtId",
-            formatElement("InstrId", "I" + drawDigits(14)),
-            formatElement("EndToEndId", drawWord() + "/" + drawDigits(10)),
-            formatElement("TxId", "T" + drawDigits(18)),
-            formatElement("UETR", drawUuid())),
-        "<PmtTpInf><InstrPrty>NORM</InstrPrty><SvcLvl><Cd>SEPA</Cd></SvcLvl></PmtTpInf>",
-        "<IntrBkSttlmAmt Ccy=\"EUR\">" + BigDecimal.valueOf(amount, 2) + "</IntrBkSttlmAmt>",
-        formatElement("IntrBkSttlmDt", DATE),
-        formatElement("ChrgBr", "SLEV"),
-        formatAgent("InstgAgt", payerMember),
-        formatAgent("InstdAgt", payeeMember),
-        drawParty("UltmtDbtr"),
-        drawParty("Dbtr"),
-        drawAccount("DbtrAcct"),
-        formatAgent("DbtrAgt", payerMember),
-        formatAgent("CdtrAgt", payeeMember),
-        drawParty("Cdtr"),
-        drawAccount("CdtrAcct"),
-        drawParty("UltmtCdtr"),
-        formatElement("Purp", formatElement("Cd", PURPOSES.get(random.nextInt(PURPOSES.size())))),
-        formatElement(
-            "RmtInf",
-            formatElement(
-                "Ustrd", String.join(" ", drawWord(), drawWord(), drawDigits(8), drawWord())),
-            drawInvoice(),
-            drawInvoice()));
+  private void appendTransaction(int payerMember, int payeeMember, long amount) {
+    String payerBic = formatBic(payerMember);
+    String payeeBic = formatBic(payeeMember);
+    xml.append("<CdtTrfTxInf><PmtId>");
+    appendElement("InstrId", "I" + drawDigits(14));
+    appendElement("EndToEndId", drawWord() + "/" + drawDigits(10));
+    appendElement("TxId", "T" + drawDigits(18));
+    appendElement("UETR", drawUuid());
+    xml.append("</PmtId>");
+    xml.append("<PmtTpInf><InstrPrty>NORM</InstrPrty><SvcLvl><Cd>SEPA</Cd></SvcLvl></PmtTpInf>");
+    xml.append("<IntrBkSttlmAmt Ccy=\"EUR\">").append(BigDecimal.valueOf(amount, 2));
+    xml.append("</IntrBkSttlmAmt>");
+    appendElement("IntrBkSttlmDt", DATE);
+    appendElement("ChrgBr", "SLEV");
+    appendAgent("InstgAgt", payerBic);
+    appendAgent("InstdAgt", payeeBic);
+    appendParty("UltmtDbtr");
+    appendParty("Dbtr");
+    appendAccount("DbtrAcct");
+    appendAgent("DbtrAgt", payerBic);
+    appendAgent("CdtrAgt", payeeBic);
+    appendParty("Cdtr");
+    appendAccount("CdtrAcct");
+    appendParty("UltmtCdtr");
+    xml.append("<Purp>");
+    appendElement("Cd", PURPOSES.get(random.nextInt(PURPOSES.size())));
+    xml.append("</Purp><RmtInf>");
+    appendElement("Ustrd", drawWord() + " " + drawWord() + " " + drawDigits(8) + " " + drawWord());
+    appendInvoice();
+    appendInvoice();
+    xml.append("</RmtInf></CdtTrfTxInf>");
   }
 
-  private String drawParty(String name) {
-    return formatElement(
-        name,
-        formatElement("Nm", drawWord() + " " + drawWord()),
-        formatElement(
-            "PstlAdr",
-            formatElement("StrtNm", drawWord() + "strasse"),
-            formatElement("BldgNb", Integer.toString(random.nextInt(1, 200))),
-            formatElement("PstCd", drawDigits(5)),
-            formatElement("TwnNm", drawWord()),
-            formatElement("Ctry", "DE")));
+  private void appendParty(String name) {
+    appendStartTag(name);
+    appendElement("Nm", drawWord() + " " + drawWord());
+    xml.append("<PstlAdr>");
+    appendElement("StrtNm", drawWord() + "strasse");
+    appendElement("BldgNb", Integer.toString(random.nextInt(1, 200)));
+    appendElement("PstCd", drawDigits(5));
+    appendElement("TwnNm", drawWord());
+    xml.append("<Ctry>DE</Ctry></PstlAdr>");
+    appendEndTag(name);
   }
 
   /** A German IBAN. Its check digits are computed over the account number and "DE00" as 131400. */
-  private String drawAccount(String name) {
+  private void appendAccount(String name) {
     String number = drawDigits(18);
     long checkDigits = 98 - (Long.parseLong(number) % 97 * 1_000_000 + 131_400) % 97;
-    return formatElement(
-        name,
-        formatElement("Id", formatElement("IBAN", "DE" + padNumber(checkDigits, 2) + number)));
+    appendElement(name, "<Id><IBAN>DE" + padNumber(checkDigits, 2) + number + "</IBAN></Id>");
   }
 
-  private String drawInvoice() {
-    return formatElement(
-        "Strd",
-        formatElement(
-            "RfrdDocInf",
-            "<Tp><CdOrPrtry><Cd>CINV</Cd></CdOrPrtry></Tp>",
-            formatElement("Nb", "INV-" + drawDigits(9)),
-            formatElement("RltdDt", "2026-02-" + padNumber(random.nextInt(1, 29), 2))));
+  private void appendInvoice() {
+    xml.append("<Strd><RfrdDocInf><Tp><CdOrPrtry><Cd>CINV</Cd></CdOrPrtry></Tp>");
+    appendElement("Nb", "INV-" + drawDigits(9));
+    appendElement("RltdDt", "2026-02-" + padNumber(random.nextInt(1, 29), 2));
+    xml.append("</RfrdDocInf></Strd>");
+  }
+
+  private void appendAgent(String name, String bic) {
+    appendElement(name, "<FinInstnId><BICFI>" + bic + "</BICFI></FinInstnId>");
+  }
+
+  private void appendElement(String name, String content) {
+    appendStartTag(name);
+    xml.append(content);
+    appendEndTag(name);
+  }
+
+  private void appendStartTag(String name) {
+    xml.append('<').append(name).append('>');
+  }
+
+  private void appendEndTag(String name) {
+    xml.append("</").append(name).append('>');
   }
 
   /** Sets the bits of version 4 and of the IETF variant. */
@@ -139,14 +173,5 @@ public final class Pacs008Generator {
 
   private static String padNumber(long value, int digitCount) {
     return Strings.padStart(Long.toString(value), digitCount, '0');
-  }
-
-  private static String formatAgent(String name, int member) {
-    return formatElement(
-        name, formatElement("FinInstnId", formatElement("BICFI", formatBic(member))));
-  }
-
-  private static String formatElement(String name, String... contents) {
-    return "<" + name + ">" + String.join("", contents) + "</" + name + ">";
   }
 }

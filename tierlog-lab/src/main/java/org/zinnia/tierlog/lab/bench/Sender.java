@@ -92,6 +92,7 @@ final class Sender {
   private void sendRow(TraceRow row, long nowUs, boolean isRepeatedLater) {
     MemberKey key = new MemberKey(row.member(), row.key());
     Attempt attempt = new Attempt(row, nowUs, awaitingRetry.remove(key));
+    attempt.retainPayload(payloads);
     if (isRepeatedLater) {
       awaitingRetry.put(key, attempt.getFirstAttempt());
     }

@@ -28,14 +28,9 @@ public final class Pacs008Benchmark {
   public static void main(String[] arguments) throws IOException {
     Path lab = Path.of(arguments[0]);
     int count = Integer.parseInt(arguments[1]);
-    SplittableRandom random = new SplittableRandom();
-    Pacs008Generator generator = new Pacs008Generator(random);
+    Pacs008Generator generator = new Pacs008Generator(new SplittableRandom());
     try (Writer file = Files.newBufferedWriter(Path.of(arguments[2]))) {
-      file.write(generator.createDocumentStart(count));
-      for (int i = 0; i < count; i++) {
-        file.write(generator.createTransaction(0, 1, random.nextInt(1, MAX_AMOUNT)) + "\n");
-      }
-      file.write(Pacs008Generator.DOCUMENT_END);
+      generator.writeFile(file, count, 0, 1, MAX_AMOUNT);
     }
     measureCipher(lab, generator, count);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -60,6 +61,24 @@ class SenderTest {
 
     assertThat(sendTrace(LONG_DRAIN_US, "0,1,200,7", "2,1,200,7").isSuccessful()).isTrue();
     assertThat(checkHistory().violationCounts()).containsEntry(Promise.P1, 0L);
+  }
+
+  @Test
+  void prefetchingChangesNoPayloadOfAShardWithABacklog() throws Exception {
+    Supplier<Workload> workload = () -> new PoissonWorkload(4, 20_000, 0, 0.05, 200, 1.2, 1);
+    Shard shard = new Shard(0, 2);
+    sendRows(workload.get(), shard, LONG_DRAIN_US);
+    List<Hash> expectedHashes = log.entries.stream().map(LogSource.Entry::payloadHash).toList();
+    log.entries.clear();
+
+    log.remainingRefusals = 3;
+    payloads = new PrefetchedPayloads(payloads, workload.get(), shard);
+    sendRows(workload.get(), shard, LONG_DRAIN_US);
+
+    assertThat(log.entries)
+        .map(LogSource.Entry::payloadHash)
+        .hasSizeGreaterThan(512)
+        .containsExactlyInAnyOrderElementsOf(expectedHashes);
   }
 
   @Test
