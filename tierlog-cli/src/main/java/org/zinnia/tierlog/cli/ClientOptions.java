@@ -2,7 +2,6 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.protocol.Checks;
@@ -11,27 +10,10 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Signer;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin with what a command needs to act as a member's client. */
-final class ClientOptions {
-  @Mixin GenesisOptions cluster = new GenesisOptions();
-  @Mixin EpochOptions epochOptions = new EpochOptions();
-
-  @Option(
-      names = "--member",
-      required = true,
-      paramLabel = "M",
-      description = "The member to act as.")
-  int member;
-
-  @Option(
-      names = "--key",
-      paramLabel = "FILE",
-      description = "The member's client key. Optional with --lab.")
-  @Nullable Path keyFile;
-
+final class ClientOptions extends MemberOptions {
   @Option(
       names = "--timeout-s",
       paramLabel = "S",

@@ -2,12 +2,8 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.protocol.Checks;
@@ -18,9 +14,7 @@ import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
-import org.zinnia.tierlog.protocol.governance.SignatureFile;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code tierlog recovery submit}. */
@@ -29,21 +23,11 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description =
         "Hand the replicas a plan that a quorum has signed, and wait until the log resumes.")
-final class RecoverySubmitCommand implements Callable<Integer> {
+final class RecoverySubmitCommand extends QuorumSubmitCommand {
   record Result(int recoveredCount) {}
-
-  @Mixin ClientOptions client = new ClientOptions();
-  @Mixin Output output = new Output();
 
   @Parameters(index = "0", paramLabel = "PLAN", description = "The plan file.")
   Path planFile = Path.of("");
-
-  @Parameters(
-      index = "1..*",
-      arity = "1..*",
-      paramLabel = "SIGNATURE",
-      description = "The signature files.")
-  List<Path> signatureFiles = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -87,20 +71,16 @@ final class RecoverySubmitCommand implements Callable<Integer> {
 
   private RecoveryCertificate assembleCertificate(ValidatorSet validators, RecoveryPlan plan)
       throws IOException {
-    Map<Integer, Bytes> signatures = new TreeMap<>();
-    for (Path file : signatureFiles) {
-      SignatureFile content = SignatureFile.FORMAT.read(file);
-      AggregateSignature share =
-          validators.contains(content.member())
-              ? validators.aggregate(Map.of(content.member(), content.signature()))
-              : null;
-      Checks.checkArgument(
-          share != null && validators.verifySignature(plan, share),
-          "signature file %s is not member %d's signature of this recovery plan",
-          file,
-          content.member());
-      signatures.put(content.member(), content.signature());
-    }
+    Map<Integer, Bytes> signatures =
+        readSignatures(
+            "recovery plan",
+            (member, signature) -> {
+              AggregateSignature share =
+                  validators.contains(member)
+                      ? validators.aggregate(Map.of(member, signature))
+                      : null;
+              return share != null && validators.verifySignature(plan, share);
+            });
     Checks.checkArgument(
         signatures.size() >= validators.getQuorum(),
         "the recovery plan has %d signatures, expected at least %d",

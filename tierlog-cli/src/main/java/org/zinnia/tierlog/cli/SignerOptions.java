@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -12,27 +11,10 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.governance.SignatureFile;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin for a command that writes a member's signature. */
-final class SignerOptions {
-  @Mixin GenesisOptions cluster = new GenesisOptions();
-  @Mixin EpochOptions epochOptions = new EpochOptions();
-
-  @Option(
-      names = "--member",
-      required = true,
-      paramLabel = "M",
-      description = "The member to sign as.")
-  int member;
-
-  @Option(
-      names = "--key",
-      paramLabel = "FILE",
-      description = "The member's key file. Optional with --lab.")
-  @Nullable Path keyFile;
-
+final class SignerOptions extends MemberOptions {
   @Option(
       names = "--out",
       required = true,

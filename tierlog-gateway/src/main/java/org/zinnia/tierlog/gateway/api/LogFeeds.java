@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -32,6 +31,20 @@ public final class LogFeeds {
 
   /** Half of the streaming calls that a replica grants a member, whose submissions need some. */
   private static final int MAX_FEEDS = 8;
+
+  /** Which of a member's transfers a feed lists. */
+  public enum PaymentFilter {
+    /** Those from and to the member, settled or rejected. */
+    ALL,
+    /** Those that have moved money to the member. */
+    INCOMING;
+
+    private boolean selectsPayment(int member, ExecutedPayment payment) {
+      return this == ALL
+          || (payment.outcome() == Outcome.SETTLED
+              && payment.transfer().payee().member() == member);
+    }
+  }
 
   /** A log entry, and the time of its block. */
   public record FeedEntry(long index, InstructionId id, Bytes instruction, Instant time) {}
@@ -63,29 +76,12 @@ public final class LogFeeds {
         (entries, nextIndex) -> sink.accept(new EntryPage(addTimes(entries), nextIndex)));
   }
 
-  /** Like {@link #followLog}, for the transfers from and to {@code member}, settled or rejected. */
+  /** Like {@link #followLog}, for the transfers of {@code member} that {@code filter} selects. */
   public void followPayments(
-      int member, long firstIndex, long endIndex, Consumer<PaymentPage> sink) {
-    readPayments(member, firstIndex, endIndex, _ -> true, sink);
-  }
-
-  /** Like {@link #followLog}, for the transfers that have moved money to {@code member}. */
-  public void followIncomingPayments(
-      int member, long firstIndex, long endIndex, Consumer<PaymentPage> sink) {
-    readPayments(
-        member,
-        firstIndex,
-        endIndex,
-        payment ->
-            payment.outcome() == Outcome.SETTLED && payment.transfer().payee().member() == member,
-        sink);
-  }
-
-  private void readPayments(
       int member,
+      PaymentFilter filter,
       long firstIndex,
       long endIndex,
-      Predicate<ExecutedPayment> filter,
       Consumer<PaymentPage> sink) {
     checkMember(member);
     PaymentReader reader = new PaymentReader(client, member);
@@ -95,7 +91,7 @@ public final class LogFeeds {
         (entries, nextIndex) -> {
           List<FeedPayment> payments =
               reader.selectPayments(entries).stream()
-                  .filter(filter)
+                  .filter(payment -> filter.selectsPayment(member, payment))
                   .map(payment -> FeedPayment.fromExecuted(payment, cipher))
                   .toList();
           sink.accept(new PaymentPage(payments, nextIndex));

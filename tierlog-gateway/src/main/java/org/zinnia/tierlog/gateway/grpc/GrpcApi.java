@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.gateway.grpc;
 
 import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -44,6 +45,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   public void submitPayments(
       SubmitPaymentsRequest request, StreamObserver<SubmitPaymentsResponse> responses) {
     answerUnary(
+        GatewayGrpc.getSubmitPaymentsMethod(),
         request,
         responses,
         service ->
@@ -53,6 +55,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   @Override
   public void getPayment(GetPaymentRequest request, StreamObserver<GetPaymentResponse> responses) {
     answerUnary(
+        GatewayGrpc.getGetPaymentMethod(),
         request,
         responses,
         service -> Messages.encodeState(service.getPayment(request.getIdempotencyKey())));
@@ -61,6 +64,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   @Override
   public void getReceipt(GetReceiptRequest request, StreamObserver<GetReceiptResponse> responses) {
     answerUnary(
+        GatewayGrpc.getGetReceiptMethod(),
         request,
         responses,
         service ->
@@ -75,6 +79,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   @Override
   public void getBalance(GetBalanceRequest request, StreamObserver<GetBalanceResponse> responses) {
     answerUnary(
+        GatewayGrpc.getGetBalanceMethod(),
         request,
         responses,
         service ->
@@ -84,6 +89,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   @Override
   public void followLog(FollowLogRequest request, StreamObserver<FollowLogResponse> responses) {
     answerStreaming(
+        GatewayGrpc.getFollowLogMethod(),
         request,
         responses,
         (feeds, sink) ->
@@ -97,36 +103,26 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   public void followIncomingPayments(
       FollowIncomingPaymentsRequest request,
       StreamObserver<FollowIncomingPaymentsResponse> responses) {
-    answerStreaming(
+    answerPaymentFeed(
+        GatewayGrpc.getFollowIncomingPaymentsMethod(),
+        LogFeeds.PaymentFilter.INCOMING,
         request,
-        responses,
-        (feeds, sink) ->
-            feeds.followIncomingPayments(
-                request.getMember(),
-                request.getFirstIndex(),
-                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
-                page -> sink.accept(Messages.encodeIncomingPayments(page))));
+        responses);
   }
 
   @Override
   public void followPayments(
       FollowIncomingPaymentsRequest request,
       StreamObserver<FollowIncomingPaymentsResponse> responses) {
-    answerStreaming(
-        request,
-        responses,
-        (feeds, sink) ->
-            feeds.followPayments(
-                request.getMember(),
-                request.getFirstIndex(),
-                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
-                page -> sink.accept(Messages.encodeIncomingPayments(page))));
+    answerPaymentFeed(
+        GatewayGrpc.getFollowPaymentsMethod(), LogFeeds.PaymentFilter.ALL, request, responses);
   }
 
   @Override
   public void getPayments(
       GetPaymentsRequest request, StreamObserver<GetPaymentsResponse> responses) {
     answerUnary(
+        GatewayGrpc.getGetPaymentsMethod(),
         request,
         responses,
         service -> Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())));
@@ -138,20 +134,45 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
     String since = request.hasSince() ? request.getSince() : null;
     String asOf = request.hasAsOf() ? request.getAsOf() : null;
     answerUnary(
+        GatewayGrpc.getGetStatementMethod(),
         request,
         responses,
         service ->
             Messages.encodeStatement(service.getStatement(request.getMember(), since, asOf)));
   }
 
+  private void answerPaymentFeed(
+      MethodDescriptor<?, ?> method,
+      LogFeeds.PaymentFilter filter,
+      FollowIncomingPaymentsRequest request,
+      StreamObserver<FollowIncomingPaymentsResponse> responses) {
+    answerStreaming(
+        method,
+        request,
+        responses,
+        (feeds, sink) ->
+            feeds.followPayments(
+                request.getMember(),
+                filter,
+                request.getFirstIndex(),
+                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                page -> sink.accept(Messages.encodeIncomingPayments(page))));
+  }
+
   private <R> void answerUnary(
-      Message request, StreamObserver<R> responses, Function<GatewayService, R> operation) {
-    runCall(request, responses, service -> responses.onNext(operation.apply(service)));
+      MethodDescriptor<?, ?> method,
+      Message request,
+      StreamObserver<R> responses,
+      Function<GatewayService, R> operation) {
+    runCall(method, request, responses, service -> responses.onNext(operation.apply(service)));
   }
 
   /** Uses a thread of its own, because gRPC runs no handler of a call until its method returns. */
   private <R> void answerStreaming(
-      Message request, StreamObserver<R> responses, BiConsumer<LogFeeds, Consumer<R>> feed) {
+      MethodDescriptor<?, ?> method,
+      Message request,
+      StreamObserver<R> responses,
+      BiConsumer<LogFeeds, Consumer<R>> feed) {
     ServerCallStreamObserver<R> call = (ServerCallStreamObserver<R>) responses;
     Consumer<R> sink =
         response -> {
@@ -163,14 +184,19 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
     Thread thread =
         Thread.ofVirtual()
             .unstarted(
-                () -> runCall(request, call, service -> feed.accept(service.getFeeds(), sink)));
+                () ->
+                    runCall(
+                        method, request, call, service -> feed.accept(service.getFeeds(), sink)));
     call.setOnReadyHandler(() -> LockSupport.unpark(thread));
     call.setOnCancelHandler(thread::interrupt);
     thread.start();
   }
 
   private void runCall(
-      Message request, StreamObserver<?> responses, Consumer<GatewayService> operation) {
+      MethodDescriptor<?, ?> method,
+      Message request,
+      StreamObserver<?> responses,
+      Consumer<GatewayService> operation) {
     long startNs = System.nanoTime();
     Status.Code code = Status.Code.OK;
     try {
@@ -185,8 +211,9 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
       code = failure.getStatus().getCode();
       responses.onError(failure);
     }
-    String method = request.getDescriptorForType().getName().replace("Request", "");
-    admission.getMetrics().recordRequest(method, code.name(), startNs);
+    admission
+        .getMetrics()
+        .recordRequest(String.valueOf(method.getBareMethodName()), code.name(), startNs);
   }
 
   private static StatusRuntimeException encodeFailure(ApiException failure) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Times;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
+import org.zinnia.tierlog.gateway.api.LogFeeds.PaymentFilter;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
@@ -86,13 +87,13 @@ record HttpApi(
           new Route(
               "GET",
               "/v1/members/{member}/incoming-payments",
-              HttpApi::followIncomingPayments,
+              api -> api.followPayments(PaymentFilter.INCOMING),
               FIRST_INDEX,
               END_INDEX),
           new Route(
               "GET",
               "/v1/members/{member}/payments",
-              HttpApi::followPayments,
+              api -> api.followPayments(PaymentFilter.ALL),
               FIRST_INDEX,
               END_INDEX),
           new Route("GET", "/v1/members/{member}/statement", HttpApi::getStatement, SINCE, AS_OF),
@@ -185,17 +186,11 @@ record HttpApi(
     service.getFeeds().followLog(getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
   }
 
-  private void followPayments() {
+  private void followPayments(PaymentFilter filter) {
     service
         .getFeeds()
-        .followPayments(parseMember(), getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
-  }
-
-  private void followIncomingPayments() {
-    service
-        .getFeeds()
-        .followIncomingPayments(
-            parseMember(), getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
+        .followPayments(
+            parseMember(), filter, getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
   }
 
   private void getStatement() {
