@@ -45,3 +45,21 @@ and copying payloads is about a tenth. The profile is flat production code, with
 So payloads were not virtualised. Batches that are served to replicas catching up are now encoded and hashed once, and the
 launcher selects huge pages and the parallel collector. The machine was too busy to measure either gain. The practical lever
 is size: 60 members at half the load take about a tenth of the time.
+
+### Compilation was half of a run
+
+That table is of the simulator's own thread. A profile of the whole process gave that thread 47%, **the compilers 41%** and
+the collector 11%. The launcher now inlines as little as a replica's JVM does. Polls also stopped recomputing a lane's
+backlog, window and newest batch, and reads of the in-memory disk stopped copying. User CPU seconds, single runs on a busy
+guest; traces and results are identical:
+
+| Version | 400 small seeds | 300 members, `pause:even` for 3 s |
+|---|---|---|
+| `f474319c` | 219, with the profiler | 135 |
+| Less inlining only | Not run | 102 |
+| Cheaper polls and reads only | 197 | Not run |
+| Both | 150 | 95, with the profiler |
+
+A young generation of 1.5 GB without survivor spaces gained nothing (100 s against 102). **Wrong guess:** that polling idle
+lanes was a large part. Without the work that their messages cause, the other committees' lanes took about 2% of the thread,
+so they have no dirty flag.

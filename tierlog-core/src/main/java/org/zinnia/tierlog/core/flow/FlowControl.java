@@ -2,7 +2,6 @@ package org.zinnia.tierlog.core.flow;
 
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
@@ -77,11 +76,10 @@ public final class FlowControl {
 
   /** Reports the highest heights that tier 2 is known to have certified and committed. */
   public void onTopLayerProgress(long certifiedHeight, long committedHeight) {
-    targetDelay.onProgress(
-        certifiedHeight,
-        committedHeight,
-        rates.stream().anyMatch(DeliveryRate::hasFlights),
-        context.getNowMs());
+    if (targetDelay.isRoundComplete(certifiedHeight, committedHeight)) {
+      targetDelay.startRound(
+          certifiedHeight, rates.stream().anyMatch(DeliveryRate::hasFlights), context.getNowMs());
+    }
   }
 
   /** Reports a batch that this replica now holds, and whether it is the proposer. */
@@ -185,7 +183,11 @@ public final class FlowControl {
   }
 
   private int countOverloadedLanes() {
-    return (int) IntStream.range(0, rates.size()).filter(this::isLaneOverloaded).count();
+    int count = 0;
+    for (int lane = 0; lane < noticeBatchCounts.length; lane++) {
+      count += isLaneOverloaded(lane) ? 1 : 0;
+    }
+    return count;
   }
 
   private long getTotalWindow() {

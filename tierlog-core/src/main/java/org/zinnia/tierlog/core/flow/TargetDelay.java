@@ -35,17 +35,19 @@ final class TargetDelay {
     return Math.max(Math.ceilDiv(configuredMs, 3), (int) (2 * roundMs));
   }
 
-  /** Times one block after another, from its certificate to its commit. */
-  void onProgress(long certifiedHeight, long committedHeight, boolean isBusy, long nowMs) {
-    if (committedHeight >= timedHeight && certifiedHeight > timedHeight) {
-      double sampleMs =
-          Math.min(
-              (double) (nowMs - certifiedMs), (double) MAX_FACTOR * configuredMs / ROUND_COUNT);
-      // An idle log leaves gaps between its rounds.
-      roundMs += (wasBusy && isBusy) ? SMOOTHING * (sampleMs - roundMs) : 0;
-      wasBusy = isBusy;
-      timedHeight = certifiedHeight;
-      certifiedMs = nowMs;
-    }
+  /** Returns whether the timed block has committed, and a later one has a certificate. */
+  boolean isRoundComplete(long certifiedHeight, long committedHeight) {
+    return committedHeight >= timedHeight && certifiedHeight > timedHeight;
+  }
+
+  /** Samples the complete round, and times the next block from its certificate to its commit. */
+  void startRound(long certifiedHeight, boolean isBusy, long nowMs) {
+    double sampleMs =
+        Math.min((double) (nowMs - certifiedMs), (double) MAX_FACTOR * configuredMs / ROUND_COUNT);
+    // An idle log leaves gaps between its rounds.
+    roundMs += (wasBusy && isBusy) ? SMOOTHING * (sampleMs - roundMs) : 0;
+    wasBusy = isBusy;
+    timedHeight = certifiedHeight;
+    certifiedMs = nowMs;
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -79,10 +80,10 @@ final class BundleWatch {
 
   /**
    * Forwards bundles, and returns whether one is overdue. A correct leader may have the bundle in
-   * its queue while {@code isCongested}, or in a batch of that member above {@code orderedHeight}.
+   * its queue while {@code isWindowFull}, or in a batch of that member above {@code orderedHeight}.
    * A slow tier 2 alone is no excuse, or two lying leaders could censor for ever.
    */
-  boolean poll(int leader, boolean isCongested, long orderedHeight) {
+  boolean poll(int leader, BooleanSupplier isWindowFull, long orderedHeight) {
     if (leader != watchedLeader) {
       watchedLeader = leader;
       watches.values().forEach(watch -> watch.overdue = null);
@@ -91,6 +92,7 @@ final class BundleWatch {
       return false;
     }
     watches.values().removeIf(watch -> counters.isOrdered(watch.bundle.getHeader()));
+    boolean isCongested = isWindowFull.getAsBoolean();
     if (!isCongested) {
       forwardSmallestBundle(leader);
     }

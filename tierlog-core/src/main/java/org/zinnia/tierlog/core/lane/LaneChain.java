@@ -24,10 +24,12 @@ public final class LaneChain implements Chain {
   private final SequencedMap<Hash, HeldBatch> batches = new LinkedHashMap<>();
 
   private ProposalRef root;
+  private ProposalRef newest;
   private long rootSize;
 
   LaneChain(ProposalRef root, SourceQuotas quotas) {
     this.root = root;
+    this.newest = root;
     this.quotas = quotas;
   }
 
@@ -44,7 +46,7 @@ public final class LaneChain implements Chain {
 
   /** Returns the batch added last, or the root. */
   public ProposalRef getNewest() {
-    return batches.isEmpty() ? root : batches.lastEntry().getValue().getRef();
+    return newest;
   }
 
   /** Returns the size of the chain from the root to {@code ref}, which is held. */
@@ -80,7 +82,11 @@ public final class LaneChain implements Chain {
 
   /** Returns whether any batch above {@code height} that leads to {@code tip} has bundles. */
   public boolean hasContent(long height, ProposalRef tip) {
-    return getPath(height, tip).stream().anyMatch(batch -> !batch.bundles().isEmpty());
+    HeldBatch batch = getBatch(tip);
+    while (batch != null && batch.getRef().height() > height && batch.bundles().isEmpty()) {
+      batch = getBatch(batch.proposal().getParent());
+    }
+    return batch != null && batch.getRef().height() > height;
   }
 
   /**
@@ -110,6 +116,7 @@ public final class LaneChain implements Chain {
     batches.put(
         proposal.getRef().hash(),
         new HeldBatch(proposal, stored, HeldBatch.createSlots(bundles), source, chainSize));
+    newest = findNewest();
     quotas.onHeld(source, size);
   }
 
@@ -129,6 +136,11 @@ public final class LaneChain implements Chain {
         quotas.onDiscarded(batch.source(), HeldBatch.computeSize(batch.proposal()));
       }
     }
+    newest = findNewest();
+  }
+
+  private ProposalRef findNewest() {
+    return batches.isEmpty() ? root : batches.lastEntry().getValue().getRef();
   }
 
   private @Nullable HeldBatch getBatch(ProposalRef ref) {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.lane;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
@@ -159,7 +160,7 @@ final class LaneValidator extends TierHost {
     if (flow.isLaneOverloaded(lane.getIndex())) {
       watch.extendTimeouts();
     }
-    boolean isWindowFull = lane.getBacklogCost() >= flow.getWindow(lane.getIndex());
+    BooleanSupplier isWindowFull = () -> lane.getBacklogCost() >= flow.getWindow(lane.getIndex());
     return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height());
   }
 

@@ -48,7 +48,9 @@ final class OrphanBuffer {
 
   /** Drops the orphans whose parent the root has passed on another branch. */
   void removePassed(Chain chain) {
-    orphans.values().removeIf(orphan -> chain.hasReached(orphan.proposal().getParent()));
+    if (!orphans.isEmpty()) {
+      orphans.values().removeIf(orphan -> chain.hasReached(orphan.proposal().getParent()));
+    }
   }
 
   @Nullable ProposalRef getNewest() {

@@ -55,7 +55,7 @@ public final class RelayPlan {
     this.relays = roles.relaySlots().stream().mapToObj(committee.getMembers()::get).toList();
     this.weights = roles.weights();
     this.relaysByRegion = groupByRegion(relays);
-    this.suppliers = new int[epoch.getMembers().size()];
+    this.suppliers = new int[epoch.getConfiguration().memberships().size()];
     this.copyCounts = new int[suppliers.length];
     this.shares = new int[suppliers.length];
     Arrays.fill(suppliers, NONE);

@@ -68,7 +68,7 @@ class BundleWatchTest {
     boolean isOverdue = false;
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
       fixture.context.clock().setTime(fixture.context.getNowMs() + 1, 0);
-      isOverdue = watch.poll(LEADER, isCongested, 0);
+      isOverdue = watch.poll(LEADER, () -> isCongested, 0);
       Envelope forwarded = fixture.context.outbox().takeLoopback();
       if (forwarded != null) {
         forwardedMembers.add(forwarded.bundles().getFirst().getHeader().stream().member());

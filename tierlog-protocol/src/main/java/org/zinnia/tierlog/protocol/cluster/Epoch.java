@@ -1,12 +1,11 @@
 package org.zinnia.tierlog.protocol.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -34,9 +33,7 @@ public final class Epoch {
   private volatile @Nullable Assignment assignment;
 
   private record Assignment(
-      ValidatorSet validators,
-      List<ValidatorSet> committees,
-      Map<Integer, Integer> lanesByMember) {}
+      ValidatorSet validators, List<ValidatorSet> committees, List<Integer> lanesByMember) {}
 
   private Epoch(
       Genesis genesis,
@@ -98,7 +95,8 @@ public final class Epoch {
   private synchronized Assignment computeAssignment() {
     Assignment known = assignment;
     if (known == null) {
-      Map<Integer, Integer> lanesByMember = new HashMap<>();
+      Integer[] lanesByMember = new Integer[configuration.memberships().size()];
+      Arrays.setAll(lanesByMember, this::getDefaultLane);
       ValidatorSet validators =
           createValidatorSet(
               EngineId.TOP_LAYER,
@@ -109,10 +107,10 @@ public final class Epoch {
           List.of(validators.getLeader(View.FIRST), validators.getLeader(new View(1, 0)));
       List<ValidatorSet> committees = new ArrayList<>();
       for (List<Integer> members : CommitteeAssignment.assignCommittees(configuration, seed)) {
-        members.forEach(member -> lanesByMember.put(member, committees.size()));
+        members.forEach(member -> lanesByMember[member] = committees.size());
         committees.add(createValidatorSet(committees.size(), members, 0, topLayerLeaders));
       }
-      known = new Assignment(validators, List.copyOf(committees), lanesByMember);
+      known = new Assignment(validators, List.copyOf(committees), List.of(lanesByMember));
       assignment = known;
     }
     return known;
@@ -207,7 +205,12 @@ public final class Epoch {
    * epoch in which it was no member gets an arbitrary one.
    */
   public int getLane(int member) {
-    return getAssignment().lanesByMember().getOrDefault(member, member % getLaneCount());
+    List<Integer> lanes = getAssignment().lanesByMember();
+    return member >= 0 && member < lanes.size() ? lanes.get(member) : getDefaultLane(member);
+  }
+
+  private int getDefaultLane(int member) {
+    return member % getLaneCount();
   }
 
   /** Verifies certificates of any of this epoch's lanes in one batched pairing check. */

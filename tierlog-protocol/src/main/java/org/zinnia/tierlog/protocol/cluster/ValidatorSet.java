@@ -43,7 +43,7 @@ public final class ValidatorSet {
 
     this.members = members;
     this.schedule = new LeaderSchedule(epoch, engine, members, busyMembers);
-    this.indexByMember = new int[epoch.getMembers().size()];
+    this.indexByMember = new int[epoch.getConfiguration().memberships().size()];
     Arrays.fill(indexByMember, -1);
     for (int index = 0; index < members.size(); index++) {
       indexByMember[members.get(index)] = index;

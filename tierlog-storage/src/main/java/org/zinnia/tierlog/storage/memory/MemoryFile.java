@@ -34,11 +34,18 @@ final class MemoryFile {
   }
 
   Bytes read(long offset, long length) {
-    byte[] array = new byte[Math.toIntExact(Math.clamp(size - offset, 0, length))];
-    long end = offset + array.length;
-    Long floorOffset = extents.floorKey(offset);
+    int byteCount = Math.toIntExact(Math.clamp(size - offset, 0, length));
+    if (byteCount == 0) {
+      return Bytes.EMPTY;
+    }
+    long end = offset + byteCount;
+    Map.Entry<Long, Bytes> first = extents.floorEntry(offset);
+    if (first != null && end <= first.getKey() + first.getValue().getLength()) {
+      return first.getValue().slice((int) (offset - first.getKey()), byteCount);
+    }
+    byte[] array = new byte[byteCount];
     extents
-        .subMap(floorOffset == null ? offset : floorOffset, end)
+        .subMap(first == null ? offset : first.getKey(), end)
         .forEach(
             (extentOffset, extent) -> {
               long start = Math.max(offset, extentOffset);
@@ -133,9 +140,11 @@ final class MemoryFile {
   }
 
   private void removeRange(long start, long end) {
-    splitExtent(start);
-    splitExtent(end);
-    extents.subMap(start, end).clear();
+    if (start < size) {
+      splitExtent(start);
+      splitExtent(end);
+      extents.subMap(start, end).clear();
+    }
   }
 
   private void splitExtent(long offset) {
