@@ -55,6 +55,12 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "R", description = "Poisson arrivals per second.")
   @Nullable Double ratePerS;
 
+  @Option(
+      names = "--busy-rate",
+      paramLabel = "R",
+      description = "Arrivals per second of member 0. --rate is then that of the other members.")
+  double busyRatePerS;
+
   @Option(names = "--duration-s", paramLabel = "T", description = "How long to send at --rate.")
   @Nullable Double durationS;
 
@@ -157,8 +163,13 @@ final class BenchCommand implements Callable<Integer> {
   private Load createLoad() {
     if (traceFile != null) {
       Checks.checkArgument(
-          ratePerS == null && durationS == null && payloadBytes == null && !isPacs008,
-          "--trace cannot be combined with --rate, --duration-s, --payload-bytes or --pacs008");
+          ratePerS == null
+              && busyRatePerS == 0
+              && durationS == null
+              && payloadBytes == null
+              && !isPacs008,
+          "--trace cannot be combined with --rate, --busy-rate, --duration-s,"
+              + " --payload-bytes or --pacs008");
       return new Load.Trace(traceFile);
     }
     if (ratePerS == null || durationS == null) {
@@ -168,6 +179,7 @@ final class BenchCommand implements Callable<Integer> {
         payloadBytes == null || !isPacs008, "give --payload-bytes or --pacs008, not both");
     return new Load.Rate(
         ratePerS,
+        busyRatePerS,
         durationS,
         Objects.requireNonNullElse(payloadBytes, Load.DEFAULT_PAYLOAD_BYTES),
         isPacs008);

@@ -161,13 +161,7 @@ public final class Bench {
 
   private Workload createWorkload(Load.Rate rate) {
     return new PoissonWorkload(
-        lab.getMemberCount(),
-        rate.ratePerS(),
-        options.warmUpS(),
-        rate.durationS(),
-        rate.payloadBytes(),
-        options.zipfExponent(),
-        options.seed());
+        lab.getMemberCount(), rate, options.warmUpS(), options.zipfExponent(), options.seed());
   }
 
   /** Connects the clients of this shard among {@code 0 .. count - 1}, all at once. */

@@ -50,7 +50,7 @@ public record BenchOptions(
   public static BenchOptions createForRate(
       double ratePerS, double durationS, FaultSchedule faults) {
     return new BenchOptions(
-        new Load.Rate(ratePerS, durationS, Load.DEFAULT_PAYLOAD_BYTES, false),
+        new Load.Rate(ratePerS, 0, durationS, Load.DEFAULT_PAYLOAD_BYTES, false),
         0,
         DEFAULT_ZIPF_EXPONENT,
         DEFAULT_SEED,

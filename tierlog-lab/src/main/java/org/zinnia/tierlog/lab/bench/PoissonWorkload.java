@@ -17,6 +17,7 @@ public final class PoissonWorkload implements Workload {
   private final SplittableRandom random;
   private final ZipfDistribution members;
   private final long[] nextKeys;
+  private final double busyShare;
   private final double meanGapUs;
   private final double rampUs;
   private final double endUs;
@@ -24,33 +25,35 @@ public final class PoissonWorkload implements Workload {
   private double nextOffsetUs;
 
   public PoissonWorkload(
-      int memberCount,
-      double ratePerS,
-      int warmUpS,
-      double durationS,
-      int payloadBytes,
-      double zipfExponent,
-      long seed) {
+      int memberCount, Load.Rate load, int warmUpS, double zipfExponent, long seed) {
+    double ratePerS = load.ratePerS();
+    double busyRatePerS = load.busyRatePerS();
     Checks.checkArgument(
         ratePerS > 0 && ratePerS <= MAX_RATE_PER_S,
         "--rate is %s, expected more than 0 and at most %.0f",
         ratePerS,
         MAX_RATE_PER_S);
-    double durationUs = durationS * 1e6;
+    Checks.checkArgument(
+        busyRatePerS >= 0 && busyRatePerS <= MAX_RATE_PER_S,
+        "--busy-rate is %s, expected 0 to %.0f",
+        busyRatePerS,
+        MAX_RATE_PER_S);
+    double durationUs = load.durationS() * 1e6;
     Checks.checkArgument(
         durationUs > 0 && durationUs <= TraceRow.MAX_OFFSET_US,
         "--duration-s is %s, expected more than 0 and at most %d",
-        durationS,
+        load.durationS(),
         TraceRow.MAX_OFFSET_US / 1_000_000);
+    payloadBytes = load.payloadBytes();
     Checks.checkRange(
         "--payload-bytes", payloadBytes, TraceRow.MIN_PAYLOAD_BYTES, Limits.MAX_INSTRUCTION_BYTES);
     rampUs = warmUpS * 1e6 / 2;
     endUs = warmUpS * 1e6 + durationUs;
-    this.payloadBytes = payloadBytes;
     random = new SplittableRandom(seed);
-    members = new ZipfDistribution(memberCount, zipfExponent);
+    busyShare = busyRatePerS / (ratePerS + busyRatePerS);
+    members = new ZipfDistribution(busyShare > 0 ? memberCount - 1 : memberCount, zipfExponent);
     nextKeys = new long[memberCount];
-    meanGapUs = 1e6 / ratePerS;
+    meanGapUs = 1e6 / (ratePerS + busyRatePerS);
   }
 
   @Override
@@ -58,12 +61,19 @@ public final class PoissonWorkload implements Workload {
     if (nextOffsetUs >= endUs) {
       return null;
     }
-    int member = members.drawRank(random);
+    int member = drawMember();
     TraceRow row = new TraceRow((long) nextOffsetUs, member, payloadBytes, nextKeys[member]++);
     double rateFraction =
         nextOffsetUs < rampUs ? Math.max(MIN_RATE_FRACTION, nextOffsetUs / rampUs) : 1;
     nextOffsetUs -= meanGapUs / rateFraction * StrictMath.log1p(-random.nextDouble());
     return row;
+  }
+
+  private int drawMember() {
+    if (busyShare == 0) {
+      return members.drawRank(random);
+    }
+    return random.nextDouble() < busyShare ? 0 : 1 + members.drawRank(random);
   }
 
   @Override

@@ -65,7 +65,8 @@ class SenderTest {
 
   @Test
   void prefetchingChangesNoPayloadOfAShardWithABacklog() throws Exception {
-    Supplier<Workload> workload = () -> new PoissonWorkload(4, 20_000, 0, 0.05, 200, 1.2, 1);
+    Supplier<Workload> workload =
+        () -> new PoissonWorkload(4, new Load.Rate(20_000, 0, 0.05, 200, false), 0, 1.2, 1);
     Shard shard = new Shard(0, 2);
     sendRows(workload.get(), shard, LONG_DRAIN_US);
     List<Hash> expectedHashes = log.entries.stream().map(LogSource.Entry::payloadHash).toList();
@@ -115,12 +116,17 @@ class SenderTest {
 
   @Test
   void shardsTogetherSendWhatOneProcessSends() throws Exception {
-    sendRows(new PoissonWorkload(4, 10_000, 0, 0.05, 200, 1.2, 1), Shard.WHOLE, LONG_DRAIN_US);
+    sendRows(
+        new PoissonWorkload(4, new Load.Rate(10_000, 0, 0.05, 200, false), 0, 1.2, 1),
+        Shard.WHOLE,
+        LONG_DRAIN_US);
     List<Hash> expectedHashes = log.entries.stream().map(LogSource.Entry::payloadHash).toList();
     log.entries.clear();
     for (int index = 0; index < 3; index++) {
       sendRows(
-          new PoissonWorkload(4, 10_000, 0, 0.05, 200, 1.2, 1), new Shard(index, 3), LONG_DRAIN_US);
+          new PoissonWorkload(4, new Load.Rate(10_000, 0, 0.05, 200, false), 0, 1.2, 1),
+          new Shard(index, 3),
+          LONG_DRAIN_US);
     }
 
     assertThat(log.entries)

@@ -31,9 +31,20 @@ class WorkloadTest {
   @TempDir Path directory;
 
   @Test
+  void busyRateGoesToMemberZeroAndTheRateToTheOthers() {
+    int[] rowCounts = new int[4];
+    readRows(new PoissonWorkload(4, new Load.Rate(3000, 6000, 10, 400, false), 0, 0, 7))
+        .forEach(row -> rowCounts[row.member()]++);
+
+    assertThat(rowCounts[0]).isBetween(59_000, 61_000);
+    assertThat(List.of(rowCounts[1], rowCounts[2], rowCounts[3]))
+        .allSatisfy(rowCount -> assertThat(rowCount).isBetween(9500, 10_500));
+  }
+
+  @Test
   void warmUpRisesToTheRateAndPrecedesTheDuration() {
     long[] countsBySecond = new long[6];
-    readRows(new PoissonWorkload(4, 10_000, 4, 2, 400, 1, 7))
+    readRows(new PoissonWorkload(4, new Load.Rate(10_000, 0, 2, 400, false), 4, 1, 7))
         .forEach(row -> countsBySecond[(int) (row.offsetUs() / 1_000_000)]++);
 
     assertThat(Arrays.stream(countsBySecond).map(count -> Math.round(count / 500.0) * 500))
@@ -42,7 +53,8 @@ class WorkloadTest {
 
   @Test
   void poissonRowsFollowTheRateAndZipfAndTheSeed() {
-    List<TraceRow> rows = readRows(new PoissonWorkload(4, 10_000, 0, 10, 400, 1, 7));
+    List<TraceRow> rows =
+        readRows(new PoissonWorkload(4, new Load.Rate(10_000, 0, 10, 400, false), 0, 1, 7));
     long longGapCount =
         IntStream.range(1, rows.size())
             .filter(i -> rows.get(i).offsetUs() - rows.get(i - 1).offsetUs() > 100)
@@ -55,8 +67,10 @@ class WorkloadTest {
     assertThat(rows.stream().filter(row -> row.member() == 3).count())
         .isCloseTo(12_000, within(500L));
     assertThat(rows)
-        .isEqualTo(readRows(new PoissonWorkload(4, 10_000, 0, 10, 400, 1, 7)))
-        .isNotEqualTo(readRows(new PoissonWorkload(4, 10_000, 0, 10, 400, 1, 8)));
+        .isEqualTo(
+            readRows(new PoissonWorkload(4, new Load.Rate(10_000, 0, 10, 400, false), 0, 1, 7)))
+        .isNotEqualTo(
+            readRows(new PoissonWorkload(4, new Load.Rate(10_000, 0, 10, 400, false), 0, 1, 8)));
   }
 
   @Test
