@@ -29,6 +29,9 @@ final class Batcher {
   /** Lets a caller's loop over its unanswered submissions fill a bundle. */
   private static final int RETRY_LINGER_MS = 5;
 
+  /** After a pause, this many bundles are sealed without a linger. */
+  private static final int MAX_BURST_BUNDLES = 3;
+
   private static final int OVERDUE_MS_PER_LINGER_MS = 3;
 
   private static final class StreamState {
@@ -294,10 +297,7 @@ final class Batcher {
     }
   }
 
-  /**
-   * A draft lingers only while another bundle is in flight, or was sealed less than one linger
-   * period ago.
-   */
+  /** A draft lingers only while the client seals more than one bundle per linger period. */
   private void appendToDraft(StreamState stream, HeldInstruction held) {
     RetryToken token = held.token;
     Draft draft = stream.openDraft;
@@ -305,9 +305,7 @@ final class Batcher {
       sealOpenDraft(stream);
       draft = new Draft(token);
       stream.openDraft = draft;
-      cluster.scheduleTask(
-          unresolvedBundleCount > 0 ? lingerMs : nextSealMs - draft.openedMs,
-          () -> sealIfDue(stream, token));
+      cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
   }
@@ -337,7 +335,9 @@ final class Batcher {
       if (stream.equals(selectedStream)) {
         selectedStream = null;
       }
-      nextSealMs = ClusterAccess.getNowMs() + lingerMs;
+      long nowMs = ClusterAccess.getNowMs();
+      nextSealMs =
+          Math.clamp(nextSealMs, nowMs - (MAX_BURST_BUNDLES - 1L) * lingerMs, nowMs) + lingerMs;
     }
   }
 
