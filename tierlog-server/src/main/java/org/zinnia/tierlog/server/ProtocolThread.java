@@ -28,7 +28,8 @@ import org.zinnia.tierlog.server.transport.MessageReceiver;
 /**
  * Makes every call of the {@link Replica}, on the control loop. Each event requests a poll, which
  * the loop runs after the events that it already has: so one turn of the loop is all that was read,
- * then one poll, then one flush per peer.
+ * then one poll. A poll may validate a block for several milliseconds, so what the events have
+ * sent, such as a vote or a hub's copy of that block, is flushed before it.
  */
 final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private static final String ACTIVITY = "the protocol thread";
@@ -64,7 +65,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     this.loop = loop;
     this.lifecycle = lifecycle;
     this.hooks = hooks;
-    this.pollTask = new CoalescingTask(loop, lifecycle.guardTask(ACTIVITY, this::pollReplica));
+    CoalescingTask poll =
+        new CoalescingTask(loop, lifecycle.guardTask(ACTIVITY, this::pollReplica));
+    // The second pass through the loop's queue puts the poll behind the flush that an event
+    // requests.
+    this.pollTask = new CoalescingTask(loop, poll::requestRun);
     this.replyRequestTask = new CoalescingTask(loop, () -> handleEvent(Replica::requestReplies));
   }
 
@@ -184,7 +189,6 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   private void handleEvent(Consumer<Replica> event) {
-    // Requested first, so that the poll precedes the flush of anything that the event sends.
     pollTask.requestRun();
     lifecycle.guardTask(ACTIVITY, () -> event.accept(advanceClock())).run();
   }
