@@ -4,7 +4,10 @@ import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -40,6 +43,9 @@ public final class BlstScheme implements BlsScheme {
 
   /** A batch that contains a false claim passes with probability at most 2^-WEIGHT_BITS. */
   private static final int WEIGHT_BITS = 64;
+
+  /** Fewer claims, at 0.4 ms each, are not worth waking a thread. */
+  private static final int MIN_PART_CLAIMS = 2;
 
   static {
     BlstLibrary.loadAndUnlink();
@@ -102,12 +108,31 @@ public final class BlstScheme implements BlsScheme {
 
   /**
    * Verifies all claims with one final exponentiation. Each claim but the first gets an
-   * unpredictable weight, so that errors in two signatures cannot cancel.
+   * unpredictable weight, so that errors in two signatures cannot cancel. A block waits for this at
+   * its leader and at each voter, so many claims are divided among the cores.
    */
   @Override
   public boolean verify(List<Claim> claims) {
-    Pairing pairing = new Pairing(HASH_TO_CURVE, SIGNATURE_TAG);
-    for (int index = 0; index < claims.size(); index++) {
+    int partCount =
+        Math.clamp(claims.size() / MIN_PART_CLAIMS, 1, ForkJoinPool.getCommonPoolParallelism());
+    List<Pairing> parts =
+        Stream.generate(() -> new Pairing(HASH_TO_CURVE, SIGNATURE_TAG)).limit(partCount).toList();
+    if (!IntStream.range(0, partCount)
+        .parallel()
+        .allMatch(part -> addClaims(parts.get(part), claims, part, partCount))) {
+      return false;
+    }
+    Pairing product = parts.getFirst();
+    for (Pairing part : parts.subList(1, partCount)) {
+      BLST_ERROR result = product.merge(part);
+      Checks.checkState(result == BLST_ERROR.BLST_SUCCESS, "cannot merge two pairings: %s", result);
+    }
+    return claims.isEmpty() || product.finalverify();
+  }
+
+  /** Adds every {@code stride}-th claim to {@code pairing}. Returns false if one is malformed. */
+  private boolean addClaims(Pairing pairing, List<Claim> claims, int firstIndex, int stride) {
+    for (int index = firstIndex; index < claims.size(); index += stride) {
       Claim claim = claims.get(index);
       P1_Affine signature = parseSignature(claim.signature());
       P2_Affine key = ((BlstKeySet) claim.keys()).sumKeys(claim.signers());
@@ -125,7 +150,7 @@ public final class BlstScheme implements BlsScheme {
       }
     }
     pairing.commit();
-    return claims.isEmpty() || pairing.finalverify();
+    return true;
   }
 
   private BigInteger drawWeight() {
