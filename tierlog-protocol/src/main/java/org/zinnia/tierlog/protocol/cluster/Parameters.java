@@ -83,7 +83,8 @@ public record Parameters(
         blockTimeoutMs,
         blockTimeoutMs,
         Math.max(1000, 5 * roundTripMs + 2 * (laneIntervalMs + blockIntervalMs)),
-        Math.max(50, laneIntervalMs / 2),
+        // Each bundle costs every replica a signature.
+        coresPerReplica >= 4 ? 25 : Math.max(50, laneIntervalMs / 2),
         Math.clamp(
             TOTAL_WINDOW_BYTES / committeeCount,
             2 * Limits.MAX_BATCH_BYTES,
