@@ -19,7 +19,7 @@ final class GroupHub {
   /**
    * How long an answer waits for others. Members of one region vote within two or three of these.
    */
-  private static final int LINGER_MS = 15;
+  private static final int LINGER_MS = 5;
 
   private final ReplicaContext context;
   private final EngineId engine;
