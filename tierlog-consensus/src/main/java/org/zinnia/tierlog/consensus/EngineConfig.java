@@ -26,6 +26,10 @@ public record EngineConfig(
   /** How far a proposal may be above its {@code justify}. */
   public static final int PIPELINE_DEPTH = 6;
 
+  // A long interval means that replicas share cores, so it is shortened by a constant.
+  private static final int MAX_LANE_INTERVAL_REDUCTION_MS = 25;
+  private static final int MAX_BLOCK_INTERVAL_REDUCTION_MS = 60;
+
   /** Returns whether the leader is too slow to address every validator in each interval. */
   public boolean usesHubs() {
     return isTopLayer() && getFanOutMs() > proposalIntervalMs / 2;
@@ -65,6 +69,21 @@ public record EngineConfig(
   /** Further proposals would only delay the late certificate of a leader that needs hubs. */
   int getMaxUncertifiedCount() {
     return usesHubs() ? 1 : PIPELINE_DEPTH;
+  }
+
+  /** Returns the shortest time between the proposals of a leader with spare capacity. */
+  int getMinProposalIntervalMs() {
+    int reductionMs =
+        isTopLayer() ? MAX_BLOCK_INTERVAL_REDUCTION_MS : MAX_LANE_INTERVAL_REDUCTION_MS;
+    return Math.max(proposalIntervalMs / 3, proposalIntervalMs - reductionMs);
+  }
+
+  /**
+   * Returns how much of the pipeline early proposals may fill. A block that left before its
+   * parent's certificate could not commit that parent.
+   */
+  int getMaxEarlyUncertifiedCount() {
+    return isTopLayer() ? 1 : PIPELINE_DEPTH - 2;
   }
 
   /** Returns how long the leader waits for a vote before it repeats the proposal. */

@@ -60,6 +60,11 @@ public interface EngineHost {
     return false;
   }
 
+  /** Returns whether the validators can afford more proposals than one in each interval. */
+  default boolean hasSpareCapacity() {
+    return false;
+  }
+
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 

@@ -30,6 +30,9 @@ final class Proposer {
   private final CommitVotes commitVotes;
   private final Deadline nextProposal;
 
+  /** From then on, a leader with spare capacity need not wait for {@link #nextProposal}. */
+  private final Deadline nextEarlyProposal;
+
   /**
    * A certificate that forms before this gets an empty proposal at once, so that the commit does
    * not wait out the interval.
@@ -82,6 +85,7 @@ final class Proposer {
     this.coveredHeight = tip.height();
     this.commitVotes = new CommitVotes(config, peers, clock);
     this.nextProposal = new Deadline(clock);
+    this.nextEarlyProposal = new Deadline(clock);
 
     this.earlyCommitDeadline = new Deadline(clock);
     this.nextHeartbeat = new Deadline(clock);
@@ -165,13 +169,13 @@ final class Proposer {
         coveredHeight < contentHeight
             && coveredHeight < justify.getProposal().height()
             && !commitVotes.isPending();
-    if (nextProposal.hasExpired()) {
+    if (nextProposal.hasExpired() || mayProposeEarly()) {
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
       if (payload != null) {
         nextProposal.restart(config.proposalIntervalMs());
-
+        nextEarlyProposal.restart(config.getMinProposalIntervalMs());
         earlyCommitDeadline.restart(
             config.proposalIntervalMs() * 2L / 3 - config.getFanOutMs() / 2);
         propose(payload, nonces.takeAll());
@@ -179,9 +183,16 @@ final class Proposer {
     } else if (isCommitOwed && uncertified.isEmpty() && !earlyCommitDeadline.hasExpired()) {
       Payload payload = host.createEmptyPayload(tip);
       if (payload != null) {
+        nextEarlyProposal.restart(config.proposalIntervalMs());
         propose(payload, List.of());
       }
     }
+  }
+
+  private boolean mayProposeEarly() {
+    return uncertified.size() < config.getMaxEarlyUncertifiedCount()
+        && host.hasSpareCapacity()
+        && nextEarlyProposal.hasExpired();
   }
 
   private void propose(Payload payload, List<Nonce> proposedNonces) {

@@ -36,6 +36,7 @@ public final class FlowControl {
   private static final int MAX_NOTICE_TARGET_DELAYS = 3;
   private static final int CPU_SAMPLE_INTERVAL_MS = 1000;
   private static final int SATURATED_CPU_PERCENT = 95;
+  private static final int SPARE_CPU_PERCENT = 60;
 
   private final ReplicaContext context;
   private final Timing timing;
@@ -155,6 +156,11 @@ public final class FlowControl {
 
   public boolean isCpuSaturated() {
     return cpuPercent.orElse(0) >= SATURATED_CPU_PERCENT;
+  }
+
+  /** Returns whether the CPU load is known to be moderate, and no lane has a queue. */
+  public boolean hasSpareCapacity() {
+    return cpuPercent.orElse(100) < SPARE_CPU_PERCENT && countOverloadedLanes() == 0;
   }
 
   public boolean hasRepairCredit() {

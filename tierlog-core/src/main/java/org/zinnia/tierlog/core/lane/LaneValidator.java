@@ -232,6 +232,11 @@ final class LaneValidator extends TierHost {
   }
 
   @Override
+  public boolean hasSpareCapacity() {
+    return environment.flow().hasSpareCapacity();
+  }
+
+  @Override
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
   }

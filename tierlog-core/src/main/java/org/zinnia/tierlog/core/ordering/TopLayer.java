@@ -42,6 +42,7 @@ public final class TopLayer extends TierHost {
   private final ReplicaContext context;
   private final Epoch epoch;
   private final List<Lane> lanes;
+  private final FlowControl flow;
   private final ExecutedStates executedStates;
   private final BlockChain chain;
   private final BlockInbox inbox;
@@ -95,6 +96,7 @@ public final class TopLayer extends TierHost {
 
     this.monitor = new InclusionMonitor(context, epoch, lanes, chain);
     this.lanes = lanes;
+    this.flow = flow;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
 
     EngineConfig config =
@@ -324,6 +326,11 @@ public final class TopLayer extends TierHost {
         engine,
         statuses,
         member -> lanes.get(epoch.getLane(member)).getLeader() == member);
+  }
+
+  @Override
+  public boolean hasSpareCapacity() {
+    return flow.hasSpareCapacity();
   }
 
   @Override
