@@ -20,6 +20,8 @@ public enum Lie {
   DELAY_TO_DEADLINES(DeadlineDelayer::new),
   /** Tuned to the rule by which tier 2's hubs are chosen. Only the simulator runs it. */
   CLAIM_HUBS(HubClaimer::new),
+  /** Tuned to the time that an overload notice grants. Only the simulator runs it. */
+  FALSIFY_OVERLOAD(OverloadFalsifier::new),
   FLOOD(Flooder::new);
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor reference has no state.

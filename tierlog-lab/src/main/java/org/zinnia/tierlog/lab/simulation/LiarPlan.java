@@ -40,7 +40,7 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
     // A flood takes far longer to simulate than a scenario does, and has its own runs.
     lies.remove(Lie.FLOOD);
     // These only cost time, and are measured at full load.
-    lies.removeAll(List.of(Lie.DELAY_TO_DEADLINES, Lie.CLAIM_HUBS));
+    lies.removeAll(List.of(Lie.DELAY_TO_DEADLINES, Lie.CLAIM_HUBS, Lie.FALSIFY_OVERLOAD));
     Collections.shuffle(lies, random);
     return new LiarPlan(
         lies.stream().limit(1 + random.nextInt(1 + random.nextInt(3))).sorted().toList(),
