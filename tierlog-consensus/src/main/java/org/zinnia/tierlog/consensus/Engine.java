@@ -364,7 +364,7 @@ public final class Engine {
         // The first leader may start later, so it has two timeouts.
         handover.isLeaderSilent(pacemaker.getRound())
             && (!isFirstViewUnused() || !recovery.isStarting()),
-        isNonceOverdue || host.isLeaderCensoring(),
+        isNonceOverdue || host.isLeaderCensoring() || host.hasMisbehaved(getLeader()),
         slackMs,
         this::getProgress);
   }

@@ -78,4 +78,9 @@ public interface EngineHost {
   void onNonceCommitted();
 
   void onMisbehavior(int member, String cause);
+
+  /** Returns whether {@code member} has recently misbehaved, in this engine or outside it. */
+  default boolean hasMisbehaved(int member) {
+    return false;
+  }
 }

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.DiskTrust;
 import org.zinnia.tierlog.core.context.Envelope;
 import org.zinnia.tierlog.core.context.EpochStart;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
@@ -115,7 +116,16 @@ public final class Replica {
 
     this.context =
         new ReplicaContext(
-            keys, epochs, clock, random, store, listener, outbox, syncQueue, diskTrust);
+            keys,
+            epochs,
+            clock,
+            random,
+            store,
+            listener,
+            outbox,
+            syncQueue,
+            diskTrust,
+            new MisbehaviorRecord());
     this.history =
         new HistoryServer(
             context, network, epochs.getLatestEpoch().getParameters(), states, syncOptions);

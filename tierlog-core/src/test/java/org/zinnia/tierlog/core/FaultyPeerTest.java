@@ -43,6 +43,7 @@ import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Running replicas receive hostile messages. Any exception would stop a replica in production. */
@@ -154,6 +155,28 @@ class FaultyPeerTest {
     cluster.runFor(3000, _ -> {});
     assertThat(cluster.getReplica(victim).getStatus().epoch()).isOne();
     assertThat(getLogSize(victim)).isGreaterThan(previousSize);
+  }
+
+  /** The leader's own engines see no fault: the message is for another committee's lane. */
+  @Test
+  void aLeaderThatMisbehavesOutsideItsEngineIsReplaced() {
+    Epoch epoch = keys.getEpoch();
+    cluster.runFor(1500, _ -> {});
+    int leader = cluster.getReplica(0).getStatus().topLayerLeader();
+    int[] others = IntStream.range(0, MEMBER_COUNT).filter(member -> member != leader).toArray();
+
+    for (int member : others) {
+      EngineId foreignLane = new EngineId(0, 1 - epoch.getLane(member));
+      Bytes frame = new PeerMessage.StreamProbe(foreignLane, new StreamId(0, 0), 0).toBytes();
+      deliverIf(leader, member, frame, _ -> true);
+    }
+    cluster.runFor(500, _ -> {});
+
+    for (int member : others) {
+      ReplicaStatus status = cluster.getReplica(member).getStatus();
+      assertThat(status.epoch()).isZero();
+      assertThat(status.topLayerLeader()).isNotEqualTo(leader);
+    }
   }
 
   private void sendFutureVotes(int sender, int recipient, int roundCount) {

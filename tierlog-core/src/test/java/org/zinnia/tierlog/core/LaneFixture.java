@@ -8,6 +8,7 @@ import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.context.DiskTrust;
 import org.zinnia.tierlog.core.context.EpochStart;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
@@ -52,7 +53,8 @@ public final class LaneFixture {
             shell,
             new Outbox(0, shell, clock),
             syncQueue,
-            new DiskTrust(shell.store, syncQueue, marker));
+            new DiskTrust(shell.store, syncQueue, marker),
+            new MisbehaviorRecord());
     start =
         new EpochStart(
             cluster.getEpoch(), null, MerkleAccumulator.EMPTY, List.of(), RecoveryStage.WAITING);

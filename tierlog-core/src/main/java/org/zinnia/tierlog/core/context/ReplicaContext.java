@@ -24,7 +24,8 @@ public record ReplicaContext(
     ReplicaListener listener,
     Outbox outbox,
     SyncQueue syncQueue,
-    DiskTrust diskTrust) {
+    DiskTrust diskTrust,
+    MisbehaviorRecord misbehavior) {
   public int getSelf() {
     return keys.member();
   }
@@ -46,5 +47,16 @@ public record ReplicaContext(
 
   public Deadline createDeadline() {
     return new Deadline(clock);
+  }
+
+  /** Reports a message of {@code member} that no correct replica sends. */
+  public void reportMisbehavior(int member, String cause) {
+    misbehavior.addMember(member, getNowMs());
+    listener.onMisbehavior(member, cause);
+  }
+
+  /** Returns whether {@code member} has been reported recently. */
+  public boolean hasMisbehaved(int member) {
+    return misbehavior.containsMember(member, getNowMs());
   }
 }

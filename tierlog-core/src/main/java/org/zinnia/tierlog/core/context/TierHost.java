@@ -78,7 +78,12 @@ public abstract class TierHost implements EngineHost {
 
   @Override
   public final void onMisbehavior(int member, String cause) {
-    context.listener().onMisbehavior(member, cause);
+    context.reportMisbehavior(member, cause);
+  }
+
+  @Override
+  public final boolean hasMisbehaved(int member) {
+    return context.hasMisbehaved(member);
   }
 
   private EngineId getTopLayerId() {

@@ -72,7 +72,7 @@ public final class LaneRuntime {
     switch (message) {
       case BatchDelivery delivery -> onBatch(sender, delivery, bundles);
       case PeerMessage.InvalidBatchDelivery delivery -> {
-        context.listener().onMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
+        context.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
         lane.onInvalidBatch(sender, delivery);
       }
       case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
@@ -90,8 +90,7 @@ public final class LaneRuntime {
       }
       case PeerMessage.Scoped _ when validator != null ->
           validator.onMessage(sender, message, bundles);
-      default ->
-          context.listener().onMisbehavior(sender, "unexpected message for " + message.engine());
+      default -> context.reportMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }
 

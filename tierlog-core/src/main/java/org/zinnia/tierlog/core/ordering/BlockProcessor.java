@@ -145,7 +145,7 @@ final class BlockProcessor {
         entry.stage = BlockInbox.Stage.INVALID;
         if (entry.source == BlockInbox.Source.LEADER) {
           int proposer = epoch.getValidators().getLeader(entry.proposal.getView());
-          context.listener().onMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
+          context.reportMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
         }
       }
     }

@@ -35,7 +35,7 @@ final class EvidencePool {
       verifiedByLane.put(evidence.getEngine().lane(), evidence);
     } else {
       faultySenders.set(sender);
-      context.listener().onMisbehavior(sender, "invalid evidence against " + evidence.getEngine());
+      context.reportMisbehavior(sender, "invalid evidence against " + evidence.getEngine());
     }
   }
 

@@ -40,7 +40,7 @@ final class GovernancePool {
       pending = record;
     } else if (sender != context.getSelf()) {
       faultySenders.set(sender);
-      context.listener().onMisbehavior(sender, "invalid governance record: " + fault);
+      context.reportMisbehavior(sender, "invalid governance record: " + fault);
     }
   }
 

@@ -80,7 +80,7 @@ public final class RosterHistory {
     int leader = committee.getLeader(rank.view());
     if (sender != context.getSelf() && !isValid(roster, leader)) {
       faultySenders.set(sender);
-      context.listener().onMisbehavior(sender, "invalid roster for " + committee.getEngine());
+      context.reportMisbehavior(sender, "invalid roster for " + committee.getEngine());
       return;
     }
     RelayPlan plan = new RelayPlan(epoch, committee, leader, roster.roles());

@@ -89,7 +89,7 @@ final class SourceRotation {
 
   /** Reports and replaces a source whose answer no correct replica sends. */
   void rejectSource(String cause) {
-    context.listener().onMisbehavior(getSource(), cause);
+    context.reportMisbehavior(getSource(), cause);
     startNextTurn(0);
   }
 

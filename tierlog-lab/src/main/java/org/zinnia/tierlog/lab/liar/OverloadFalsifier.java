@@ -20,7 +20,9 @@ import org.zinnia.tierlog.protocol.log.StreamId;
  */
 final class OverloadFalsifier extends Behavior {
 
-  /** A stream moves after four target delays without an ordered bundle. Ordering takes up to one. */
+  /**
+   * A stream moves after four target delays without an ordered bundle. Ordering takes up to one.
+   */
   private static final int RELEASE_TARGET_DELAYS = 3;
 
   private final Map<StreamId, HeldStream> streams = new LinkedHashMap<>();
