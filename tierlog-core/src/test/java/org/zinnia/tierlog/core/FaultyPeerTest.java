@@ -27,6 +27,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
+import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.ObjectGraph;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -42,6 +43,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -177,6 +179,25 @@ class FaultyPeerTest {
       assertThat(status.epoch()).isZero();
       assertThat(status.topLayerLeader()).isNotEqualTo(leader);
     }
+  }
+
+  @Test
+  void aReplicaThatSkipsItsLimitOnSmallBundlesIsLimitedByTheLaneLeader() {
+    cluster.runFor(1500, _ -> {});
+    int leader = cluster.getReplica(0).getStatus().laneLeaders().getFirst();
+    int sender = (leader + 1) % MEMBER_COUNT;
+    long previousSize = getLogSize(leader);
+
+    for (int sequence = 0; sequence < 2000; sequence++) {
+      Bundle bundle = keys.createBundle(new StreamId(sender, 1), sequence, 1, 8).getBundle();
+      Bytes frame =
+          new BundleForward(new EngineId(0, 0), BundleForward.Route.ENTRY, bundle).toBytes();
+      deliverIf(sender, leader, frame, _ -> true);
+    }
+    cluster.runFor(1400, _ -> {});
+
+    // The burst is 640 bundles, and the other members submit ten a second.
+    assertThat(getLogSize(leader) - previousSize).isBetween(640L, 700L);
   }
 
   private void sendFutureVotes(int sender, int recipient, int roundCount) {

@@ -82,7 +82,7 @@ public abstract class TierHost implements EngineHost {
   }
 
   @Override
-  public final boolean hasMisbehaved(int member) {
+  public boolean hasMisbehaved(int member) {
     return context.hasMisbehaved(member);
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.flow;
 
+import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -11,7 +12,23 @@ public final class Cost {
   /** Verifying a signature takes about as long as receiving, storing and relaying this much. */
   private static final int OVERHEAD_BYTES = 4096;
 
+  /** An SDK client seals one bundle per linger, besides full ones. */
+  private static final int SMALL_BUNDLES_PER_LINGER = 8;
+
+  /** From this size on, a bundle's bytes cost more than its signature. */
+  private static final int LARGE_BUNDLE_BYTES = 4 * OVERHEAD_BYTES;
+
   private Cost() {}
+
+  /**
+   * Returns the time per bundle of {@code byteCount}, at the highest rate that a member may send.
+   */
+  public static long computeBundleIntervalNs(int byteCount, int lingerMs) {
+    return TimeUnit.MILLISECONDS.toNanos(lingerMs)
+        * Math.max(0, LARGE_BUNDLE_BYTES - byteCount)
+        / LARGE_BUNDLE_BYTES
+        / SMALL_BUNDLES_PER_LINGER;
+  }
 
   public static long computeBundleCost(VerifiedBundle bundle) {
     return (long) bundle.getByteCount() + OVERHEAD_BYTES;

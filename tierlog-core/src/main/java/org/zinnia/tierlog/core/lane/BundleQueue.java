@@ -66,6 +66,10 @@ final class BundleQueue {
     return queues.isEmpty();
   }
 
+  boolean containsMember(int member) {
+    return queues.containsKey(member);
+  }
+
   void clear() {
     queues.clear();
     finishTags.clear();

@@ -28,6 +28,7 @@ final class LaneIntake {
   private final Parameters parameters;
   private final EngineId engine;
   private final StreamCounters counters;
+  private final BundleRateLimit rateLimit;
   private final BundleQueue queue = new BundleQueue();
 
   /**
@@ -47,11 +48,16 @@ final class LaneIntake {
   private @Nullable Map<StreamId, Long> inheritedSequences;
 
   LaneIntake(
-      ReplicaContext context, Parameters parameters, EngineId engine, StreamCounters counters) {
+      ReplicaContext context,
+      Parameters parameters,
+      EngineId engine,
+      StreamCounters counters,
+      BundleRateLimit rateLimit) {
     this.context = context;
     this.parameters = parameters;
     this.engine = engine;
     this.counters = counters;
+    this.rateLimit = rateLimit;
   }
 
   /** Drops the queue when the leader changes: entry replicas resend to the new one. */
@@ -146,14 +152,20 @@ final class LaneIntake {
     boolean isDuplicate = header.getEndSequence() <= nextSequence;
     lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
 
-    if (!isDuplicate
-        && header.firstSequence() <= nextSequence
-        && queue.offer(bundle, parameters.laneWindowBytes())) {
+    if (!isDuplicate && header.firstSequence() <= nextSequence && offerBundle(bundle)) {
       admittedSequences.put(stream, header.getEndSequence());
     } else {
       context
           .outbox()
           .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, isDuplicate));
     }
+  }
+
+  /** A member with nothing queued is always admitted, so {@link BundleWatch} sees it served. */
+  private boolean offerBundle(VerifiedBundle bundle) {
+    int member = bundle.getHeader().stream().member();
+    return (rateLimit.tryChargeBundle(member, bundle.getByteCount())
+            || !queue.containsMember(member))
+        && queue.offer(bundle, parameters.laneWindowBytes());
   }
 }

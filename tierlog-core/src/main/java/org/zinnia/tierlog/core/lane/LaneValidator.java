@@ -34,6 +34,7 @@ final class LaneValidator extends TierHost {
   private final LaneChain chain;
   private final BatchReceiver receiver;
   private final Relay relay;
+  private final BundleRateLimit rateLimit;
   private final LaneIntake intake;
   private final BundleWatch watch;
   private final ProposalSender proposalSender;
@@ -70,7 +71,8 @@ final class LaneValidator extends TierHost {
     this.chain = lane.getChain();
     this.receiver = receiver;
     this.relay = relay;
-    this.intake = new LaneIntake(context, parameters, id, environment.counters());
+    this.rateLimit = new BundleRateLimit(context.clock(), parameters.bundleLingerMs());
+    this.intake = new LaneIntake(context, parameters, id, environment.counters(), rateLimit);
     this.builder = new BatchBuilder(context, epoch, environment.flow(), lane, intake);
     this.watch = new BundleWatch(context, parameters.laneTimeoutMs(), id, environment.counters());
     this.reporter =
@@ -94,6 +96,16 @@ final class LaneValidator extends TierHost {
             committee.getMembers().stream().filter(member -> member != context.getSelf()).toList(),
             committee.getQuorum());
     this.engine = createEngine(config, chain, start);
+    environment.lanes().forEach(this::countOrderedBundles);
+  }
+
+  private void countOrderedBundles(Lane anyLane) {
+    anyLane.addOrderListener(
+        tip ->
+            anyLane
+                .getChain()
+                .getPath(0, tip.batch())
+                .forEach(batch -> rateLimit.onOrdered(batch.bundles())));
   }
 
   Engine getEngine() {
@@ -169,6 +181,7 @@ final class LaneValidator extends TierHost {
       reportedHeight = batch.getRef().height();
       engine.onCommitted(batch.proposal());
       watch.onCommitted(batch);
+      rateLimit.onCommitted(batch.proposal().getView(), batch.bundles());
     }
   }
 
@@ -239,5 +252,11 @@ final class LaneValidator extends TierHost {
   @Override
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
+  }
+
+  @Override
+  public boolean hasMisbehaved(int member) {
+    return super.hasMisbehaved(member)
+        || (member == engine.getLeader() && rateLimit.isExceededIn(engine.getView()));
   }
 }

@@ -4,8 +4,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
 
@@ -15,12 +15,6 @@ import org.zinnia.tierlog.server.runtime.FairScheduler;
  * wait and gRPC's flow control slows it. Thread-safe.
  */
 final class SubmitBudgets {
-  /** An SDK client seals one bundle per linger, besides full ones. */
-  private static final int SMALL_BUNDLES_PER_LINGER = 8;
-
-  /** The surcharge falls to nothing at this size, where the bytes cost more than the signature. */
-  private static final int LARGE_BUNDLE_BYTES = 16 << 10;
-
   private record Share(CpuBudget budget, Executor queue) {}
 
   private final FairScheduler scheduler;
@@ -39,14 +33,9 @@ final class SubmitBudgets {
   }
 
   void chargeBundle(int member, int byteCount, int lingerMs) {
-    getShare(member).budget().chargeCpu(computeSurchargeNs(byteCount, lingerMs), System.nanoTime());
-  }
-
-  private static long computeSurchargeNs(int byteCount, int lingerMs) {
-    return TimeUnit.MILLISECONDS.toNanos(lingerMs)
-        * Math.max(0, LARGE_BUNDLE_BYTES - byteCount)
-        / LARGE_BUNDLE_BYTES
-        / SMALL_BUNDLES_PER_LINGER;
+    getShare(member)
+        .budget()
+        .chargeCpu(Cost.computeBundleIntervalNs(byteCount, lingerMs), System.nanoTime());
   }
 
   private Share getShare(int member) {
