@@ -28,6 +28,7 @@ import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
+import org.zinnia.tierlog.core.relay.RelayPlan;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.ObjectGraph;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -43,6 +44,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -198,6 +200,32 @@ class FaultyPeerTest {
 
     // The burst is 640 bundles, and the other members submit ten a second.
     assertThat(getLogSize(leader) - previousSize).isBetween(640L, 700L);
+  }
+
+  @Test
+  void aRelayDoesNotPassOnABatchThatItsHubHasForged() {
+    SigningCluster largeKeys = new SigningCluster(18, 2);
+    LockstepCluster large = new LockstepCluster(largeKeys);
+    MessageReader largeReader = new MessageReader(new EpochChain(largeKeys.getEpoch()));
+    ValidatorSet committee = largeKeys.getEpoch().getCommittees().getFirst();
+    RelayPlan plan = RelayPlan.createFirst(largeKeys.getEpoch(), committee);
+    int leader = committee.getLeader(View.FIRST);
+    List<Integer> relays =
+        committee.getMembers().stream()
+            .filter(member -> member != leader && plan.getSupplier(member) != leader)
+            .toList();
+    BatchBody body =
+        BatchBody.concatenate(List.of(largeKeys.createBundle(new StreamId(1, 1), 5, 1, 8)));
+    Proposal forged = largeKeys.createBatch(0, largeKeys.getLaneGenesis(0), body.getBatch());
+    Bytes frame = new BatchDelivery(forged, null, false, body.getEncoding()).toBytes();
+
+    for (int relay : relays) {
+      large.getReplica(relay).onMessage(plan.getSupplier(relay), largeReader.readMessage(frame));
+    }
+
+    assertThat(relays).isNotEmpty();
+    large.runFor(1500, packet -> assertThat(packet.frame()).isNotEqualTo(frame));
+    assertThat(large.getReplica(0).getStatus().laneByteCounts().getFirst()).isPositive();
   }
 
   private void sendFutureVotes(int sender, int recipient, int roundCount) {

@@ -5,6 +5,7 @@ import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.Relay;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -16,6 +17,7 @@ final class BatchReceiver {
   private final LaneChain chain;
   private final OrphanBuffer orphans;
   private final Relay relay;
+  private final RelayGate gate;
 
   BatchReceiver(
       ReplicaContext context,
@@ -29,6 +31,7 @@ final class BatchReceiver {
     this.chain = lane.getChain();
     this.orphans = orphans;
     this.relay = relay;
+    this.gate = new RelayGate(chain, relay::pushBatch);
   }
 
   /** Puts back a batch that an earlier incarnation stored. */
@@ -38,6 +41,11 @@ final class BatchReceiver {
       BatchBody body = BatchBody.verify(batch.body(), environment.start().epoch());
       lane.addBatch(context.getSelf(), batch.proposal(), stored.position(), body.getBundles());
     }
+  }
+
+  /** Reports a batch that this replica's engine of the lane has accepted or committed. */
+  void onNamed(ProposalRef batch) {
+    gate.onNamed(batch);
   }
 
   void addBatch(Arrival arrival) {
@@ -86,7 +94,12 @@ final class BatchReceiver {
               proposal.getHeight(),
               !arrival.bundles().isEmpty(),
               sender == context.getSelf());
-      relay.pushBatch(new BatchDelivery(proposal, null, false, arrival.body()));
+      BatchDelivery push = new BatchDelivery(proposal, null, false, arrival.body());
+      if (sender != context.getSelf() && lane.getCommittee().contains(context.getSelf())) {
+        gate.onStored(push);
+      } else {
+        relay.pushBatch(push);
+      }
     }
   }
 }

@@ -264,6 +264,9 @@ public final class Lane {
       orderedByteCount += batch.proposal().getBatch().byteCount();
     }
     chain.advanceRoot(tip);
+    if (ordered == null || certificate.getView().isAbove(ordered.getView())) {
+      chain.getQuotas().clearWaste();
+    }
     certificates.removeUpTo(tip.height());
     followView(certificate.getView());
     waitingSinceMs = chain.hasContentAbove(tip.height()) ? context.getNowMs() : Long.MAX_VALUE;

@@ -155,10 +155,8 @@ public final class LaneRuntime {
     Proposal proposal = delivery.proposal();
     boolean isAuthorized =
         (validator != null && sender == lane.getCommittee().getLeader(proposal.getView()))
-            ? validator
-                .getEngine()
-                .acceptProposal(
-                    sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
+            ? validator.acceptProposal(
+                sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
             : rosters.isSupplier(sender);
     if (validator == null && environment.isCatchingUp().getAsBoolean()) {
       pauses.pauseSupplier(sender);

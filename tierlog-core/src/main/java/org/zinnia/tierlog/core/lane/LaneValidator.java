@@ -115,8 +115,7 @@ final class LaneValidator extends TierHost {
   /** Handles a message that only the lane's members receive. */
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     switch (message) {
-      case PeerMessage.Agreement(EngineMessage.Propose header) ->
-          engine.acceptProposal(sender, header);
+      case PeerMessage.Agreement(EngineMessage.Propose header) -> acceptProposal(sender, header);
       case PeerMessage.Agreement(EngineMessage other) -> {
         proposalSender.onEngineMessage(sender, other);
         engine.onMessage(sender, other);
@@ -127,6 +126,15 @@ final class LaneValidator extends TierHost {
       case PeerMessage.RelayReport report -> proposalSender.onReport(sender, report);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
+  }
+
+  /** Returns whether this is a new proposal of the current leader. */
+  boolean acceptProposal(int sender, EngineMessage.Propose header) {
+    boolean isAccepted = engine.acceptProposal(sender, header);
+    if (isAccepted) {
+      receiver.onNamed(header.proposal().getRef());
+    }
+    return isAccepted;
   }
 
   void onConnectionLost(int member) {
@@ -227,6 +235,7 @@ final class LaneValidator extends TierHost {
   @Override
   public void onCommit(QuorumCertificate certificate) {
     lane.addVerifiedCertificate(certificate);
+    receiver.onNamed(certificate.getCommitted());
     // No header will carry the last commit before the lane idles.
     if (!environment.isCatchingUp().getAsBoolean()
         && !chain.hasContentAbove(certificate.getCommitted().height())) {

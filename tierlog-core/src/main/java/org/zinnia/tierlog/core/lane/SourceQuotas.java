@@ -41,6 +41,11 @@ final class SourceQuotas {
     return budget == null || budget.hasCredit(clock.getNowMs());
   }
 
+  /** Called when a view has ended: correct relays pass on whatever its leader has proposed. */
+  void clearWaste() {
+    wasteBudgets.clear();
+  }
+
   void onHeld(int source, long byteCount) {
     heldBytes.merge(source, byteCount, Long::sum);
   }

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
@@ -76,6 +77,28 @@ class SourceQuotasTest {
 
     long windowBytes = epoch.getParameters().laneWindowBytes();
     assertThat(storedBytes).isBetween(windowBytes, 2 * windowBytes);
+  }
+
+  @Test
+  void aRelayIsNotChargedForTheBatchesOfAReplacedLeader() {
+    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    lane.onCommitted(fixture.addBatch(lane.getIndex()));
+    Batch junk = new Batch(SigningCluster.createHash(1), JUNK_BYTES);
+    while (lane.getBacklogSize() < 2L * epoch.getParameters().laneWindowBytes()) {
+      assertThat(pushBatch(supplier, lane.getChain().getNewest(), junk)).isTrue();
+    }
+    lane.onCommitted(fixture.addBatch(lane.getIndex(), lane.getChain().getRoot()));
+    ProposalRef root = lane.getChain().getRoot();
+    Batch empty = BatchBody.EMPTY.getBatch();
+    assertThat(pushBatch(supplier, root, empty)).isFalse();
+
+    Proposal successor =
+        new Proposal(
+            new View(1, 0), root, lane.getCommittee().getGenesisCertificate(), List.of(), empty);
+    lane.addBatch(0, successor, 0, List.of());
+    lane.onCommitted(new LaneTip(successor.getRef(), fixture.cluster.certifyCommit(successor)));
+
+    assertThat(pushBatch(supplier, successor.getRef(), empty)).isTrue();
   }
 
   /** Returns whether the lane then holds the batch. */
