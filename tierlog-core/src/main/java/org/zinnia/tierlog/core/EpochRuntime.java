@@ -94,6 +94,10 @@ final class EpochRuntime {
     return laneRuntimes.get(request.engine().lane()).selectAnswer(request);
   }
 
+  boolean isExpected(int sender, PeerMessage.BatchDelivery delivery) {
+    return laneRuntimes.get(delivery.engine().lane()).isExpected(sender, delivery);
+  }
+
   List<Lane> getLanes() {
     return lanes;
   }

@@ -22,7 +22,6 @@ import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.entry.EntryReplica;
 import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.lane.Lane;
-import org.zinnia.tierlog.core.message.InboundFilter;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -111,7 +110,13 @@ public final class Replica {
       long wallClockMs) {
     StepClock clock = new StepClock(nowMs, wallClockMs);
     SyncQueue syncQueue = new SyncQueue(store, listener);
-    Outbox outbox = new Outbox(keys.member(), network, clock);
+    InboundFilter filter = new InboundFilter(keys.member());
+    Network observedNetwork =
+        (peers, message) -> {
+          filter.onSending(peers, message);
+          network.multicast(peers, message);
+        };
+    Outbox outbox = new Outbox(keys.member(), observedNetwork, clock);
     DiskTrust diskTrust = new DiskTrust(store, syncQueue, store.getRecoveredState().marker());
 
     this.context =
@@ -133,7 +138,7 @@ public final class Replica {
     this.backfill = new Backfill(context, syncOptions);
     this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
-    this.inboundFilter = new InboundFilter(keys.member());
+    this.inboundFilter = filter;
     this.nonceRequester = new NonceRequester(context);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
@@ -178,8 +183,16 @@ public final class Replica {
     if (message.isVerified() || (batch != null && hasBatch(batch))) {
       dispatch(new Envelope(sender, message.getMessage(), message.getBundles()));
     }
-    if (batch != null) {
-      inboundFilter.setBatchHeld(batch.getRef(), hasBatch(batch));
+    updateInboundFilter(sender, message);
+  }
+
+  private void updateInboundFilter(int sender, InboundMessage message) {
+    if (message.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
+      inboundFilter.setBatchHeld(delivery.proposal().getRef(), hasBatch(delivery.proposal()));
+      boolean isExpected = isCurrentLane(delivery.engine()) && runtime.isExpected(sender, delivery);
+      inboundFilter.onDelivery(sender, delivery, message, isExpected, context.getNowMs());
+    } else if (message.getMessage() instanceof PeerMessage.InvalidBatchDelivery) {
+      inboundFilter.onInvalidDelivery(sender, context.getNowMs());
     }
   }
 
@@ -191,9 +204,12 @@ public final class Replica {
   /** Returns whether the batch's lane holds it, or has been ordered up to its height. */
   private boolean hasBatch(Proposal batch) {
     EngineId engine = batch.getEngine();
-    return engine.epoch() == getEpoch().getNumber()
-        && engine.lane() < getEpoch().getLaneCount()
+    return isCurrentLane(engine)
         && runtime.getLanes().get(engine.lane()).getChain().hasReached(batch.getRef());
+  }
+
+  private boolean isCurrentLane(EngineId lane) {
+    return lane.epoch() == getEpoch().getNumber() && lane.lane() < getEpoch().getLaneCount();
   }
 
   /**

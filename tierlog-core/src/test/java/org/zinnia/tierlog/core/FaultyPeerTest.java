@@ -225,7 +225,7 @@ class FaultyPeerTest {
 
     assertThat(relays).isNotEmpty();
     large.runFor(1500, packet -> assertThat(packet.frame()).isNotEqualTo(frame));
-    assertThat(large.getReplica(0).getStatus().laneByteCounts().getFirst()).isPositive();
+    assertThat(large.getReplica(0).getStatus().laneOrderedBytes().getFirst()).isPositive();
   }
 
   private void sendFutureVotes(int sender, int recipient, int roundCount) {

@@ -114,8 +114,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   @Override
-  public boolean needsBundles(PeerMessage.Scoped message, Epoch epoch) {
-    return Objects.requireNonNull(replica).getInboundFilter().needsBundles(message, epoch);
+  public boolean needsBundles(int sender, PeerMessage.Scoped message, Epoch epoch) {
+    return Objects.requireNonNull(replica).getInboundFilter().needsBundles(sender, message, epoch);
   }
 
   /** Queued, because a send from inside the replica can be what fails. */

@@ -111,6 +111,14 @@ public final class LaneRuntime {
         : path.stream().map(HeldBatch::stored).toList();
   }
 
+  /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
+  public boolean isExpected(int sender, BatchDelivery delivery) {
+    return delivery.pulled()
+        ? repair.isExpected(sender)
+        : (sender == lane.getLeader() || rosters.isSupplier(sender))
+            && lane.getChain().getQuotas().mayPush(sender);
+  }
+
   /** Reports the certificate of a batch that a neighbour holds. */
   public void onOffer(int neighbor, QuorumCertificate certificate) {
     repair.onOffer(neighbor, certificate);

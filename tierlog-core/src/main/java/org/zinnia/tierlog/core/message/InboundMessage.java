@@ -24,7 +24,7 @@ public final class InboundMessage {
   }
 
   /**
-   * Returns false for a message that {@link InboundFilter} has excluded, and for one of an unknown
+   * Returns false for a message that {@code InboundFilter} has excluded, and for one of an unknown
    * epoch whose bundles fail under the latest known keys. Its sender may be correct.
    */
   public boolean isVerified() {

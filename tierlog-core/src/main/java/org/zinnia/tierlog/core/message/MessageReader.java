@@ -37,7 +37,7 @@ public final class MessageReader {
 
   /**
    * Creates a reader that leaves a message unverified unless it passes {@code needsBundles}, which
-   * is {@link InboundFilter#needsBundles} of the receiving replica.
+   * is {@code InboundFilter.needsBundles} of the receiving replica.
    */
   public MessageReader(EpochChain epochs, BiPredicate<PeerMessage.Scoped, Epoch> needsBundles) {
     this.epochs = epochs;
@@ -82,7 +82,7 @@ public final class MessageReader {
       throw new DecodeException(
           message.getClass().getSimpleName() + " is not valid for " + message.engine());
     }
-    if (isKnown && !needsBundles.test(message, epoch)) {
+    if (!needsBundles.test(message, epoch)) {
       return InboundMessage.createUnverified(message);
     }
     try {

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.server.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.Map;
-import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
 
 /**
@@ -11,7 +11,7 @@ import org.zinnia.tierlog.server.runtime.FairScheduler;
  * @param verifiers the verifier thread of each bulk loop
  */
 record InboundContext(
-    MessageReader reader,
+    EpochChain epochs,
     MessageReceiver receiver,
     TrafficCounters counters,
     PeerBudgets budgets,

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.transport;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
 import org.zinnia.tierlog.protocol.Limits;
@@ -37,6 +38,7 @@ final class Inbox implements InboundMemory.Holder {
 
   private final InboundContext context;
   private final PeerLink link;
+  private final MessageReader reader;
   private final CpuBudget budget;
   private final TaskQueue deliveries;
 
@@ -52,6 +54,10 @@ final class Inbox implements InboundMemory.Holder {
     FairScheduler verifier = context.verifiers().get(link.getLoop());
     this.context = context;
     this.link = link;
+    this.reader =
+        new MessageReader(
+            context.epochs(),
+            (message, epoch) -> context.receiver().needsBundles(link.getPeer(), message, epoch));
     this.budget = context.budgets().getBudget(link.getPeer());
     this.deliveries = context.protocolThread().createQueue(budget);
     this.verifications = verifier == null ? null : verifier.createQueue(budget);
@@ -117,7 +123,7 @@ final class Inbox implements InboundMemory.Holder {
             Direction.RECEIVED,
             TrafficCounters.getType(decoded),
             Frame.PREFIX_BYTES + frame.getLength());
-    return context.reader().verifyMessage(decoded);
+    return reader.verifyMessage(decoded);
   }
 
   private synchronized boolean reserveBytes(Bytes frame) {

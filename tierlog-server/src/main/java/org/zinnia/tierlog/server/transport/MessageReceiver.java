@@ -10,7 +10,7 @@ public interface MessageReceiver {
   void onMessage(int sender, InboundMessage message);
 
   /** Returns false if the bundles of {@code message} need no verification. Called on any thread. */
-  default boolean needsBundles(PeerMessage.Scoped message, Epoch epoch) {
+  default boolean needsBundles(int sender, PeerMessage.Scoped message, Epoch epoch) {
     return true;
   }
 

@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
-import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.Network;
@@ -85,7 +84,7 @@ public final class Transport implements Network {
             settings,
             new PeerTls(identity, self),
             new InboundContext(
-                new MessageReader(epochs, receiver::needsBundles),
+                epochs,
                 receiver,
                 counters,
                 new PeerBudgets(epochs, self),
