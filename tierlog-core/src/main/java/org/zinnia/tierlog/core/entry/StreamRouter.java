@@ -145,14 +145,15 @@ final class StreamRouter {
     long unorderedMs = Math.min(assignedMs, stream.getUnorderedMs(nowMs));
     boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex());
     boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
+    boolean isStarved = unbatchedMs > 2L * flow.getBatchingTimeoutMs();
 
     if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
         || (isLate
             && !isOverloaded
             // If no lane does better, the cause is more likely this replica or the network.
-            && (unbatchedMs > 2L * flow.getBatchingTimeoutMs() || selector.hasBetterLane(lane)))) {
+            && (isStarved || selector.hasBetterLane(lane)))) {
       onFailure(id, stream, lane);
-    } else if (lane.isSuspended() || isWorthLeaving(stream, lane, isLate)) {
+    } else if (lane.isSuspended() || isWorthLeaving(stream, lane, isLate, isStarved)) {
       moveStream(id, stream, selector.chooseOtherLane(lane));
     } else {
       sendUnsent(stream);
@@ -176,9 +177,13 @@ final class StreamRouter {
                     .send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
   }
 
-  /** When the whole cluster has a queue, a move only adds copies to it. */
-  private boolean isWorthLeaving(PendingStream stream, Lane lane, boolean isLate) {
-    if (flow.isLaneOverloaded(lane.getIndex()) && flow.isClusterOverloaded()) {
+  /**
+   * When the whole cluster has a queue, a move only adds copies to it. Lying leaders can claim that
+   * too, but a fair queue starves no stream.
+   */
+  private boolean isWorthLeaving(
+      PendingStream stream, Lane lane, boolean isLate, boolean isStarved) {
+    if (!isStarved && flow.isLaneOverloaded(lane.getIndex()) && flow.isClusterOverloaded()) {
       return false;
     }
     if (selector.isStalled(lane)) {
