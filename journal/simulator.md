@@ -174,3 +174,20 @@ By a reviewer who made none of these changes.
 | A restored lane is judged only if it has a stream | Sound. A lane that is no stream's home gets traffic only by chance. The condition does not depend on the outcome, and three runs must still show the lane restored |
 | Censorship grace from the first commit | Sound for the new rule. It pins both edges, and a new test covers the grown timeout. A leader that commits late in a grown timeout is now blamed later than before |
 | A lane's `Propose` is readable | Sound: it is now the header of a batch that a hub delivers, and the engine still checks its sender |
+
+## The planted quorum of 199 was missed
+
+Twins expose it only if each half of the 201 honest members votes for its own twin's block, with one vote to spare. After the hubs and
+timeouts changed, none of 48 seeds did. The traces of seed 1 showed two causes, both in the liar:
+
+| Cause | Honest votes for the two first blocks | Change |
+|---|---|---|
+| Only the first twin bypassed the hubs. The second used honest hubs, which also forward to the other half | 143 for one | Both bypass them |
+| A twin heard from half of its honest witnesses, too few to start. It asked more after 1.4 s, and its half complained after 1.2 s | 100 at 0.1 s, and 101 at 1.4 s | Recovery queries and answers cross the split |
+
+With both changes, three of the first four seeds fork. The first change alone exposed it in none of eight.
+
+The stronger twins also found a delay of 5,043 ms at 16 members. A twin that cannot commit has a queue, and announces it. With such leaders
+on half of the lanes, an entry replica took the cluster for overloaded and kept its stream there for four target delays. A stream of which
+nothing is batched for two batching timeouts may now leave for a lane with room. Over 40 seeds, the worst client's p99 fell from 2.8 to 2.0 s
+at the median, and from 5.1 to 4.0 s at most.

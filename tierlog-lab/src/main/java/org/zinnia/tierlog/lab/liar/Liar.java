@@ -70,20 +70,21 @@ public class Liar implements ServerHooks {
         realNetwork.multicast(members, message);
       } else {
         synchronized (lock) {
-          sendThroughLies(current.behaviors().getFirst(), members, message);
+          sendWithoutHubs(self, current.behaviors().getFirst(), members, message);
         }
       }
     };
   }
 
   /** A lying leader uses no hubs, so that it can treat each member differently. */
-  private void sendThroughLies(Behavior first, Collection<Integer> members, PeerMessage message) {
+  static void sendWithoutHubs(
+      int self, Network network, Collection<Integer> members, PeerMessage message) {
     if (message instanceof GroupBroadcast broadcast && broadcast.leader() == self) {
-      first.multicast(
+      network.multicast(
           Stream.concat(members.stream(), broadcast.members().stream()).toList(),
           new PeerMessage.Agreement(broadcast.message()));
     } else {
-      first.multicast(members, message);
+      network.multicast(members, message);
     }
   }
 

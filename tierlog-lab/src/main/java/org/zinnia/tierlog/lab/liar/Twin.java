@@ -61,12 +61,13 @@ final class Twin extends Behavior implements ReplicaListener {
     this.executor =
         new LogExecutor(
             genesis, store, store, () -> new SettlementLedger(genesis), this::onExecuted);
+    Network secondSide = (members, message) -> sendToSide(true, members, message);
     this.second =
         new Replica(
             new EpochChain(firstEpoch),
             context.getKeys(self),
             store,
-            (members, message) -> sendToSide(true, members, message),
+            (members, message) -> Liar.sendWithoutHubs(self, secondSide, members, message),
             this,
             executor,
             SyncOptions.derive(genesis.parameters()),
@@ -88,6 +89,9 @@ final class Twin extends Behavior implements ReplicaListener {
       secondSideConnections.add(connection);
     } else if (message instanceof PeerMessage.Scoped scoped && scoped.engine().equals(FIRST_SIDE)) {
       secondSideConnections.remove(connection);
+    } else if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryAnswer _)) {
+      second.onMessage(sender, inbound);
+      return true;
     } else if (context.isInSecondHalf(sender) || secondSideConnections.contains(connection)) {
       second.onMessage(sender, inbound);
     } else {
@@ -151,9 +155,12 @@ final class Twin extends Behavior implements ReplicaListener {
         message.getTrafficClass() == TrafficClass.BULK
             ? new PeerMessage.BatchResponseEnd(side)
             : new PeerMessage.RelayPause(side, false));
+    // One half may have too few witnesses, and a twin that starts late cannot split the first view.
+    boolean isQuery = message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _);
     multicastExcept(
         members,
-        member -> context.isHonest(member) && context.isInSecondHalf(member) != isSecond,
+        member ->
+            !isQuery && context.isHonest(member) && context.isInSecondHalf(member) != isSecond,
         message);
     if (isSecond && message instanceof PeerMessage.Agreement(EngineMessage.Vote _)) {
       context.reportDeviation(Deviation.TWIN_VOTE);
