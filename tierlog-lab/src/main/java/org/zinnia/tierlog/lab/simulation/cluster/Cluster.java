@@ -3,11 +3,9 @@ package org.zinnia.tierlog.lab.simulation.cluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -22,7 +20,6 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -42,7 +39,7 @@ public final class Cluster {
   private final List<Machine> machines = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<EngineId, Boolean> corruptedEngines = new HashMap<>();
-  private final Set<Long> plannedEpochs = new HashSet<>();
+
   private final SimulatedNetwork network;
 
   private @Nullable BatchCache batchCache;
@@ -170,26 +167,6 @@ public final class Cluster {
           return members.stream().filter(member -> !machines.get(member).isHonest()).count()
               > Quorums.getFaultTolerance(members.size());
         });
-  }
-
-  /**
-   * Returns whether a recovery plan covers the engine, or it is a lane that has lost its quorum of
-   * disks.
-   */
-  public boolean mayAssumeCertificate(EngineId engine) {
-    ValidatorSet validators = getValidators(engine);
-    return plannedEpochs.contains(engine.epoch())
-        || plannedEpochs.contains(engine.epoch() - 1)
-        || (!engine.isTopLayer()
-            && validators.getMembers().stream()
-                    .map(machines::get)
-                    .filter(machine -> machine.isHonest() && !machine.hasLostDisk())
-                    .count()
-                < validators.getQuorum());
-  }
-
-  void onRecoveryPlan(RecoveryPlan plan) {
-    plannedEpochs.add(plan.engine().epoch());
   }
 
   void onCommitted(CommittedBlock block) {

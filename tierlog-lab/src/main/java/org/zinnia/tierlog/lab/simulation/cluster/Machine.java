@@ -92,8 +92,8 @@ public final class Machine {
 
   /** Passes a valid plan to the replica if it runs, as its client API would. */
   public void submitRecoveryPlan(RecoveryCertificate certificate) {
-    cluster.onRecoveryPlan(certificate.statement());
     if (process != null) {
+      observer.onRecoveryPlan(this, certificate.statement());
       process.callReplica(replica -> replica.onRecoveryPlan(certificate));
     }
   }

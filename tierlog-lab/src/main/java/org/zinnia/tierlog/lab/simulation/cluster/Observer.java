@@ -6,6 +6,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -21,6 +22,9 @@ public interface Observer {
 
   /** Stored bytes of a stopped machine have been changed. */
   default void onDiskDamaged(Machine machine) {}
+
+  /** The running replica has been given a plan that a quorum has signed. */
+  default void onRecoveryPlan(Machine machine, RecoveryPlan plan) {}
 
   default void onEngineStateAppended(Machine machine, EngineState state) {}
 

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -34,6 +35,11 @@ final class ObserverList implements Observer {
   @Override
   public void onDiskDamaged(Machine machine) {
     observers.forEach(observer -> observer.onDiskDamaged(machine));
+  }
+
+  @Override
+  public void onRecoveryPlan(Machine machine, RecoveryPlan plan) {
+    observers.forEach(observer -> observer.onRecoveryPlan(machine, plan));
   }
 
   @Override

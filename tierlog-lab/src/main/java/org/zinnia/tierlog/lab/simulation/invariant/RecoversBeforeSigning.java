@@ -1,13 +1,16 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -17,15 +20,19 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * After a start, a replica signs in an engine only once it holds a proposal with its nonce, there
  * or in tier 2 of an earlier epoch. Unless its data directory was emptied or restored since the
  * last such proposal, the answers of its witnesses are enough. Otherwise it may sign only what
- * enough others have, or in an engine that has lost its quorum of disks.
+ * enough others have, or, in a later round than the one it assumes, under a plan that names its
+ * nonce or in a lane that has lost its quorum of disks.
  */
 public final class RecoversBeforeSigning implements Invariant {
   private final Cluster cluster;
@@ -37,8 +44,12 @@ public final class RecoversBeforeSigning implements Invariant {
   private final Map<Nonce, Set<Machine>> witnessesByNonce = new HashMap<>();
   private final Map<Statement, BitSet> signersByStatement = new HashMap<>();
 
-  /** One process, with the engines in which it is known to have recovered. */
-  private record Incarnation(Map<Nonce, EngineId> nonces, Set<EngineId> recoveredEngines) {}
+  /**
+   * One process, with the engines in which it is known to have recovered, and the plans that name
+   * it.
+   */
+  private record Incarnation(
+      Map<Nonce, EngineId> nonces, Set<EngineId> recoveredEngines, List<RecoveryPlan> plans) {}
 
   public RecoversBeforeSigning(Cluster cluster) {
     this.cluster = cluster;
@@ -55,7 +66,15 @@ public final class RecoversBeforeSigning implements Invariant {
 
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
-    incarnations.put(machine, new Incarnation(new HashMap<>(), new HashSet<>()));
+    incarnations.put(machine, new Incarnation(new HashMap<>(), new HashSet<>(), new ArrayList<>()));
+  }
+
+  @Override
+  public void onRecoveryPlan(Machine machine, RecoveryPlan plan) {
+    Incarnation incarnation = getIncarnation(machine);
+    if (incarnation.nonces().keySet().stream().anyMatch(plan::containsNonce)) {
+      incarnation.plans().add(plan);
+    }
   }
 
   @Override
@@ -92,7 +111,8 @@ public final class RecoversBeforeSigning implements Invariant {
     BitSet signers = signersByStatement.computeIfAbsent(statement, _ -> new BitSet());
     if (!hasRecovered(machine, statement.engine())
         && !isEndorsed(statement.engine(), signers)
-        && !cluster.mayAssumeCertificate(statement.engine())) {
+        && !isCoveredByPlan(machine, statement)
+        && !mayResumeLane(machine, statement)) {
       throw createViolation("%s signs %s before it has recovered", machine, statement);
     }
     signers.set(machine.getMember());
@@ -103,13 +123,52 @@ public final class RecoversBeforeSigning implements Invariant {
     if (covers(incarnation.recoveredEngines(), engine)) {
       return true;
     }
-    Set<EngineId> sinceLoss = enginesSinceLoss.get(machine);
-    return (sinceLoss == null || covers(sinceLoss, engine))
+    return isDiskTrusted(machine, engine)
         && incarnation.nonces().entrySet().stream()
             .anyMatch(
                 entry ->
                     covers(Set.of(entry.getValue()), engine)
                         && hasWitnessQuorum(machine, entry.getKey(), entry.getValue()));
+  }
+
+  /** A plan covers tier 2 above its certificate's round, and the next epoch above round 0. */
+  private boolean isCoveredByPlan(Machine machine, Statement statement) {
+    EngineId engine = statement.engine();
+    long round = getRound(statement);
+    return getIncarnation(machine).plans().stream()
+        .anyMatch(
+            plan ->
+                engine.equals(plan.engine())
+                    ? round > plan.certificate().getView().round()
+                    : engine.epoch() == plan.engine().epoch() + 1 && round > 0);
+  }
+
+  private boolean mayResumeLane(Machine machine, Statement statement) {
+    EngineId engine = statement.engine();
+    ValidatorSet committee = cluster.getValidators(engine);
+    return !engine.isTopLayer()
+        && getRound(statement) > 0
+        && isDiskTrusted(machine, new EngineId(engine.epoch(), EngineId.TOP_LAYER))
+        && committee.getMembers().stream()
+                .map(cluster.getMachines()::get)
+                .filter(member -> member.isHonest() && !member.hasLostDisk())
+                .count()
+            < committee.getQuorum();
+  }
+
+  private boolean isDiskTrusted(Machine machine, EngineId engine) {
+    Set<EngineId> sinceLoss = enginesSinceLoss.get(machine);
+    return sinceLoss == null || covers(sinceLoss, engine);
+  }
+
+  private static long getRound(Statement statement) {
+    return switch (statement) {
+      case VoteStatement vote -> vote.view().round();
+      case ViewStatement answer -> answer.view().round();
+      default ->
+          throw new IllegalArgumentException(
+              "statement is " + statement + ", expected a vote or a view answer");
+    };
   }
 
   private static boolean covers(Set<EngineId> engines, EngineId engine) {
