@@ -78,6 +78,27 @@ source that was opened.
 Receipt files are not synced, since `read --id` fetches them again. The store syncs the name of a data
 directory only if it creates that itself.
 
+## Changes since release 0.1.0
+
+A second model read the code that is new since `95965c7`. Sources: JDK 25.0.3's `src.zip`, and Linux's `fsync(2)` and `link(2)`.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| A missing high-water mark does not exist | `Files.exists` is also false after any other error | **Fixed.** An unreadable mark let a directory from before the first mark be adopted again |
+| A token file that exists is durable | `fsync(2)`: not until its directory is synced | **Fixed, without a test.** After a kill between the link and that sync, the next run sent under a token that a power cut could lose |
+| Only the appender opens the epoch chain while it is locked | `FileLock`: closing any channel may release it | **Fixed, without a test.** A reader in the same process could release it |
+| Without a recorded creation time, the JDK reports the modification time | `UnixFileAttributes.creationTime` | Holds. The mark's identity is then only its inode, which `docs/recovery.md` now states |
+| A file key is the device and inode | `UnixFileKey.equals` | Holds. The guarded segment and the lock stay open, so neither inode is reused |
+| An atomic move replaces its target | `UnixFileSystem.move` calls `rename` | Holds. The mark, an archived segment and a restored segment are each synced before it |
+| A link never replaces a file | `link(2)` | Holds, so one of two concurrent runs stores its token |
+| A channel's output stream completes short writes | `ChannelOutputStream.writeFully` | Holds. The mark has its own loop |
+| A failed sync is not retried | `fsync(2)` | Holds for data: the mark and an upload start over in a new file. The archiver does retry a failed directory sync |
+| A descriptor that is opened after a write learns of its failure | `fsync(2)` promises that only for those already open | **Fixed, without a test.** An archive upload was synced only after reopening. Without direct I/O, the read-back would have come from the page cache |
+
+The blst and Ed25519 versions, and the code that parses and verifies with them, are unchanged, so the tables above were not
+reread against those sources. The new uses fit them: a governance key has a proof of possession that is checked wherever the vote key's is,
+recovery plans and gateway tokens have domains of their own, and a commit vote differs from a vote in its signed bytes.
+
 ## Lying peers: hubs (5bbd660) and rosters (1b8f56f)
 
 | Input | Result |

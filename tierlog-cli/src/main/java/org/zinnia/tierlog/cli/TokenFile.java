@@ -15,9 +15,12 @@ final class TokenFile {
 
   /** Returns null if the file does not exist. */
   static @Nullable RetryToken readToken(Path file) throws IOException {
-    return Files.notExists(file)
-        ? null
-        : RetryToken.parse(SmallFiles.readText(file, "token file", MAX_BYTES).strip());
+    if (Files.notExists(file)) {
+      return null;
+    }
+    // The run that created it may have been killed before it synced the name.
+    SmallFiles.syncParentDirectory(file);
+    return RetryToken.parse(SmallFiles.readText(file, "token file", MAX_BYTES).strip());
   }
 
   /** Creates the file durably and atomically. A link, unlike a rename, fails if another run has. */

@@ -73,12 +73,15 @@ public final class EpochChainFile {
       return receipt;
     }
     if (boundaries.size() < epoch && Files.exists(path)) {
-      SmallFiles.readText(path, "epoch chain", MAX_FILE_BYTES)
-          .lines()
-          .filter(line -> !line.isBlank())
-          .limit(epoch)
-          .skip(boundaries.size())
-          .forEachOrdered(this::addBoundary);
+      // Closing this descriptor would release the file lock of another instance in this process.
+      synchronized (APPEND_LOCK) {
+        SmallFiles.readText(path, "epoch chain", MAX_FILE_BYTES)
+            .lines()
+            .filter(line -> !line.isBlank())
+            .limit(epoch)
+            .skip(boundaries.size())
+            .forEachOrdered(this::addBoundary);
+      }
     }
     Checks.checkArgument(
         boundaries.size() >= epoch,

@@ -53,6 +53,8 @@ public record DiskArchive(Disk disk) implements Archive {
 
       @Override
       public void complete() {
+        // Only a descriptor that was open during a write is sure to report its failure.
+        draft.sync();
         // Closing removes the padding of a direct write, which must be durable too.
         draft.close();
         try (DiskFile file = disk.openFile(draftName)) {

@@ -120,7 +120,8 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
     Path latestPath = null;
     for (Path file :
         List.of(keys.resolveSibling(name), data.resolveSibling(name), data.resolve(name))) {
-      Content content = Files.exists(file) ? Content.read(file) : null;
+      // Files.exists would report a mark that cannot be read as missing.
+      Content content = Files.notExists(file) ? null : Content.read(file);
       if (content != null && (latest == null || content.generation() > latest.generation())) {
         latest = content;
         latestPath = file;

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -76,6 +78,14 @@ class MarkFileTest {
     runReplica("host", "data");
     Files.delete(root.resolve("host/etc/mark-0-" + Hash.ZERO));
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  @Test
+  void failsOnAMarkThatCannotBeReadInsteadOfAdoptingTheDirectory() throws IOException {
+    Path mark = root.resolve("host/etc/mark-0-" + Hash.ZERO);
+    Files.createSymbolicLink(mark, mark);
+
+    assertThatThrownBy(() -> runReplica("host", "data")).isInstanceOf(FileSystemException.class);
   }
 
   @Test
