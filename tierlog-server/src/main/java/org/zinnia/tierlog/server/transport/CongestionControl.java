@@ -58,6 +58,13 @@ final class CongestionControl {
     return needsBbr(info.totalRetrans(), isSendBufferFull, windowBytesPerS);
   }
 
+  /** Returns the window that allows a sufficient rate at the measured round trip. */
+  long getSufficientWindowBytes() {
+    return channel.isActive() && channel instanceof EpollSocketChannel socket
+        ? SUFFICIENT_BYTES_PER_S * socket.tcpInfo().rtt() / 1_000_000
+        : 0;
+  }
+
   /** Reads the kernel's counters. Called periodically while the connection sends bulk data. */
   void checkLoss(boolean isSendBufferFull) {
     if (!isLossy

@@ -43,6 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
   private final FrameDecoder decoder = new FrameDecoder();
   private final Liveness liveness;
   private final CongestionControl congestionControl;
+  private final Padding padding;
   private State state = State.CONNECTING;
   private long handshakeAgeMs;
   private long confirmedNs;
@@ -58,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
     this.link = link;
     this.channel = channel;
     this.congestionControl = new CongestionControl(channel);
+    this.padding = new Padding(context.paddingPermits());
     this.liveness = new Liveness(context.settings());
   }
 
@@ -87,6 +89,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
         liveness.onDataSent();
         hasSentSinceTick = true;
         writeBuffer(chunk);
+      } else if (padding.isFrameDue() && queues.isAtFrameBoundary(link.getPeer())) {
+        writeFrame(padding.takeFrame());
       }
     }
   }
@@ -110,6 +114,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
     if ((hasSentSinceTick || isSendBufferFull) && link.getTrafficClass() == TrafficClass.BULK) {
       hasSentSinceTick = false;
       congestionControl.checkLoss(isSendBufferFull);
+    }
+    if (link.getTrafficClass() == TrafficClass.BULK) {
+      padding.tryStart(congestionControl::getSufficientWindowBytes);
     }
     liveness.onTick();
     if (liveness.isExpired()) {
@@ -220,7 +227,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
       }
     } else {
       liveness.onDataReceived();
-      link.onFrame(frame);
+      if (!padding.acceptFrame(frame)) {
+        link.onFrame(frame);
+      }
     }
   }
 
@@ -241,6 +250,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
   }
 
   private void writeBuffer(ByteBuf buffer) {
+
     pendingWriteCount++;
     channel
         .writeAndFlush(buffer)

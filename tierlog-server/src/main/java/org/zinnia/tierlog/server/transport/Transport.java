@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -95,7 +96,8 @@ public final class Transport implements Network {
                         Collectors.toUnmodifiableMap(
                             loop -> loop, loop -> new FairScheduler(loops.getVerifier(loop))))),
             hooks,
-            new ConnectionLog(receiver));
+            new ConnectionLog(receiver),
+            new Semaphore(0));
     this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), epoch, receiver);
     this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), epoch, receiver);
     this.flushAfterPoll =
@@ -119,6 +121,11 @@ public final class Transport implements Network {
         () -> {
           if (isListening) {
             preconnector.openNextLink(configuration);
+            // Connections take permits at their ticks.
+            if (context.paddingPermits().availablePermits() * intervalMs
+                < context.settings().tickMs()) {
+              context.paddingPermits().release();
+            }
           }
         };
     var _ =

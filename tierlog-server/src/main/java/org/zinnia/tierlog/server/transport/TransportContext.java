@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.transport;
 
+import java.util.concurrent.Semaphore;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** What all links and connections of one transport share. */
@@ -9,4 +10,5 @@ record TransportContext(
     PeerTls tls,
     InboundContext inbound,
     ConnectionHooks hooks,
-    ConnectionLog log) {}
+    ConnectionLog log,
+    Semaphore paddingPermits) {}

@@ -114,6 +114,17 @@ class RejectionTest extends TransportFixture {
   }
 
   @Test
+  void discardsPaddingUpToItsLimit() throws Exception {
+    Encoder frames = new Encoder();
+    for (int count = 0; count <= Padding.MAX_FRAME_COUNT; count++) {
+      frames.writeFixedBytes(ScriptedPeer.encodeFrame(Padding.FRAME));
+    }
+    sendAfterHello(encodeHello(TrafficClass.BULK), frames.toBytes());
+
+    assertRejected("padding frames");
+  }
+
+  @Test
   void rejectsAnInvalidBundle() throws Exception {
     sendAfterHello(encodeHello(TrafficClass.BULK), encodeInvalidBundle());
 
