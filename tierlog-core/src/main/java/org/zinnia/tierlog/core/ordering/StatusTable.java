@@ -1,13 +1,14 @@
 package org.zinnia.tierlog.core.ordering;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.core.lane.LaneChain;
-import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -15,21 +16,30 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * The latest status of each replica, as tier 2's leader knows it. Statuses affect speed, never
+ * The latest statuses of each replica, as tier 2's leader knows it. Statuses affect speed, never
  * safety.
  */
 final class StatusTable {
   /** A replica counts while its last vote is at most this many blocks below a quorum's. */
   private static final int MAX_VOTE_LAG = 2;
 
+  /** A replica sends a status for each block, so these cover a leader that lags by a repair. */
+  private static final int STATUS_COUNT = 4;
+
   private final ValidatorSet validators;
-  private final PeerMessage.@Nullable Status[] statuses;
+
+  /** By member, newest first. */
+  private final List<Deque<PeerMessage.Status>> statuses;
+
   private final long[] votedHeights;
 
   StatusTable(Epoch epoch, int self) {
     this.validators = epoch.getValidators();
-    this.statuses = new PeerMessage.Status[epoch.getMembers().size()];
-    this.votedHeights = new long[statuses.length];
+    this.votedHeights = new long[epoch.getMembers().size()];
+    this.statuses =
+        Stream.<Deque<PeerMessage.Status>>generate(() -> new ArrayDeque<>(0))
+            .limit(votedHeights.length)
+            .toList();
     // The leader's own votes stay inside its engine. In an early epoch, self may be no member.
     Arrays.setAll(votedHeights, member -> member == self ? Long.MAX_VALUE : 0);
   }
@@ -45,11 +55,15 @@ final class StatusTable {
 
   /** Stores a status, and returns whether it differs from the member's previous one. */
   boolean update(int member, PeerMessage.Status status) {
-    boolean hasChanged = validators.contains(member) && !status.equals(statuses[member]);
-    if (hasChanged) {
-      statuses[member] = status;
+    if (!validators.contains(member) || status.equals(statuses.get(member).peekFirst())) {
+      return false;
     }
-    return hasChanged;
+    Deque<PeerMessage.Status> latest = statuses.get(member);
+    if (latest.size() == STATUS_COUNT) {
+      latest.removeLast();
+    }
+    latest.addFirst(status);
+    return true;
   }
 
   /** Returns the voters that lack the committed batch {@code tip}, or none if a quorum holds it. */
@@ -72,7 +86,7 @@ final class StatusTable {
 
   /** Returns the height that a quorum has executed. */
   long getQuorumExecutedHeight() {
-    return getQuorumValue(collect(PeerMessage.Status::executedHeight));
+    return getQuorumValue(collect(latest -> latest.getFirst().executedHeight()));
   }
 
   /**
@@ -85,16 +99,31 @@ final class StatusTable {
         .getPath(0, tip)
         .forEach(batch -> sharedHeights.put(batch.getRef(), batch.getRef().height()));
     return collect(
-        status -> {
-          LaneStatus held = status.lanes().get(lane);
+        latest -> {
+          ProposalRef committed = latest.getFirst().lanes().get(lane).committed();
           // A later commit extends the tip, unless the lane has forked; then voters pull the
           // leader's branch.
-          return held.committed().height() > tip.height() && !chain.holds(held.committed())
+          return committed.height() > tip.height() && !chain.holds(committed)
               ? tip.height()
               : Math.max(
-                  findSharedHeight(chain, sharedHeights, held.committed()),
-                  findSharedHeight(chain, sharedHeights, held.newest()));
+                  findSharedHeight(chain, sharedHeights, committed),
+                  findSharedHeight(chain, sharedHeights, findNewestKnown(latest, lane, chain)));
         });
+  }
+
+  /**
+   * Returns the newest reported batch that the leader holds too, or else the root. The ancestors of
+   * any other are unknown to it.
+   */
+  private static ProposalRef findNewestKnown(
+      Deque<PeerMessage.Status> latest, int lane, LaneChain chain) {
+    for (PeerMessage.Status status : latest) {
+      ProposalRef newest = status.lanes().get(lane).newest();
+      if (chain.holds(newest)) {
+        return newest;
+      }
+    }
+    return chain.getRoot();
   }
 
   /**
@@ -119,13 +148,10 @@ final class StatusTable {
     return sorted[sorted.length - validators.getQuorum()];
   }
 
-  private long[] collect(ToLongFunction<PeerMessage.Status> function) {
-    long[] values = new long[statuses.length];
-    for (int member = 0; member < values.length; member++) {
-      PeerMessage.Status status = statuses[member];
-      values[member] = status == null ? 0 : function.applyAsLong(status);
-    }
-    return values;
+  private long[] collect(ToLongFunction<Deque<PeerMessage.Status>> function) {
+    return statuses.stream()
+        .mapToLong(latest -> latest.isEmpty() ? 0 : function.applyAsLong(latest))
+        .toArray();
   }
 
   /**
