@@ -37,9 +37,10 @@ public final class LaneFixture {
   public final EpochStart start;
   public final StreamCounters counters = new StreamCounters(Map.of());
   public final List<Lane> lanes = new ArrayList<>();
+  private final RecordingShell shell;
 
   public LaneFixture(SigningCluster cluster, RecoveryMarker marker) {
-    RecordingShell shell = new RecordingShell(cluster, 0);
+    shell = new RecordingShell(cluster, 0);
     StepClock clock = new StepClock(0, 0);
     SyncQueue syncQueue = new SyncQueue(shell.store, shell);
     this.cluster = cluster;
@@ -62,6 +63,10 @@ public final class LaneFixture {
     for (int lane = 0; lane < cluster.getEpoch().getLaneCount(); lane++) {
       lanes.add(new Lane(context, start, lane));
     }
+  }
+
+  public int countSentMessages() {
+    return shell.outgoing.size();
   }
 
   /** Creates a lane's runtime, which starts an engine in the member's own lane. */

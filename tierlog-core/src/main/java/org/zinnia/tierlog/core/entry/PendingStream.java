@@ -39,9 +39,6 @@ final class PendingStream {
   private long contiguousSequence;
   private int lane;
 
-  /** Whether bundles have been waiting for the window, or must be sent again. */
-  private boolean hasBacklog;
-
   /** Whether a new leader has restarted the timeouts since the lane last took a bundle. */
   private boolean hasChangedLeader;
 
@@ -124,17 +121,15 @@ final class PendingStream {
 
   /**
    * Returns the next bundles to send. What is in no batch yet is limited to what the lane has
-   * recently taken, or one bundle, which is all that a move or a leader change can waste. A new
-   * burst may add {@code allowance}. A backlog may not, because after a fault every stream has one.
+   * recently taken plus {@code allowance}, or one bundle, which is all that a move or a leader
+   * change can waste.
    */
   List<VerifiedBundle> takeUnsent(long allowance, long nowMs) {
     if (sentSequence >= contiguousSequence || nowMs < pausedUntilMs) {
       return List.of();
     }
 
-    long window =
-        Math.min(
-            MAX_WINDOW_COST, (hasBacklog ? 0 : allowance) + WINDOW_GAIN * batchedVolume.getCost());
+    long window = Math.min(MAX_WINDOW_COST, allowance + WINDOW_GAIN * batchedVolume.getCost());
     List<VerifiedBundle> unsent = new ArrayList<>();
     while (sentSequence < contiguousSequence && unbatchedCost <= window) {
       VerifiedBundle bundle = findBundle(sentSequence);
@@ -144,7 +139,7 @@ final class PendingStream {
       unbatchedSinceMs = Math.min(unbatchedSinceMs, nowMs);
       unsent.add(bundle);
     }
-    hasBacklog = sentSequence < contiguousSequence;
+
     return unsent;
   }
 
@@ -201,7 +196,7 @@ final class PendingStream {
     batchedSequence = Math.min(batchedSequence, sequence);
     pausedUntilMs = resumeMs;
     isProbed = false;
-    hasBacklog = !bundles.isEmpty();
+
     while (!unbatched.isEmpty() && unbatched.getLast().endSequence() > sequence) {
       unbatchedCost -= unbatched.removeLast().cost();
     }

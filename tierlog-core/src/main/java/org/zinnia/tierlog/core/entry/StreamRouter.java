@@ -20,6 +20,9 @@ final class StreamRouter {
    */
   private static final int MAX_UNORDERED_TARGET_DELAYS = 4;
 
+  /** A lane's window holds the load of this many target delays. */
+  private static final int OUTAGE_TARGET_DELAYS = 2;
+
   private final ReplicaContext context;
   private final Timing timing;
   private final List<Lane> lanes;
@@ -87,11 +90,17 @@ final class StreamRouter {
     sendUnsent(stream);
   }
 
-  /** Sends what the stream's window allows. A burst may use half of the lane's free window. */
+  /**
+   * Sends what the stream's window allows. A burst, or the backlog of a short fault, may use half
+   * of the lane's free window. That of an outage may not, because every stream has one.
+   */
   void sendUnsent(PendingStream stream) {
     Lane lane = lanes.get(stream.getLane());
+    boolean followsOutage =
+        stream.getUnorderedMs(context.getNowMs())
+            > (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs();
     long freeCost =
-        (flow.isLaneOverloaded(lane.getIndex()) || progress.isStalled())
+        (flow.isLaneOverloaded(lane.getIndex()) || followsOutage)
             ? 0
             : Math.max(0, flow.getWindow(lane.getIndex()) - lane.getBacklogCost());
     for (VerifiedBundle bundle : stream.takeUnsent(freeCost / 2, context.getNowMs())) {

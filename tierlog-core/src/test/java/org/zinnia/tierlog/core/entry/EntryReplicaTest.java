@@ -56,6 +56,17 @@ class EntryReplicaTest {
     assertThat(isAccepted(0, 0, 0, LARGE_BYTES)).isTrue();
   }
 
+  @Test
+  void sendsAFailedOverBacklogAtOnceWhileTheLogIsStalledButNotDuringAnOutage() {
+    IntStream.range(0, 10).forEach(sequence -> isAccepted(1, 0, sequence, 50_000));
+    assertThat(entry.getLogCondition()).isEqualTo(LogCondition.STALLED);
+    assertThat(fixture.countSentMessages()).isEqualTo(10);
+
+    fixture.context.clock().setTime(3L * epoch.getTiming().targetDelayMs(), 0);
+    assertThat(isAccepted(1, 0, 10, 50_000)).isTrue();
+    assertThat(fixture.countSentMessages()).isEqualTo(10);
+  }
+
   /** Submits consecutive bundles until one is refused, and returns how many were accepted. */
   private int fillQuota(int member, long firstSequence, int byteCount) {
     int count = 0;

@@ -10,10 +10,10 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 
 class PendingStreamTest {
   private static final int TARGET_DELAY_MS = 1000;
-  private static final long LARGE_ALLOWANCE = 1 << 20;
 
   private final SigningCluster cluster = new SigningCluster(4, 1);
   private final PendingStream stream = new PendingStream(0, 0, TARGET_DELAY_MS, 0);
+  private long allowance = 1 << 20;
 
   @Test
   void aBundleAfterAGapWaitsUntilTheGapIsFilled() {
@@ -34,10 +34,11 @@ class PendingStreamTest {
   }
 
   @Test
-  void aBacklogRestartsWithOneBundleAndGrowsWithItsAcknowledgements() {
+  void withoutAnAllowanceAStreamRestartsWithOneBundleAndGrowsWithItsAcknowledgements() {
     IntStream.range(0, 10).forEach(sequence -> addBundle(sequence, 1));
     assertThat(takeSequences(0)).hasSize(10);
 
+    allowance = 0;
     stream.restartOn(1, 0, 0);
     assertThat(takeSequences(0)).containsExactly(0L);
     assertThat(takeSequences(0)).isEmpty();
@@ -83,7 +84,7 @@ class PendingStreamTest {
   }
 
   private List<Long> takeSequences(long nowMs) {
-    return stream.takeUnsent(LARGE_ALLOWANCE, nowMs).stream()
+    return stream.takeUnsent(allowance, nowMs).stream()
         .map(bundle -> bundle.getHeader().firstSequence())
         .toList();
   }
