@@ -76,6 +76,17 @@ class SubmitFailoverTest {
   }
 
   @Test
+  void censoringReplicaIsLeftWithinAProbeRoundOfTheEndOfAStall() {
+    transport.resultDelayMs = callIndex -> callIndex == 0 ? NEVER_MS : 500;
+    transport.logState = LogState.STALLED;
+    offerLoad(TIMEOUT_MS + 200, 100);
+    transport.logState = LogState.NORMAL;
+    offerLoad(600, 100);
+
+    assertThat(transport.entryReplicas).hasSize(2);
+  }
+
+  @Test
   void replicaThatTricklesResultsIsLeft() {
     transport.resultDelayMs =
         callIndex -> callIndex == 0 ? 100 * transport.sentBundles.size() : 500;

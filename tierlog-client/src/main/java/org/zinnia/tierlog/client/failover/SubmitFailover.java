@@ -34,9 +34,6 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private ProbeRounds rounds;
   private long nextRoundMs = Long.MIN_VALUE;
 
-  /** Until then late results start no search, because a candidate has blamed the log. */
-  private long excusedUntilMs = Long.MIN_VALUE;
-
   private long nextReturnProbeMs = Long.MIN_VALUE;
   private int healthyReturnProbeCount;
   private boolean isTicking;
@@ -163,7 +160,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     boolean isUnreachable = queue.getWindowSize() > 0 && (call == null || monitor.isSilent());
     if (!isUnreachable && !monitor.isSlow(nowMs)) {
       rounds = new ProbeRounds(ranking);
-    } else if (nowMs >= nextRoundMs && (isUnreachable || nowMs >= excusedUntilMs)) {
+    } else if (nowMs >= nextRoundMs) {
       ProbeRounds current = rounds;
       for (int replica : current.startRound(this::isEntryReplica, nowMs)) {
         transport.probeReplica(
@@ -184,8 +181,6 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
         transport.reportStall(call.getReplica());
       }
       moveTo(replica);
-    } else if (health.logState() != SubmitTransport.LogState.NORMAL) {
-      excusedUntilMs = transport.getNowMs() + timeoutMs;
     }
   }
 
