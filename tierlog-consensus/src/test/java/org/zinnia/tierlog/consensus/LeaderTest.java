@@ -132,6 +132,33 @@ class LeaderTest {
   }
 
   @Test
+  void withSpareCapacityABatchIsEarlyAndABlockAlsoAwaitsItsParentsCertificate() {
+    host.hasSpareCapacity = true;
+    fixture.pollUntilIdle();
+    Propose first = takeProposal();
+    boolean isLane = fixture.config.usesCommitVotes();
+    fixture.runFor(fixture.config.getMinProposalIntervalMs() - 1);
+    assertThat(host.takeSent(Propose.class)).isEmpty();
+
+    fixture.runFor(1);
+    assertThat(host.takeSent(Propose.class)).hasSize(isLane ? 1 : 0);
+
+    correctMembers.forEach(member -> fixture.deliver(member, fixture.createVote(member, first)));
+    assertThat(host.takeSent(Propose.class)).hasSize(isLane ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCertificateEndsTheIntervalOnlyWithSpareCapacity(boolean hasSpareCapacity) {
+    host.hasSpareCapacity = hasSpareCapacity;
+    Propose first = takeProposal();
+    fixture.runFor(ValidatorFixture.INTERVAL_MS - 1);
+    correctMembers.forEach(member -> fixture.deliver(member, fixture.createVote(member, first)));
+
+    assertThat(host.takeSent(Propose.class)).hasSize(hasSpareCapacity ? 1 : 0);
+  }
+
+  @Test
   void resignsInsteadOfProposingInItsOldViewAfterARestart() {
     takeProposal();
 

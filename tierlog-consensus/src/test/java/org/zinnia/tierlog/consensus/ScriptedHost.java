@@ -27,6 +27,7 @@ final class ScriptedHost implements EngineHost, Chain {
   boolean isDiskTrusted = true;
   boolean isTopLayerDiskTrusted;
   boolean isLeaderCensoring;
+  boolean hasSpareCapacity;
 
   private final ProposalRef root;
   private final Supplier<Payload> payloads;
@@ -116,6 +117,11 @@ final class ScriptedHost implements EngineHost, Chain {
   @Override
   public boolean isLeaderCensoring() {
     return isLeaderCensoring;
+  }
+
+  @Override
+  public boolean hasSpareCapacity() {
+    return hasSpareCapacity;
   }
 
   @Override
