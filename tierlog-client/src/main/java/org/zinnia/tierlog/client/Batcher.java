@@ -34,6 +34,12 @@ final class Batcher {
 
   private static final int OVERDUE_MS_PER_LINGER_MS = 3;
 
+  private static final int MIN_BUNDLE_LIMIT_BYTES = 64 << 10;
+  private static final int MAX_BUNDLE_LIMIT_BYTES = 256 << 10;
+
+  /** Enough unresolved bundles to spread a busy member evenly over the lanes. */
+  private static final int TARGET_BUNDLE_COUNT = 64;
+
   private static final class StreamState {
     final int number;
 
@@ -207,7 +213,7 @@ final class Batcher {
       StreamState stream, RetryToken token, Bytes instruction) {
     stream.nextSequence = Math.max(stream.nextSequence, token.id().sequence() + 1);
     Draft draft = stream.openRetryDraft;
-    if (draft == null || !draft.canAppend(token, instruction)) {
+    if (draft == null || !draft.canAppend(token, instruction, getBundleLimitBytes())) {
       sealRetryDraft(stream);
       draft = new Draft(token);
       stream.openRetryDraft = draft;
@@ -254,7 +260,7 @@ final class Batcher {
   private StreamState selectStream(Bytes instruction) {
     Checks.checkState(!streams.isEmpty(), "the client has no streams, so it can only read");
     if (selectedStream != null
-        && assignedBytes + Draft.getCharge(instruction) > Draft.TARGET_BUNDLE_BYTES) {
+        && assignedBytes + Draft.getCharge(instruction) > getBundleLimitBytes()) {
       sealOpenDraft(selectedStream);
       selectedStream = null;
     }
@@ -268,6 +274,12 @@ final class Batcher {
     }
     assignedBytes += Draft.getCharge(instruction);
     return selectedStream;
+  }
+
+  /** Each bundle costs every replica a signature, so bundles grow with the buffered bytes. */
+  private int getBundleLimitBytes() {
+    return Math.clamp(
+        bufferedBytes / TARGET_BUNDLE_COUNT, MIN_BUNDLE_LIMIT_BYTES, MAX_BUNDLE_LIMIT_BYTES);
   }
 
   private RetryToken createNextToken(StreamState stream) {
@@ -301,7 +313,7 @@ final class Batcher {
   private void appendToDraft(StreamState stream, HeldInstruction held) {
     RetryToken token = held.token;
     Draft draft = stream.openDraft;
-    if (draft == null || !draft.canAppend(token, held.instruction)) {
+    if (draft == null || !draft.canAppend(token, held.instruction, getBundleLimitBytes())) {
       sealOpenDraft(stream);
       draft = new Draft(token);
       stream.openDraft = draft;

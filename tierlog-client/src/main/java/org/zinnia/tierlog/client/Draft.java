@@ -7,10 +7,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Instructions with consecutive identifiers that are not yet signed. */
 final class Draft {
-  /**
-   * A busy member's bundles end here, so that even one linger period spreads over several lanes.
-   */
-  static final int TARGET_BUNDLE_BYTES = 64 << 10;
 
   /**
    * Charged for each instruction besides its bytes: about the size of its future and its
@@ -39,8 +35,8 @@ final class Draft {
   }
 
   /** The charge for each instruction also keeps a bundle within the limit on their number. */
-  boolean canAppend(RetryToken token, Bytes instruction) {
+  boolean canAppend(RetryToken token, Bytes instruction, int maxBytes) {
     return firstToken.advanceSequence(instructions.size()).equals(token)
-        && chargedBytes + getCharge(instruction) <= TARGET_BUNDLE_BYTES;
+        && chargedBytes + getCharge(instruction) <= maxBytes;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,20 @@ class SubmitTest extends ClientTestBase {
     Bytes large = Bytes.wrap(new byte[200_000]);
     assertThat(IntStream.range(0, 4).map(_ -> client.submit(large).id().stream()))
         .containsExactly(0, 1, 0, 1);
+  }
+
+  @Test
+  void bundlesGrowWithTheBytesThatAwaitReceipts() throws Exception {
+    TierlogClient client = newClient().connect().get();
+    Bytes instruction = Bytes.wrap(new byte[60_000]);
+    List<Integer> streams =
+        IntStream.range(0, 400)
+            .mapToObj(_ -> client.prepare(instruction).getRetryToken().id().stream())
+            .toList();
+    IntPredicate startsBundle = index -> !streams.get(index).equals(streams.get(index - 1));
+
+    assertThat(IntStream.range(1, 41).filter(startsBundle)).hasSizeGreaterThanOrEqualTo(20);
+    assertThat(IntStream.range(360, 400).filter(startsBundle)).hasSizeBetween(5, 10);
   }
 
   @Test
