@@ -31,6 +31,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  */
 public final class FileDisk implements Disk {
   private static final String LOCK_FILE = "lock";
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Bounds native memory: the JDK keeps a buffer per thread as large as its largest transfer. */
   static final int MAX_TRANSFER_BYTES = 256 << 10;
@@ -44,9 +45,12 @@ public final class FileDisk implements Disk {
   private static final boolean IS_BUFFERED = Boolean.getBoolean("tierlog.storage.bufferedWrites");
 
   /**
-   * A sixteenth of the heap's size holds about five seconds of the traffic that the heap is for.
+   * Execution reads a batch seconds after its arrival if there is a backlog. With a heap of 4 GiB
+   * the ring holds three seconds at 400,000 instructions a second. A small heap means that memory
+   * is scarce.
    */
-  private static final long RING_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long RING_BYTES =
+      Math.min(512 << 20, HEAP_BYTES / (HEAP_BYTES < 2L << 30 ? 16 : 8));
 
   /**
    * POSIX releases a process's lock when it closes any descriptor of the file: never open a second.
