@@ -199,9 +199,7 @@ class OperatorGuideTest {
       environment.put("TIERLOG_JAVA_HOME", System.getProperty("java.home"));
       environment.put("TIERLOG_CLASS_PATH", System.getProperty("java.class.path"));
       // Most of this test's CPU time is the start of a JVM.
-      environment.put(
-          "TIERLOG_JAVA_OPTIONS",
-          "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms64m -Xmn32m -Xmx512m");
+      environment.put("TIERLOG_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -Xms64m -Xmn32m -Xmx512m");
     }
     banks.add(
         new Bank(

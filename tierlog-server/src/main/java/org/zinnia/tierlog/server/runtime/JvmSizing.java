@@ -22,10 +22,8 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
   private static final long MAX_HEAP_MIB = 4096;
   private static final long MIN_DIRECT_MEMORY_MIB = 256;
 
-  /** The first write to a page is slow in a VM, so a growing heap causes long collection pauses. */
-  private static final long MAX_INITIAL_HEAP_MIB = 768;
-
-  private static final long MAX_YOUNG_MIB = 256;
+  private static final long MAX_SHARED_INITIAL_HEAP_MIB = 768;
+  private static final long MAX_SHARED_YOUNG_MIB = 256;
 
   /**
    * With the default inlining, the optimising compiler takes a third of a core for minutes. Without
@@ -74,13 +72,10 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
             (long) (HEAP_SHARE * (memoryBytes >> 20) / replicaCount), MIN_HEAP_MIB, MAX_HEAP_MIB);
     List<String> options =
         new ArrayList<>(replicaCount > coreCount ? SHARED_CORE_OPTIONS : OWN_CORE_OPTIONS);
+    options.addAll(createCollectorOptions(heapMib));
     Collections.addAll(
         options,
-        "-XX:+UseSerialGC",
         "-XX:+UseTransparentHugePages",
-        "-Xms" + Math.min(heapMib / 4, MAX_INITIAL_HEAP_MIB) + "m",
-        "-Xmn" + Math.min(heapMib / 8, MAX_YOUNG_MIB) + "m",
-        "-XX:" + (replicaCount == 1 ? "+" : "-") + "AlwaysPreTouch",
         "-Xmx" + heapMib + "m",
         "-XX:MaxDirectMemorySize=" + Math.max(heapMib, MIN_DIRECT_MEMORY_MIB) + "m",
         "-Xss512k",
@@ -92,5 +87,27 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
     return options;
+  }
+
+  /**
+   * The first write to a page is slow in a VM, so a growing heap causes long pauses. A machine's
+   * only replica therefore has survivor spaces that hold a busy member's unordered bundles, and
+   * touches its initial heap at the start, on all cores.
+   */
+  private List<String> createCollectorOptions(long heapMib) {
+    if (replicaCount > 1) {
+      return List.of(
+          "-XX:+UseSerialGC",
+          "-Xms" + Math.min(heapMib / 4, MAX_SHARED_INITIAL_HEAP_MIB) + "m",
+          "-Xmn" + Math.min(heapMib / 8, MAX_SHARED_YOUNG_MIB) + "m");
+    }
+    return List.of(
+        "-XX:+UseParallelGC",
+        "-Xms" + heapMib / 4 + "m",
+        "-Xmn" + heapMib * 3 / 16 + "m",
+        "-XX:-UseAdaptiveSizePolicy",
+        "-XX:SurvivorRatio=4",
+        "-XX:MaxTenuringThreshold=3",
+        "-XX:+AlwaysPreTouch");
   }
 }
