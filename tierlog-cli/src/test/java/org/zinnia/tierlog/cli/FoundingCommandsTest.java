@@ -85,6 +85,7 @@ class FoundingCommandsTest {
           --name e --peer-address e --client-address e:2 | expected host:port
           --name e/1 --peer-address e:1 --client-address e:2 | invalid name or region
           --name e --peer-address http://e:1 --client-address e:2 | invalid host
+          --name e --peer-address e:1 --client-address e_1:2 | invalid host e_1
           --name e --peer-address e:1 --client-address e:1 | both its peer and its client address
           --name e --peer-address 0.0.0.0:1 --client-address e:2 | wildcard address 0.0.0.0:1
           --rotate replica | need --from

@@ -115,6 +115,9 @@ public final class BoundaryFetcher {
   }
 
   private static boolean hasBoundary(Member member, Epoch ended) {
+    if (!member.clientAddress().hasUriHost()) {
+      return false;
+    }
     ManagedChannel channel = openChannel(member.clientAddress(), member.tlsCertificate()::equals);
     try {
       return requestBoundaries(channel, ended).getOrderCertificatesCount() > 0;
@@ -154,6 +157,9 @@ public final class BoundaryFetcher {
    * fails or lies.
    */
   public static boolean fetchBoundaries(EpochChain epochs, Address clientAddress) {
+    if (!clientAddress.hasUriHost()) {
+      return false;
+    }
     ManagedChannel channel = openChannel(clientAddress, _ -> true);
     try {
       Epoch known;

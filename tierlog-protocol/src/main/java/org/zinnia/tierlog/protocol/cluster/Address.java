@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import java.net.URI;
+import java.net.URISyntaxException;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -24,6 +26,15 @@ public record Address(String host, int port) implements Encodable {
     Checks.checkArgument(
         colon > 0 && port.matches("[0-9]{1,5}"), "address is \"%s\", expected host:port", text);
     return new Address(text.substring(0, colon), Integer.parseInt(port));
+  }
+
+  /** Returns whether a URI can have this host. gRPC throws when it is given any other. */
+  public boolean hasUriHost() {
+    try {
+      return new URI(null, null, host, port, null, null, null).getPort() == port;
+    } catch (URISyntaxException _) {
+      return false;
+    }
   }
 
   @Override

@@ -52,6 +52,11 @@ public record MemberDescriptor(Member member, Bytes signature) {
         voteSigner.getPublicKey().equals(member.voteKey()),
         "the signing key is not the vote key of member %s",
         member.name());
+    Checks.checkArgument(
+        member.clientAddress().hasUriHost(),
+        "the client address of member %s has the invalid host %s, expected an IP address or a DNS name without underscores",
+        member.name(),
+        member.clientAddress().host());
     return new MemberDescriptor(member, voteSigner.sign(createMessage(member)));
   }
 

@@ -5,7 +5,11 @@ import io.grpc.stub.ServerCallStreamObserver;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.api.SubmitResult;
 
@@ -23,6 +27,10 @@ final class SubmitCall {
   private final MemberQuota caller;
   private final ServerCallStreamObserver<SubmitResponse> responses;
   private final Set<Submission> unanswered = new HashSet<>();
+
+  /** Kept here and not in the member's tasks, which outlast a cancelled call and its quota. */
+  private final Queue<SubmitRequest> requests = new ConcurrentLinkedQueue<>();
+
   private int consumedRequestCount;
   private boolean isHalfClosed;
   private boolean isEnded;
@@ -36,8 +44,15 @@ final class SubmitCall {
     return caller;
   }
 
-  boolean isEnded() {
-    return isEnded;
+  /** The only method that the transport's thread may call. */
+  void addRequest(SubmitRequest request) {
+    requests.add(request);
+  }
+
+  /** Removes the oldest request, or returns null if the call has ended. */
+  @Nullable SubmitRequest takeRequest() {
+    SubmitRequest request = requests.poll();
+    return isEnded ? null : request;
   }
 
   /** Counts a submission against the member's quota, or returns false if that is exhausted. */
@@ -99,6 +114,7 @@ final class SubmitCall {
   List<Submission> abandonSubmissions() {
     List<Submission> abandoned = List.copyOf(unanswered);
     isEnded = true;
+    requests.clear();
     unanswered.clear();
     caller.bundles().release(abandoned.size());
     return abandoned;

@@ -68,7 +68,8 @@ final class SubmitHandler {
     return new StreamObserver<>() {
       @Override
       public void onNext(SubmitRequest request) {
-        budgets.queueTask(caller.member(), () -> handleRequest(call, request));
+        call.addRequest(request);
+        budgets.queueTask(caller.member(), () -> handleNextRequest(call));
       }
 
       @Override
@@ -83,8 +84,9 @@ final class SubmitHandler {
     };
   }
 
-  private void handleRequest(SubmitCall call, SubmitRequest request) {
-    if (call.isEnded()) {
+  private void handleNextRequest(SubmitCall call) {
+    SubmitRequest request = call.takeRequest();
+    if (request == null) {
       return;
     }
     budgets.chargeBundle(

@@ -64,6 +64,8 @@ public final class EventLoops implements AutoCloseable {
   public void close() {
     // The bulk loops stop first, since they hand accepted connections to the control loop.
     bulkGroup.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS).awaitUninterruptibly();
+    // Otherwise close waits for the delayed tasks of peers that are over their CPU budget.
+    verifiers.forEach(ExecutorService::shutdownNow);
     verifiers.forEach(ExecutorService::close);
     controlGroup.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS).awaitUninterruptibly();
   }
