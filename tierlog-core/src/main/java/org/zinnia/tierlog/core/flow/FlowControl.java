@@ -111,6 +111,11 @@ public final class FlowControl {
     return Math.max(rates.get(lane).getCostPerMs(), getTotalRate() / rates.size());
   }
 
+  /** Returns the cost per millisecond that a leader with a queue is expected to commit. */
+  public double getMinRate(int lane) {
+    return rates.get(lane).getCostPerMs() / HEADROOM;
+  }
+
   /** Returns how long a bundle may be in no batch. It grows with the target delay. */
   public long getBatchingTimeoutMs() {
     return (long) timing.batchingTimeoutMs() * getTargetDelayMs() / timing.targetDelayMs();

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.TierHost;
+import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.relay.ProposalSender;
@@ -37,6 +38,7 @@ final class LaneValidator extends TierHost {
   private final BundleRateLimit rateLimit;
   private final LaneIntake intake;
   private final BundleWatch watch;
+  private final ThroughputWatch throughput;
   private final ProposalSender proposalSender;
   private final BatchBuilder builder;
   private final RelayReporter reporter;
@@ -75,6 +77,7 @@ final class LaneValidator extends TierHost {
     this.intake = new LaneIntake(context, parameters, id, environment.counters(), rateLimit);
     this.builder = new BatchBuilder(context, epoch, environment.flow(), lane, intake);
     this.watch = new BundleWatch(context, parameters.laneTimeoutMs(), id, environment.counters());
+    this.throughput = new ThroughputWatch(context.clock(), environment.flow(), lane.getIndex());
     this.reporter =
         new RelayReporter(context, epoch, id, environment.flow(), environment.exemption());
     this.proposalSender =
@@ -181,7 +184,8 @@ final class LaneValidator extends TierHost {
       watch.extendTimeouts();
     }
     BooleanSupplier isWindowFull = () -> lane.getBacklogCost() >= flow.getWindow(lane.getIndex());
-    return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height());
+    boolean isTooSlow = throughput.poll(engine.getLeader(), lane::getBacklogCost);
+    return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height()) || isTooSlow;
   }
 
   private void reportCommitted(ProposalRef tip) {
@@ -189,6 +193,8 @@ final class LaneValidator extends TierHost {
       reportedHeight = batch.getRef().height();
       engine.onCommitted(batch.proposal());
       watch.onCommitted(batch);
+      throughput.onCommitted(
+          Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size()));
       rateLimit.onCommitted(batch.proposal().getView(), batch.bundles());
     }
   }

@@ -35,6 +35,18 @@ class LoadSimulationTest {
   }
 
   @Test
+  void leadersThatTrickleUnderFalseOverloadNoticesAreReplaced() {
+    LoadFault fault = LoadFault.parse("falsify_overload:even");
+    LoadScenario scenario =
+        new LoadScenario(14, 2, LoadScenario.CONTINENTAL, 2, 480, 33, fault, 2, 7, 0);
+
+    LoadResult result = new LoadSimulation(scenario, Fixtures.SEED).runLoad();
+
+    assertThat(result.unsavedCount()).isZero();
+    assertThat(result.worstP99Ms()).isLessThan(5000);
+  }
+
+  @Test
   void seedFixesTheResult() {
     assertThat(Json.formatDocument(runLoad("crash:even")))
         .isEqualTo(Json.formatDocument(runLoad("crash:even")));
