@@ -115,6 +115,3 @@ A leader's silence after a refusal did the same, so it now answers every bundle,
 - A client whose own replica is throttled stays with it while results trickle and the log is overloaded. With
   every leader throttled, that costs 7 to 13 s at 120 simulated members.
 - A drain still wastes about a tenth of its bytes on fetches that lose the race against the relay.
-- A leader that trickles and sends false notices keeps its view. Its streams leave only if another lane has room.
-- Batches are unsigned, so a correct relay is charged for junk that it passes on. Its receivers then fetch that lane for
-  up to four minutes.
