@@ -60,6 +60,25 @@ Source: grpc-java 1.85.1.
 | `request` is thread-safe; `isReady` is advisory, with a threshold of 32 KiB | `CallStreamObserver`, `AbstractStream` | Holds |
 | The size limit also applies after decompression | `MessageDeframer` | Holds |
 
+## Netty and gRPC in the code since `95965c7`
+
+Source: the source jars of `grpc-api` and `grpc-stub` 1.85.1. The other classes were read in later snapshots,
+grpc-java 5966d30 and Netty 5d67df6 (4.2.23), because their source jars were not available.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| A channel to a bad host fails its calls | `Grpc.authorityFromHostAndPort` throws for a host that a URI cannot have, such as `bank_1` | **Fixed.** `BoundaryFetcher`, which replicas run against any member, did not catch it, and `keygen` accepted such a client address. The SDK still throws if a configuration has one |
+| The call quota bounds the submit thread's queue | `ServerCalls`: a cancellation frees the quota at once | **Fixed.** Since a member over its budget waits, the requests of its cancelled calls stayed queued |
+| A malformed request costs no log space | Observed in `SubmitApiTest`'s run: gRPC logs a stack trace for each. `GetBoundaries` needs no token | **Fixed** by `GrpcLogHandler` |
+| Delayed tasks end with their executor | `ScheduledThreadPoolExecutor` runs them after `shutdown` | **Fixed.** A peer in debt could delay a stop by 5 s |
+| A socket that the peer has closed is read although auto-read is off | `AbstractEpollChannel.epollRdHupReady` | Holds. `Inbox` has a second bound for it |
+| A delayed task runs only after the loop has polled its sockets | `SingleThreadIoEventLoop.run`; `runAllTasks` fetches delayed tasks once | Holds |
+| A transport filter's attributes reach every call | `NettyServerHandler.onSettingsRead` | Holds |
+| A unary `onNext` after a cancellation does not throw | `ServerCalls` | Holds, so `PeerService` needs no cancel handler |
+| `halfClose` and `sendMessage` throw after `cancel` | `ClientCallImpl` | Holds. The failover forgets a failed call |
+| `RESOURCE_EXHAUSTED` from a gateway's writer means overload | `MessageDeframer` also uses it for a message over the limit | Holds: a request has about 4 MiB at most, of 8 allowed, and a response 1,000 short rows |
+| A server bounds its connections | `NettyServerBuilder`: by default neither idle time nor calls are limited | Holds for replicas, by `ClientConnections`. **Open** for a gateway's port for standbys, which needs a firewall |
+
 ## File system
 
 Source: JDK 25's `FileChannelImpl` and `FileLock`. Rows marked POSIX rest on its usual rules, not on a
@@ -112,5 +131,4 @@ recovery plans and gateway tokens have domains of their own, and a commit vote d
 A one-off run sent 22,197 decodable mutations of broadcasts, reports, statuses and rosters through four simulated
 clusters of 105 members. No replica threw, and every instruction was saved.
 
-Not bounded: the *rate* at which a peer may cause an Ed25519 verification on the protocol thread, with
-forged broadcasts or, as a lane's leader, with new rosters. The transport limits no peer's message rate.
+The rate of such messages has since been bounded: [peer-budgets.md](peer-budgets.md).

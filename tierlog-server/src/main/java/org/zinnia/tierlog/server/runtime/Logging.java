@@ -37,6 +37,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
             createConsoleAppender(loggers, new LogLayout(format, member))));
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
+    GrpcLogHandler.installHandler();
   }
 
   /** Waits a bounded time for the queued lines to be written. Later lines are discarded. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +82,18 @@ class LoggingTest {
     LOGGER.log(Level.WARNING, MESSAGE);
 
     assertThat(flushLog()).endsWith("Z WARNING first \"line\" second {line}\n");
+  }
+
+  @Test
+  void malformedRequestsCannotFillTheLogThroughGrpc() {
+    Logging.startServerLog(LogFormat.TEXT, 7);
+
+    for (int index = 0; index < 1000; index++) {
+      Logger.getLogger("io.grpc.internal.SerializingExecutor").severe("invalid protobuf");
+    }
+
+    assertThat(flushLog().lines().filter(line -> line.endsWith("invalid protobuf")))
+        .hasSizeBetween(1, 20);
   }
 
   @Test
