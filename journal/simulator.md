@@ -191,3 +191,6 @@ The stronger twins also found a delay of 5,043 ms at 16 members. A twin that can
 on half of the lanes, an entry replica took the cluster for overloaded and kept its stream there for four target delays. A stream of which
 nothing is batched for two batching timeouts may now leave for a lane with room. Over 40 seeds, the worst client's p99 fell from 2.8 to 2.0 s
 at the median, and from 5.1 to 4.0 s at most.
+
+That rule first required the other lane to be taking bundles. Seed 6013 of `--disk-loss` then took 5,044 ms: a restarted leader without
+a quorum announced its queue while every other lane was idle. An idle lane now qualifies.

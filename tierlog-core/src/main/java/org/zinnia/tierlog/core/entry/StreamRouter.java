@@ -198,8 +198,11 @@ final class StreamRouter {
     if (selector.isStalled(lane)) {
       return selector.hasRoom(selector.chooseOtherLane(lane));
     }
-    return isLate
-        && selector.hasBetterLane(lane)
+    boolean hasAlternative =
+        isStarved
+            ? selector.hasRoom(selector.chooseOtherLane(lane))
+            : isLate && selector.hasBetterLane(lane);
+    return hasAlternative
         && flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex())));
   }
 

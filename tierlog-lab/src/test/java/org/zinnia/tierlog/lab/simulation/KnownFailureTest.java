@@ -78,6 +78,7 @@ class KnownFailureTest {
     assertFlatMessageRate(80 * getBaseTimeoutMs());
     assertThat(getStatus(0).topLayerView().round()).isGreaterThan(100);
     dropsProposals = false;
+
     assertRecovery();
   }
 
@@ -132,6 +133,24 @@ class KnownFailureTest {
   @EnumSource
   void latencyStaysWithinTheTargetWhenReplicasDie(Role role) {
     assertLatencyUnderFault(role, Machine::killProcess);
+  }
+
+  /**
+   * The restarted leader proposes nothing and announces its queue, while the other lanes are idle.
+   */
+  @Test
+  void aStreamLeavesALaneThatRestartsWithoutAQuorum() {
+    Cluster idle =
+        Fixtures.startCluster(
+            ClusterSpec.create(12, 3, Scenario.CONTINENTAL), Invariant::createSafetyInvariants);
+    idle.getScheduler().runFor(2000);
+    List<Integer> candidates = idle.getEpoch(0).getCommittees().getFirst().getCandidates(0);
+    candidates.subList(0, 3).forEach(member -> idle.getMachines().get(member).killProcess());
+    idle.getMachines().get(candidates.getFirst()).startProcess();
+    idle.getScheduler().runFor(2000);
+    idle.addClient(new StreamId(candidates.getLast(), 0), 1500, 0);
+
+    assertThat(new ProgressResumes(idle).measureRecoveryMs()).isLessThan(2000);
   }
 
   @ParameterizedTest
