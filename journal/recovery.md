@@ -56,3 +56,10 @@ One limit remains. If no surviving replica holds the highest certified block, no
 | 6029 | 5.5 s | An entry replica sent each bundle twice, took the refusal of its own copy for another replica being ahead, and paused: one bundle in 503 ms |
 | 22665 | 13.9 s | A stream stayed on a lane without a quorum, whose candidates sent overload notices, while the other lane worked through a backlog |
 | 22897 | 5.5 s | The wait after a restart, a new epoch whose first leader was dead (1.0 s), and a backlog |
+
+## A restart of all that looked like a halt
+
+On saturated cores, 8 replicas were once not ready 40 s after a restart that followed six disk replacements. The same steps with all 8
+confined to one core gave that result in four of four restarts. Each process had had about 4.5 s of CPU, and needs about 6.5 s to become ready.
+Given 8 busy cores, without another restart, they were ready after 0.8, 2.4 and 4.4 s. Left on one core, they were ready 73 s after the start.
+A payment was saved each time, so it was starvation. The first run's logs were not available.

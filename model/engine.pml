@@ -10,6 +10,7 @@
  *   PROPOSALS  proposals besides the genesis, in a tree of any shape
  *   VIEWS      views, numbered in ascending order
  *   WIPES      times at which any number of validators lose their disks, and recover by nonce
+ *   ONE_DISK   if defined, each of those times only one does, which allows larger bounds
  *   BACKUP     if defined, a lost disk may be replaced by any earlier copy, not only an empty one
  *   ENDORSE    if defined, there are five validators, a size at which endorsements matter
  *   COMMIT_VOTES  if defined, validators also cast commit votes, as in a lane
@@ -358,7 +359,12 @@ end:
   /* Any set of disks is lost. The others answer again, for bases that carry the new nonces. */
   :: atomic {
        i == 0 && wipe_count < WIPES ->
+#ifdef ONE_DISK
+       select (lost_set : 0 .. CORRECT_COUNT - 1);
+       lost_set = 1 << lost_set;
+#else
        select (lost_set : 1 .. (1 << CORRECT_COUNT) - 1);
+#endif
        d_step {
          wipe_count++;
          for (x : 0 .. CORRECT_COUNT - 1) {
