@@ -110,6 +110,7 @@ final class EpochRuntime {
 
   /** Puts back what an earlier incarnation had stored of this epoch and not committed. */
   void restore(RecoveredState state) {
+    flow.restoreLoad();
     state.batches().forEach(batch -> laneRuntimes.get(batch.lane()).restoreBatch(batch));
     state.blocks().forEach(topLayer::restoreBlock);
   }

@@ -31,7 +31,11 @@ public final class Cost {
   }
 
   public static long computeBundleCost(VerifiedBundle bundle) {
-    return (long) bundle.getByteCount() + OVERHEAD_BYTES;
+    return computeBundleCost(bundle.getByteCount());
+  }
+
+  static long computeBundleCost(long byteCount) {
+    return byteCount + OVERHEAD_BYTES;
   }
 
   public static long computeBatchCost(Batch batch, int bundleCount) {

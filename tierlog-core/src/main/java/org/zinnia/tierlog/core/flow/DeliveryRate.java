@@ -75,6 +75,12 @@ final class DeliveryRate {
     costPerMs = Math.max(rate, MIN_COST_PER_MS);
   }
 
+  /** Continues as if {@code load} had been measured without a queue. */
+  void restoreLoad(double load) {
+    loadPerMs = load;
+    setCostPerMs(Math.max(costPerMs, headroom * load));
+  }
+
   /** Reports a new batch, which replaces those of another branch from its height on. */
   void onSent(long height, boolean hasBundles, boolean isOwn) {
     flights.tailMap(height, true).clear();

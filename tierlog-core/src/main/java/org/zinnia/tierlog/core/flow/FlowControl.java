@@ -75,6 +75,12 @@ public final class FlowControl {
     rates.forEach(rate -> rate.setCostPerMs(share));
   }
 
+  /** Starts from the stored log's load. After a power cut no replica remembers the rates. */
+  public void restoreLoad() {
+    double load = StoredLoad.measureCostPerMs(context.store(), 2L * timing.targetDelayMs());
+    rates.forEach(rate -> rate.restoreLoad(load / rates.size()));
+  }
+
   /** Reports the highest heights that tier 2 is known to have certified and committed. */
   public void onTopLayerProgress(long certifiedHeight, long committedHeight) {
     if (targetDelay.isRoundComplete(certifiedHeight, committedHeight)) {

@@ -178,7 +178,8 @@ class DamagedDisksTest {
       if (!hasCommittedBlock) {
         stalled.killProcess();
       }
-      run.commitBlocks(4);
+      // These order every batch that the stopped replica holds.
+      run.commitBlocks(8);
       long firstHeight = run.cluster.getCommittedHeight();
       run.commitBlocks(32);
       long lostHeight =

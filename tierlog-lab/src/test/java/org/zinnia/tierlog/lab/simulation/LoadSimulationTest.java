@@ -47,6 +47,23 @@ class LoadSimulationTest {
   }
 
   @Test
+  void logResumesAboveItsEarlierRateAfterAPowerCut() {
+    LoadScenario scenario =
+        new LoadScenario(
+            8, 2, LoadScenario.CONTINENTAL, 20, 480, 10, LoadFault.parse("cut_power"), 4, 3, 2);
+
+    LoadResult result = new LoadSimulation(scenario, Fixtures.SEED).runLoad();
+
+    double savedMegabytes =
+        result.seconds().stream()
+            .filter(second -> second.number() >= scenario.faultS())
+            .mapToDouble(second -> second.latencies().savedMegabytes())
+            .sum();
+    assertThat(savedMegabytes / scenario.recoveryS())
+        .isGreaterThan(1.5 * scenario.loadMegabytesPerS());
+  }
+
+  @Test
   void seedFixesTheResult() {
     assertThat(Json.formatDocument(runLoad("crash:even")))
         .isEqualTo(Json.formatDocument(runLoad("crash:even")));

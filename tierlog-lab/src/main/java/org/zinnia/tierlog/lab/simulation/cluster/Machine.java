@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
@@ -110,8 +111,14 @@ public final class Machine {
               cluster.getSpec().storeOptions());
       store.attachMark(mark);
       observer.onStarted(this, store);
-      process = new ReplicaProcess(cluster, this, store);
-      process.startThreads();
+      try {
+        process = new ReplicaProcess(cluster, this, store);
+        process.startThreads();
+      } catch (DamagedStoreException _) {
+        // Like the server, it opens the store again, which repairs it.
+        disk.killProcess();
+        startProcess();
+      }
     }
   }
 
