@@ -1,9 +1,13 @@
 package org.zinnia.tierlog.core.fetch;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -15,9 +19,9 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
- * Fetches one missing chain from one peer at a time. A peer whose answer does not complete the
- * chain is avoided for a multiple of the time that it took, so dead and lying peers waste a small,
- * fixed share of the time, and a long transfer is spread over many peers.
+ * Fetches one missing chain from one peer at a time. A peer whose answer is useless or slow is
+ * avoided for a multiple of the time that it took, so dead and lying peers waste a small, fixed
+ * share of the time.
  */
 public final class Fetcher {
   private static final int NONE = -1;
@@ -26,10 +30,16 @@ public final class Fetcher {
   /** After this many requests in a row have brought nothing, they are a request timeout apart. */
   private static final int MAX_QUICK_RETRIES = 8;
 
+  /** After this many, a replay also asks other regions, since its own may all be behind. */
+  private static final int MAX_NEARBY_RETRIES = 4;
+
   /** An answer that is slower than this times out although its parts keep arriving. */
   private static final int MIN_ANSWER_BYTES_PER_MS = 200;
 
-  /** An answer ends with the batch that takes it past the size of the largest. */
+  /**
+   * An answer ends with the batch that takes it past the size of the largest, so its bodies are
+   * less than twice that. The rest covers {@link #PART_OVERHEAD_BYTES} for each batch.
+   */
   private static final long MAX_ANSWER_BYTES = 3L * Limits.MAX_BATCH_BYTES;
 
   private static final int PART_OVERHEAD_BYTES = 1024;
@@ -39,6 +49,10 @@ public final class Fetcher {
   private final FlowControl flow;
   private final List<Integer> committee;
   private final List<Integer> members;
+
+  /** The peers in this replica's region, the last to have helped first. */
+  private final SequencedSet<Integer> nearbyPeers;
+
   private final Deadline answerTimeout;
   private final Deadline nextRequest;
   private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
@@ -58,6 +72,11 @@ public final class Fetcher {
     this.flow = flow;
     this.committee = committee.getMembers();
     this.members = epoch.getValidators().getMembers();
+    String region = epoch.getMember(context.getSelf()).region();
+    this.nearbyPeers =
+        Stream.concat(this.committee.stream(), members.stream())
+            .filter(member -> epoch.getMember(member).region().equals(region))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     this.answerTimeout = context.createDeadline();
     this.nextRequest = context.createDeadline();
   }
@@ -76,7 +95,7 @@ public final class Fetcher {
    * since a committee may be corrupted. The {@code leader}, which is the busiest, is drawn only
    * after many failures.
    */
-  public void sendRequest(List<Integer> likelyHolders, int leader, PeerMessage request) {
+  public void sendRequest(Collection<Integer> likelyHolders, int leader, PeerMessage request) {
     List<Integer> pool = failureCount % 2 == 0 ? committee : members;
     requestedMs = context.getNowMs();
     source =
@@ -87,16 +106,24 @@ public final class Fetcher {
                     drawPeer(pool, leader),
                     drawPeer(pool, leader),
                     drawPeer(members, leader)))
-            .flatMap(List::stream)
+            .flatMap(Collection::stream)
             .filter(peer -> peer != NONE && peer != context.getSelf())
             .min(Comparator.comparingLong(this::getRemainingAvoidanceMs))
             .orElseThrow();
     failureCount++;
-    lastHelpfulPeer = NONE;
+    lastHelpfulPeer = source == lastHelpfulPeer ? NONE : lastHelpfulPeer;
     allowances.put(source, MAX_ANSWER_BYTES);
     nextRequest.restart(timing.requestTimeoutMs());
     answerTimeout.restart(getTimeoutMs());
     context.outbox().send(source, request);
+  }
+
+  /**
+   * Returns whom to ask for ordered batches, which every replica holds. A distant peer takes
+   * several times as long for each answer, and a new connection to it longer still.
+   */
+  public Collection<Integer> getReplaySources() {
+    return failureCount < MAX_NEARBY_RETRIES ? nearbyPeers : List.of();
   }
 
   public boolean isAvoided(int peer) {
@@ -106,6 +133,17 @@ public final class Fetcher {
   /** Avoids a peer as if a request to it had timed out. */
   public void avoidPeer(int peer) {
     recordWastedTime(peer, timing.requestTimeoutMs());
+  }
+
+  /** Reports that {@code peer} may have crashed, so that no request waits for it. */
+  public void onConnectionLost(int peer) {
+    if (nearbyPeers.contains(peer)) {
+      nearbyPeers.addLast(peer);
+    }
+    if (peer == source) {
+      avoidPeer(peer);
+      source = NONE;
+    }
   }
 
   /** Returns whether {@code peer} has been asked, and has not finished its answer. */
@@ -125,18 +163,29 @@ public final class Fetcher {
   /** Reports that an answer has brought something new. */
   public void onProgress(int peer) {
     lastHelpfulPeer = peer;
+    if (nearbyPeers.contains(peer)) {
+      nearbyPeers.addFirst(peer);
+    }
     failureCount = 0;
   }
 
-  /** Reports the end of an answer, and whether this replica now holds what it asked for. */
-  public void onAnswerEnd(int peer, boolean isComplete) {
+  /** Reports the end of an answer, and whether it is known to have been useful. */
+  public void onAnswerEnd(int peer, boolean isUseful) {
     allowances.remove(peer);
-    if (peer == source && isComplete) {
+    if (peer == source && isUseful) {
       source = NONE;
       failureCount = 0;
     } else if (peer == source) {
       avoidSource();
     }
+  }
+
+  /**
+   * Returns whether the answer in progress has brought something new, and is within the request
+   * timeout.
+   */
+  public boolean hasTimelyProgress() {
+    return failureCount == 0 && context.getNowMs() - requestedMs < timing.requestTimeoutMs();
   }
 
   /** A second request may duplicate a slow answer, so it waits longer once that is unaffordable. */

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.lane;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ final class LaneRepair {
   private long missingSinceMs;
   private long pushedHeight;
   private long pushedMs;
+  private long orderedMs;
 
   /** Whether fetches have overtaken the relay, so that waiting for it is useless. */
   private boolean isRelayBehind;
@@ -68,6 +70,8 @@ final class LaneRepair {
     this.chain = lane.getChain();
     this.orphans = orphans;
     this.fetcher = new Fetcher(context, epoch, flow, lane.getCommittee());
+    this.orderedMs = context.getNowMs();
+    lane.addOrderListener(_ -> orderedMs = context.getNowMs());
   }
 
   void onOffer(int neighbor, QuorumCertificate certificate) {
@@ -102,8 +106,21 @@ final class LaneRepair {
     }
   }
 
+  /**
+   * A long chain takes several answers, and only the last proves the others. While the log keeps
+   * growing, they cannot be of a branch that leads nowhere.
+   */
   void onAnswerEnd(int sender) {
-    fetcher.onAnswerEnd(sender, request == null || chain.hasReached(request.target()));
+    fetcher.onAnswerEnd(
+        sender,
+        request == null
+            || chain.hasReached(request.target())
+            || (fetcher.hasTimelyProgress()
+                && context.getNowMs() - orderedMs < timing.targetDelayMs()));
+  }
+
+  void onConnectionLost(int member) {
+    fetcher.onConnectionLost(member);
   }
 
   /**
@@ -136,7 +153,7 @@ final class LaneRepair {
         && isFetchDue(isCatchingUp)
         && fetcher.pollReady()
         && (proof == null || verifyProof(proof))) {
-      sendRequest(orphans.findGap(missing), missing.equals(neededForVote));
+      sendRequest(orphans.findGap(missing), missing.equals(neededForVote), isCatchingUp);
     }
   }
 
@@ -179,7 +196,7 @@ final class LaneRepair {
     return isValid;
   }
 
-  private void sendRequest(ProposalRef target, boolean isForVote) {
+  private void sendRequest(ProposalRef target, boolean isForVote, boolean isCatchingUp) {
 
     request =
         new BatchRequest(
@@ -194,8 +211,9 @@ final class LaneRepair {
             && (isRelayBehind
                 || context.getNowMs() - Math.max(missingSinceMs, pushedMs)
                     >= timing.requestTimeoutMs());
+    Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
     fetcher.sendRequest(
-        asksLeader ? List.of(lane.getLeader()) : listOfferers(), lane.getLeader(), request);
+        asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
   }
 
   /** Returns the highest held batch that is likely to be an ancestor of the missing one. */

@@ -125,6 +125,7 @@ public final class LaneRuntime {
   }
 
   public void onConnectionLost(int member) {
+    repair.onConnectionLost(member);
     if (validator != null) {
       validator.onConnectionLost(member);
     }

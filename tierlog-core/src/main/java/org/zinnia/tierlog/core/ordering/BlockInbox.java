@@ -147,13 +147,18 @@ final class BlockInbox {
     return commits.isEmpty() ? null : commits.firstEntry().getValue();
   }
 
-  /** Returns the received blocks that lead from the root to the highest commit, or none. */
+  /** Returns the received blocks from the root to the highest commit that they reach. */
   List<Proposal> getCommittedPath() {
-    List<Proposal> path =
-        commits.isEmpty() ? List.of() : getPath(commits.lastEntry().getValue().getCommitted());
-    return !path.isEmpty() && path.getFirst().getParent().equals(chain.getRoot())
-        ? path
-        : List.of();
+    for (var commit = commits.lastEntry(); commit != null; ) {
+      ProposalRef tip = commit.getValue().getCommitted();
+      List<Proposal> path = getPath(tip);
+      ProposalRef gap = path.isEmpty() ? tip : path.getFirst().getParent();
+      if (gap.equals(chain.getRoot())) {
+        return path;
+      }
+      commit = commits.lowerEntry(gap.height());
+    }
+    return List.of();
   }
 
   /** Returns how many committed blocks are known to be missing from the log. */

@@ -19,7 +19,10 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * ones into the log.
  */
 final class BlockProcessor {
-  /** While it catches up, a replica fetches the batches of this many blocks at a time. */
+  /**
+   * While it catches up, a replica requests the batches of this many blocks at a time, and one such
+   * step ahead. A lane that waits for a slow peer then does not stop the others.
+   */
   private static final int PREFETCH_BLOCKS = 32;
 
   private final ReplicaContext context;
@@ -94,7 +97,8 @@ final class BlockProcessor {
     // A replica that fetched one block's batches in each round trip could fall behind for ever.
     List<Proposal> longestPath = inbox.getCommittedPath();
     List<Proposal> ahead = longestPath.isEmpty() ? path : longestPath;
-    prefetchBatches(ahead.get(Math.min(ahead.size(), PREFETCH_BLOCKS) - 1).getBlock());
+    int count = 2 * PREFETCH_BLOCKS - (int) (chain.getRoot().height() % PREFETCH_BLOCKS);
+    prefetchBatches(ahead.get(Math.min(ahead.size(), count) - 1).getBlock());
 
     if (!requireBatches(block)) {
       return false;

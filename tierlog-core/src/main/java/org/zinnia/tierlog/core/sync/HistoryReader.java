@@ -29,7 +29,6 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * data.
  */
 record HistoryReader(ReplicaStore store, Network network) {
-  private static final int PREFERRED_BLOCK_COUNT = 64;
   private static final int MAX_SCANNED_BLOCKS = 512;
   private static final int MAX_ANSWER_BATCHES = 256;
   private static final int MAX_BACKFILL_BATCHES = 1024;
@@ -72,7 +71,7 @@ record HistoryReader(ReplicaStore store, Network network) {
   }
 
   long sendBlocks(int peer, BlockRequest request) {
-    Blocks answer = readBlocks(request.blockHeight(), PREFERRED_BLOCK_COUNT);
+    Blocks answer = readBlocks(request.blockHeight());
     boolean isInEpoch =
         answer.blocks().stream().allMatch(block -> block.getEngine().equals(request.engine()));
     network.send(
@@ -95,7 +94,7 @@ record HistoryReader(ReplicaStore store, Network network) {
   }
 
   long sendBackfillBlocks(int peer, long height) {
-    Blocks answer = readBlocks(height, BatchesRequest.MAX_BLOCKS);
+    Blocks answer = readBlocks(height);
     network.send(peer, new PeerMessage.Sync(answer));
     return computeCost(answer.blocks());
   }
@@ -198,7 +197,7 @@ record HistoryReader(ReplicaStore store, Network network) {
   }
 
   /** Reads blocks of one epoch above {@code baseHeight}, ending with one that has a certificate. */
-  private Blocks readBlocks(long baseHeight, int preferredCount) {
+  private Blocks readBlocks(long baseHeight) {
     List<Proposal> blocks = new ArrayList<>();
     int certifiedCount = 0;
     long byteCount = 0;
@@ -215,7 +214,8 @@ record HistoryReader(ReplicaStore store, Network network) {
       blocks.addAll(block.descendants());
       byteCount += countBytes(blocks.subList(start, blocks.size()));
       if (byteCount > MAX_ANSWER_BYTES
-          || blocks.size() > (certificate == null ? BlockResponse.MAX_BLOCKS : preferredCount)) {
+          || blocks.size()
+              > (certificate == null ? BlockResponse.MAX_BLOCKS : BatchesRequest.MAX_BLOCKS)) {
         break;
       }
       if (block.certificate() != null) {

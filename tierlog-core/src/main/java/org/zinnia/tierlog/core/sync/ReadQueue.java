@@ -35,9 +35,6 @@ final class ReadQueue {
 
   private static final int BURST_MS = 100;
 
-  /** After this many refusals a peer's read waits for its turn, so greedy peers starve nobody. */
-  private static final int MAX_CONSECUTIVE_REFUSALS = 4;
-
   private static final class Read {
     final int peer;
     final long expiryMs;
@@ -71,7 +68,10 @@ final class ReadQueue {
   private final int timeoutMs;
   private final LongSupplier totalBytesPerSecond;
   private final TokenBucket totalBudget = new TokenBucket(BURST_MS);
-  private final Map<Integer, Integer> refusalCountsByPeer = new HashMap<>();
+
+  /** By peer: when its first read since the last that ran was refused. */
+  private final Map<Integer, Long> refusedSinceMs = new HashMap<>();
+
   private final Map<Integer, TokenBucket> budgetsByPeer = new HashMap<>();
 
   /** In the order of their turns. No queue is empty. */
@@ -125,7 +125,7 @@ final class ReadQueue {
       }
       if (read.expiryMs > clock.getNowMs() && readThreads.test(read::runTask)) {
         running.add(read);
-        refusalCountsByPeer.remove(read.peer);
+        refusedSinceMs.remove(read.peer);
         chargeBytes(read.peer, REQUEST_COST_BYTES);
       }
     }
@@ -146,12 +146,15 @@ final class ReadQueue {
     return null;
   }
 
+  /**
+   * A peer that has been refused for a timeout waits for its turn, so greedy ones starve nobody.
+   */
   private boolean tryRefuse(Read read) {
+    long nowMs = clock.getNowMs();
     if (read.refusal == null
-        || refusalCountsByPeer.getOrDefault(read.peer, 0) == MAX_CONSECUTIVE_REFUSALS) {
+        || nowMs - refusedSinceMs.computeIfAbsent(read.peer, _ -> nowMs) >= timeoutMs) {
       return false;
     }
-    refusalCountsByPeer.merge(read.peer, 1, Integer::sum);
     read.refusal.run();
     return true;
   }

@@ -39,11 +39,11 @@ final class ServingRate {
   }
 
   /**
-   * A replica receives the log and relays about as much. Two thirds can always outrun the log for
-   * the rest.
+   * A replica receives the log and relays about as much. Two thirds can always supply the rest at
+   * twice the log's rate, so that catching up takes as long as the outage.
    */
   long getBytesPerSecond() {
-    long spare = Math.max(idleBytesPerSecond - 2 * logBytesPerSecond, logBytesPerSecond * 2 / 3);
+    long spare = Math.max(idleBytesPerSecond - 2 * logBytesPerSecond, logBytesPerSecond);
     return Math.ceilDiv(Math.min(spare, idleBytesPerSecond), isBusy ? BUSY_DIVISOR : 1);
   }
 }

@@ -38,6 +38,17 @@ class FetcherTest {
   }
 
   @Test
+  void aLostConnectionEndsTheRequestAtOnce() {
+    sendRequest();
+    fetcher.onConnectionLost(2);
+    assertThat(isReadyAt(1)).isFalse();
+
+    fetcher.onConnectionLost(1);
+    assertThat(isReadyAt(1)).isTrue();
+    assertThat(fetcher.isAvoided(1)).isTrue();
+  }
+
+  @Test
   void aPeerThatTricklesTimesOut() {
     sendRequest();
     for (int nowMs = 0; nowMs < timeoutMs; nowMs++) {

@@ -58,6 +58,22 @@ class BlockInboxTest {
   }
 
   @Test
+  void theCommittedPathEndsAtTheHighestCommitBelowAGap() {
+    List<Proposal> blocks = createChain(6, 0);
+    for (Proposal block : blocks) {
+      ProposalRef ref = block.getRef();
+      inbox.addCommit(
+          new QuorumCertificate(
+              new VoteStatement(genesis.statement().engine(), View.FIRST, ref, ref),
+              AggregateSignature.NONE));
+    }
+    inbox.addChain(blocks, blocks.get(2).getRef());
+    inbox.addChain(blocks.subList(4, 6), blocks.getLast().getRef());
+
+    assertThat(inbox.getCommittedPath()).isEqualTo(blocks.subList(0, 3));
+  }
+
+  @Test
   void theLargestValidBlockFitsTheSizeLimit() {
     BitSet signers = new BitSet();
     signers.set(0, Limits.MAX_MEMBERS);

@@ -56,9 +56,11 @@ class ReadQueueTest {
   void refusesAReadOverBudgetButNotForEver() {
     List<String> answers = new ArrayList<>();
     for (int nowMs = 0; !answers.contains("served"); nowMs += 5) {
-      assertThat(nowMs).isLessThan(1000);
+      assertThat(nowMs).isLessThan(1500);
       clock.setTime(nowMs, 0);
-      queue.addRead(0, () -> 6 * MIB);
+      // Four greedy peers exceed the total rate.
+      queue.addRead(2 + nowMs % 4, () -> answers.isEmpty() ? 6 * MIB : MIB);
+      runReads();
       queue.addRead(
           1,
           () -> {
@@ -66,13 +68,18 @@ class ReadQueueTest {
             return MIB;
           },
           () -> answers.add("refused"));
-      queue.poll();
-      while (!readThreads.isEmpty()) {
-        readThreads.remove().run();
-      }
+      runReads();
     }
 
-    assertThat(answers).containsExactly("refused", "refused", "refused", "refused", "served");
+    assertThat(clock.getNowMs()).isGreaterThanOrEqualTo(1000);
+    assertThat(answers).startsWith("refused");
+  }
+
+  private void runReads() {
+    queue.poll();
+    while (!readThreads.isEmpty()) {
+      readThreads.remove().run();
+    }
   }
 
   private void floodWithRequests(int peerCount) {
@@ -86,10 +93,7 @@ class ReadQueueTest {
               return MIB;
             });
       }
-      queue.poll();
-      while (!readThreads.isEmpty()) {
-        readThreads.remove().run();
-      }
+      runReads();
     }
   }
 }

@@ -10,9 +10,9 @@ class ServingRateTest {
     ServingRate rate = new ServingRate(128_000_000, 0);
     assertThat(rate.getBytesPerSecond()).isEqualTo(128_000_000);
     rate.onOrdered(48_000_000, 1000);
-    assertThat(rate.getBytesPerSecond()).isEqualTo(32_000_000);
+    assertThat(rate.getBytesPerSecond()).isEqualTo(48_000_000);
     rate.setBusy(true);
-    assertThat(rate.getBytesPerSecond()).isEqualTo(8_000_000);
+    assertThat(rate.getBytesPerSecond()).isEqualTo(12_000_000);
     rate.onOrdered(0, 2000);
     assertThat(rate.getBytesPerSecond()).isEqualTo(11_000_000);
   }

@@ -4,18 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
 
 /** Slow machines catch up with a busy log. */
 class CatchUpLoadTest {
   private static final int MEMBER_COUNT = 28;
   private static final List<Integer> SLOW_MEMBERS = List.of(14, 16, 22, 23, 26);
+  private static final int CRASH_MS = 5000;
+  private static final int OUTAGE_MS = 5000;
   private static final int PAUSE_START_MS = 9000;
   private static final int PAUSE_END_MS = 14_000;
 
@@ -36,6 +44,51 @@ class CatchUpLoadTest {
     SLOW_MEMBERS.forEach(member -> schedulePause(cluster, cluster.getMachines().get(member)));
 
     assertThat(simulation.runLoad().duplicatePercent()).isLessThan(5);
+  }
+
+  /** A replica restarts just as a quarter of the cluster crashes or falls silent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayOutrunsTheLogWhileOtherPeersFail(boolean isSilent) {
+    LoadSimulation simulation =
+        new LoadSimulation(
+            new LoadScenario(
+                MEMBER_COUNT,
+                4,
+                LoadScenario.CONTINENTAL,
+                48,
+                400,
+                10,
+                LoadFault.parse("none"),
+                3,
+                10,
+                0),
+            1);
+    Cluster cluster = simulation.getCluster();
+    Scheduler scheduler = cluster.getScheduler();
+    List<Machine> targets =
+        LoadFault.parse("crash:even")
+            .selectMembers(cluster.getEpoch(0), new SplittableRandom(1))
+            .stream()
+            .map(cluster.getMachines()::get)
+            .toList();
+    Machine restarted = targets.getFirst();
+    scheduler.scheduleAt(CRASH_MS, restarted::killProcess);
+    scheduler.scheduleAt(CRASH_MS + OUTAGE_MS, restarted::startProcess);
+    scheduler.scheduleAt(
+        CRASH_MS + OUTAGE_MS,
+        () ->
+            targets.stream()
+                .skip(1)
+                .forEach(isSilent ? Machine::beginPause : Machine::killProcess));
+    List<Long> lags = new ArrayList<>();
+    scheduler.scheduleAt(
+        CRASH_MS + 2 * OUTAGE_MS,
+        () -> lags.add(cluster.getCommittedHeight() - restarted.getLog().getCommittedHeight()));
+
+    simulation.runLoad();
+
+    assertThat(lags.getFirst()).isLessThanOrEqualTo(TopLayer.CATCH_UP_BLOCKS);
   }
 
   /** Renews the pause in each millisecond, since the end of a random pause would cancel it. */
