@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLStreamException;
@@ -33,6 +35,12 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
   private static final int CHUNK_CHARS = 256 << 10;
 
   private static final int MAX_CHUNKS_IN_PROGRESS = 16;
+
+  /** The common pool would clear each thread's unmarshaller and deflater whenever it is idle. */
+  private static final Executor MAPPING_THREADS =
+      Executors.newFixedThreadPool(
+          Math.min(MAX_CHUNKS_IN_PROGRESS, Runtime.getRuntime().availableProcessors()),
+          Thread.ofPlatform().name("gateway-mapping-", 0).daemon().factory());
 
   /**
    * Reads all of {@code input}, and calls {@code chargeBytes} for the memory that the result holds.
@@ -105,7 +113,7 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
         .toList();
   }
 
-  /** Maps transactions on the common pool while the caller's thread reads further ones. */
+  /** Maps transactions on other threads while the caller's thread reads further ones. */
   private static final class ChunkedMapping {
     private final TransactionMapper mapper;
     private final IntConsumer chargeBytes;
@@ -151,7 +159,8 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
           () ->
               IntStream.range(0, chunk.size())
                   .mapToObj(i -> mapper.mapTransaction(firstPosition + i, chunk.get(i)))
-                  .toList());
+                  .toList(),
+          MAPPING_THREADS);
     }
 
     private void addTransaction(FileTransaction transaction) {

@@ -98,43 +98,47 @@ final class KeyRecovery {
     return lookUps.values().stream().mapToLong(entry -> entry.join().index()).min().orElseThrow();
   }
 
-  /** Reads pages of the log until one has no missing record. */
+  /** Reads pages of the log until one has no missing record, each while it stores the last. */
   private void readRecordsFrom(long firstIndex) {
     long index = firstIndex;
-    long missingCount = countMissingRecords();
-    long previousMissingCount;
-    do {
-      List<LogEntry> entries = log.readEntries(index).join();
-      addRecords(entries);
+    CompletableFuture<List<LogEntry>> nextPage = log.readEntries(index);
+    while (nextPage != null) {
+      List<LogEntry> entries = nextPage.join();
       index += entries.size();
-      previousMissingCount = missingCount;
-      missingCount = countMissingRecords();
+      List<LogEntry> records = takeMissingRecords(entries);
+      long missingCount = countMissingRecords();
+      nextPage = missingCount > 0 && !records.isEmpty() ? log.readEntries(index) : null;
+      // A row of an ISO 20022 payment costs a decryption.
+      table.addRows(
+          records.parallelStream().map(this::createRow).flatMap(Optional::stream).toList(),
+          nextSequences);
       reportProgress(index, missingCount);
-    } while (missingCount > 0 && missingCount < previousMissingCount);
+    }
   }
 
-  private void addRecords(List<LogEntry> entries) {
-    List<KeyTable.Row> rows = new ArrayList<>();
+  /** Returns the missing records among {@code entries}, and advances their streams. */
+  private List<LogEntry> takeMissingRecords(List<LogEntry> entries) {
+    List<LogEntry> records = new ArrayList<>();
     for (LogEntry entry : entries) {
       InstructionId id = entry.id();
       if (id.member() == streams.member()
           && isIncomplete(id.stream())
           && id.sequence() == getNextSequence(id.stream())) {
         nextSequences.put(id.stream(), id.sequence() + 1);
-        GatewayRecord.parse(entry.instruction()).ifPresent(parsed -> addRow(rows, entry, parsed));
+        records.add(entry);
       }
     }
-    table.addRows(rows, nextSequences);
+    return records;
   }
 
-  private void addRow(List<KeyTable.Row> rows, LogEntry entry, GatewayRecord parsed) {
-    Payment payment = parsed.payment();
-    if (payment != null) {
-      SavedPayment saved =
-          new SavedPayment(
-              entry.id(), entry.index(), cipher.restoreDigest(payment).computeDigest());
-      rows.add(new KeyTable.Row(payment.idempotencyKey(), parsed.timestampMs(), saved));
+  private Optional<KeyTable.Row> createRow(LogEntry entry) {
+    GatewayRecord parsed = GatewayRecord.parse(entry.instruction()).orElse(null);
+    if (parsed == null || parsed.payment() == null) {
+      return Optional.empty();
     }
+    Payment payment = cipher.restoreDigest(parsed.payment());
+    SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.computeDigest());
+    return Optional.of(new KeyTable.Row(payment.idempotencyKey(), parsed.timestampMs(), saved));
   }
 
   private long getNextSequence(int stream) {
