@@ -20,7 +20,7 @@ import java.util.Set;
 import org.zinnia.tierlog.lab.cluster.Polling;
 
 /** A SeaweedFS process on loopback with one bucket. The first use installs it from conda-forge. */
-final class SeaweedServer implements AutoCloseable {
+public final class SeaweedServer implements AutoCloseable {
   static final String SECRET_KEY = "test-secret";
 
   private static final String VERSION = "4.18";
@@ -31,7 +31,7 @@ final class SeaweedServer implements AutoCloseable {
   private final Process process;
   private final Path s3File;
 
-  SeaweedServer(Path directory) throws IOException, InterruptedException {
+  public SeaweedServer(Path directory) throws IOException, InterruptedException {
     Files.writeString(
         directory.resolve("identities.json"),
         """
@@ -89,7 +89,7 @@ final class SeaweedServer implements AutoCloseable {
     }
   }
 
-  Path getS3File() {
+  public Path getS3File() {
     return s3File;
   }
 

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.cli.guide;
+package org.zinnia.tierlog.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** The shell blocks of docs/operations.md, by the heading above each. Thread-safe. */
+/** The shell blocks of the operator's pages, by the heading above each. Thread-safe. */
 final class OperatorGuide {
   private static final Pattern HEADING_OR_BLOCK =
       Pattern.compile("^#+ ([^\n]+)$|^```sh\n(.*?)^```$", Pattern.MULTILINE | Pattern.DOTALL);
@@ -20,7 +20,13 @@ final class OperatorGuide {
   private final Map<String, String> blocks = new HashMap<>();
   private final Set<String> unusedHeadings = ConcurrentHashMap.newKeySet();
 
-  OperatorGuide(Path file) throws IOException {
+  OperatorGuide(Path... files) throws IOException {
+    for (Path file : files) {
+      readBlocks(file);
+    }
+  }
+
+  private void readBlocks(Path file) throws IOException {
     String heading = "";
     for (MatchResult match : HEADING_OR_BLOCK.matcher(Files.readString(file)).results().toList()) {
       if (match.group(1) != null) {
@@ -34,10 +40,14 @@ final class OperatorGuide {
     }
   }
 
-  String useBlock(String heading) {
+  String getBlock(String heading) {
     assertThat(blocks).containsKey(heading);
-    unusedHeadings.remove(heading);
     return blocks.get(heading);
+  }
+
+  /** Returns whether this is the first use of the block. */
+  boolean markUsed(String heading) {
+    return unusedHeadings.remove(heading);
   }
 
   Set<String> getUnusedHeadings() {

@@ -1,37 +1,43 @@
-package org.zinnia.tierlog.cli.guide;
+package org.zinnia.tierlog.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.cli.SeaweedServer;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.server.config.StagedBuild;
+import org.zinnia.tierlog.server.s3.S3Location;
+import org.zinnia.tierlog.storage.ArchiveLocation;
 
 /**
- * Follows docs/operations.md with real replica processes, under load. It prints the longest commit
- * gap of each step, and asserts no time. System properties make it a larger run:
+ * Follows docs/operations.md and docs/archive.md with the production tarball, under load. It prints
+ * the longest commit gap of each step, and asserts no time. System properties make it a larger run:
  *
  * <ul>
- *   <li>{@code guide.home}: an unpacked tarball, whose guide and {@code bin/tierlog} to use
+ *   <li>{@code guide.rehearsal}: the default JVM options, and a process for each repeated command
  *   <li>{@code guide.founders}, {@code guide.rate}: the first members, and payments per second
  * </ul>
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OperatorGuideTest {
-  private static final String TARBALL_HOME = System.getProperty("guide.home");
+  private static final boolean IS_REHEARSAL = Boolean.getBoolean("guide.rehearsal");
   private static final int FOUNDER_COUNT = Integer.getInteger("guide.founders", 4);
   private static final int RATE_PER_S = Integer.getInteger("guide.rate", 10);
 
@@ -54,7 +60,8 @@ class OperatorGuideTest {
   void banksFoundChangeAndRestartAClusterWithoutLosingAPayment() throws Exception {
     guide =
         new OperatorGuide(
-            Path.of(Objects.requireNonNullElse(TARBALL_HOME, ".."), "docs/operations.md"));
+            Tarball.getHome().resolve("docs/operations.md"),
+            Tarball.getHome().resolve("docs/archive.md"));
     foundCluster();
     Bank leaver = banks.getLast();
     try (PaymentLoad load = new PaymentLoad(banks.subList(0, FOUNDER_COUNT - 1), RATE_PER_S)) {
@@ -73,6 +80,8 @@ class OperatorGuideTest {
               "bank-%03d".formatted(joiner.getMember()));
       assertThat(joiner.runBlock("Make a payment")).isNotEmpty();
       printCommitGap(load, "restarting each replica, one with an empty disk");
+      upgradeCluster();
+      printCommitGap(load, "upgrading");
 
       int paymentCount = load.awaitReceipts();
       for (Bank bank : banks) {
@@ -80,8 +89,24 @@ class OperatorGuideTest {
       }
       System.out.printf("%d replicas hold all %d payments%n", banks.size(), paymentCount);
     }
-    upgradeCluster();
+    archiveAndAdoptHistory(banks.get(1));
     assertThat(guide.getUnusedHeadings()).isEmpty();
+  }
+
+  @Test
+  void theTarballHasNeitherTheLabNorTheSimulatedDisk() throws IOException {
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(Tarball.getHome().resolve("lib"), "tierlog-*")) {
+      List<String> names = new ArrayList<>();
+      for (Path jar : jars) {
+        try (ZipFile file = new ZipFile(jar.toFile())) {
+          file.stream().map(ZipEntry::getName).forEach(names::add);
+        }
+      }
+      assertThat(names)
+          .contains("org/zinnia/tierlog/cli/Tierlog.class")
+          .noneMatch(name -> name.matches(".*(/lab/|/memory/|Fake).*"));
+    }
   }
 
   private void foundCluster() throws IOException {
@@ -127,26 +152,64 @@ class OperatorGuideTest {
     proposer.setVariable("LEAVER", Integer.toString(leaver.getMember()));
     proposer.runBlock("Remove a member");
     adoptProposal(proposer, banks);
+    leaver.waitForEvent("removed");
     leaver.stopReplica();
     banks.remove(leaver);
   }
 
+  /** The proposer stages its build only after the boundary. */
   private void upgradeCluster() throws IOException, InterruptedException {
-
-    Bank proposer = banks.getFirst();
-    proposer.setVariable("VERSION", Integer.toString(StagedBuild.PROTOCOL_VERSION));
-    proposer.runBlock("To the next protocol version");
-    // The staged builds serve nothing, so the proposer's replica stays to confirm the record.
-    for (Bank bank : banks.subList(1, banks.size())) {
-      bank.stageRecordingBuild();
-    }
-    adoptProposal(proposer, banks);
-    proposer.stageRecordingBuild();
+    Path nextHome = Tarball.createNextBuild();
     for (Bank bank : banks) {
-      bank.assertReplicaExecutesStagedBuild();
+      bank.setVariable("VERSION", Integer.toString(StagedBuild.PROTOCOL_VERSION));
+      bank.setVariable("NEXT_BUILD", nextHome.toString());
     }
-    proposer.startReplica();
-    proposer.assertReplicaExecutesStagedBuild();
+    Bank proposer = banks.getFirst();
+    List<Bank> others = banks.subList(1, banks.size());
+    runEverywhere(others, "Stage the next build");
+    for (Bank bank : others) {
+      bank.waitForEvent("build_staged");
+    }
+    proposer.runBlock("Propose the next protocol version");
+    adoptProposal(proposer, banks);
+    for (Bank bank : others) {
+      bank.waitForInstallation(nextHome);
+    }
+    runEverywhere(others, "Wait until ready");
+
+    proposer.runBlock("Stage the next build");
+    proposer.waitForInstallation(nextHome);
+    proposer.runBlock("Wait until ready");
+    restartReplica(proposer, false);
+    proposer.waitForInstallation(nextHome);
+    banks.forEach(bank -> bank.setVariable("PATH", formatSearchPath(nextHome)));
+  }
+
+  private void archiveAndAdoptHistory(Bank bank) throws IOException, InterruptedException {
+    try (SeaweedServer server = new SeaweedServer(Files.createDirectory(directory.resolve("s3")))) {
+      Files.copy(
+          server.getS3File(), bank.resolveFile("s3.toml"), StandardCopyOption.COPY_ATTRIBUTES);
+      bank.stopReplica();
+      bank.sealSegment(Hash.parseHex(clusterId));
+      bank.runBlock("S3-compatible storage");
+      bank.startReplica();
+      bank.runBlock("Wait until ready");
+      ArchiveLocation archive = new S3Location(server.getS3File());
+      bank.waitUntil(
+          () ->
+              !archive.listLogIds().isEmpty()
+                  && archive.openArchive(archive.selectLogId(null)).hasFile("00000000.log"));
+      bank.stopReplica();
+      Files.move(bank.resolveFile("data"), bank.resolveFile("lost-disk"));
+
+      assertThat(bank.runBlock("Adopt an archive"))
+          .containsPattern("verified [1-9][0-9]+ instructions");
+      bank.startReplica();
+      bank.runBlock("Wait until ready");
+      assertThat(bank.runBlock("Resume the audit"))
+          .containsPattern("verified [1-9][0-9]+ instructions");
+      bank.stopReplica();
+    }
   }
 
   private static void restartReplica(Bank bank, boolean losesDisk)
@@ -191,16 +254,14 @@ class OperatorGuideTest {
   }
 
   private Bank addBank() throws IOException {
-    Path home = Path.of(Objects.requireNonNullElse(TARBALL_HOME, "../packaging")).toAbsolutePath();
     Map<String, String> environment =
-        new HashMap<>(
-            Map.of("PATH", home.resolve("bin") + ":" + System.getenv("PATH"), "SEED", "8412.57"));
-    if (TARBALL_HOME == null) {
-      environment.put("TIERLOG_JAVA_HOME", System.getProperty("java.home"));
-      environment.put("TIERLOG_CLASS_PATH", System.getProperty("java.class.path"));
-      // Most of this test's CPU time is the start of a JVM.
-      environment.put("TIERLOG_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -Xms64m -Xmn32m -Xmx512m");
-    }
+        Map.of(
+            "PATH",
+            formatSearchPath(Tarball.getHome()),
+            "SEED",
+            "8412.57",
+            "TIERLOG_JAVA_OPTIONS",
+            IS_REHEARSAL ? "" : Tarball.FAST_START_OPTIONS + " -Xmx512m");
     banks.add(
         new Bank(
             guide,
@@ -208,8 +269,12 @@ class OperatorGuideTest {
             banks.size(),
             hostPrefix + (banks.size() + 1),
             environment,
-            TARBALL_HOME == null ? CommandInterceptor.SHELL_FUNCTION : ""));
+            !IS_REHEARSAL));
     return banks.getLast();
+  }
+
+  private static String formatSearchPath(Path home) {
+    return home.resolve("bin") + ":" + System.getenv("PATH");
   }
 
   private static void printCommitGap(PaymentLoad load, String step) {

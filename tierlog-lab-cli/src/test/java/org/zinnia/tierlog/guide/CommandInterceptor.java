@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.cli.guide;
+package org.zinnia.tierlog.guide;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import org.zinnia.tierlog.cli.Tierlog;
 
 /**
- * Runs a shell's {@code tierlog} commands in this JVM. The guide has about 60 of them, and starting
- * a JVM for each takes minutes on two cores.
+ * Runs a shell's {@code tierlog} commands in this JVM. The banks repeat about 50 of them, and
+ * starting a JVM for each takes minutes on two cores.
  */
 final class CommandInterceptor {
   private static final String MARKER = "intercepted";

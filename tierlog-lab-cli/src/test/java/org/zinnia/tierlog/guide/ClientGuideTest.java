@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.lab.cli;
+package org.zinnia.tierlog.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,12 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
  * second time, so it runs only where the environment variable {@code CI} is set.
  */
 class ClientGuideTest {
-  private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
   private static final int TIMEOUT_MINUTES = 10;
 
   /**
-   * Prepares the copy. Its launcher runs the classes under test. Its Maven has a local repository
-   * of its own, and takes other artifacts from the real one where it can.
+   * Prepares the copy. Its launcher runs the production tarball for every command but {@code lab}.
+   * Its Maven has a local repository of its own, and takes other artifacts from the real one where
+   * it can.
    */
   private static final String PRELUDE =
       """
@@ -34,6 +34,8 @@ class ClientGuideTest {
         .mvn pom.xml examples $(cd "$ROOT" && echo tierlog-*) | tar -x
       cat >tierlog <<END
       #!/bin/sh
+      [ "\\$1" = lab ] || exec "$TARBALL/bin/tierlog" "\\$@"
+      export TIERLOG_JAVA_HOME="$JAVA_HOME" TIERLOG_CLASS_PATH="$TEST_CLASS_PATH"
       exec "$ROOT/packaging/bin/tierlog" "\\$@"
       END
       chmod +x tierlog
@@ -58,7 +60,7 @@ class ClientGuideTest {
   @Test
   void theCommandsPrintWhatTheGuideShows() throws Exception {
     String guide =
-        Files.readString(ROOT.resolve("docs/client-guide.md"))
+        Files.readString(Tarball.getHome().resolve("docs/client-guide.md"))
             .replace(":7480", ":" + findFreePort())
             .replace(":7481", ":" + findFreePort())
             .replace(":7482", ":" + findFreePort())
@@ -83,12 +85,20 @@ class ClientGuideTest {
         .environment()
         .putAll(
             Map.of(
-                "ROOT", ROOT.toString(),
-                "TMPDIR", directory.toString(),
-                "LOCAL_REPOSITORY", System.getProperty("localRepository"),
-                "JAVA_HOME", System.getProperty("java.home"),
-                "TIERLOG_JAVA_HOME", System.getProperty("java.home"),
-                "TIERLOG_CLASS_PATH", System.getProperty("java.class.path")));
+                "ROOT",
+                Tarball.ROOT.toString(),
+                "TARBALL",
+                Tarball.getHome().toString(),
+                "TMPDIR",
+                directory.toString(),
+                "LOCAL_REPOSITORY",
+                System.getProperty("localRepository"),
+                "JAVA_HOME",
+                System.getProperty("java.home"),
+                "TIERLOG_JAVA_OPTIONS",
+                Tarball.FAST_START_OPTIONS,
+                "TEST_CLASS_PATH",
+                System.getProperty("java.class.path")));
     Process process = builder.start();
     if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
       process.descendants().forEach(ProcessHandle::destroy);

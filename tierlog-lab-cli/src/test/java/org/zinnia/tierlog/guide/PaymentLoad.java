@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.cli.guide;
+package org.zinnia.tierlog.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

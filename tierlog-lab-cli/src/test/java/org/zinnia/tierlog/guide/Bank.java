@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.cli.guide;
+package org.zinnia.tierlog.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,24 +7,29 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.json.Json;
-import org.zinnia.tierlog.server.config.StagedBuild;
+import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
 
 /** One bank's operator: a directory of its own, the guide's variables, and a replica process. */
 final class Bank implements AutoCloseable {
   private static final int EXIT_SIGTERM = 143;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final OperatorGuide guide;
   private final int member;
   private final Path directory;
   private final Map<String, String> variables;
-  private final String shellPrelude;
+  private final boolean interceptsRepeatedBlocks;
   private Process replica;
 
   /** The member with the lowest name gets id 0, so the name follows {@code member}. */
@@ -34,10 +39,10 @@ final class Bank implements AutoCloseable {
       int member,
       String host,
       Map<String, String> environment,
-      String shellPrelude)
+      boolean interceptsRepeatedBlocks)
       throws IOException {
     this.guide = guide;
-    this.shellPrelude = shellPrelude;
+    this.interceptsRepeatedBlocks = interceptsRepeatedBlocks;
     this.member = member;
     String name = "bank-%03d".formatted(member);
     directory = Files.createDirectory(parentDirectory.resolve(name));
@@ -72,8 +77,10 @@ final class Bank implements AutoCloseable {
 
   /** Runs the block under {@code heading}, expects success, and returns its output. */
   String runBlock(String heading) {
+    boolean isIntercepted = !guide.markUsed(heading) && interceptsRepeatedBlocks;
+    String prelude = isIntercepted ? CommandInterceptor.SHELL_FUNCTION : "";
     try {
-      Process shell = createShell(shellPrelude + guide.useBlock(heading)).start();
+      Process shell = createShell(prelude + guide.getBlock(heading)).start();
       String output = CommandInterceptor.readOutput(shell, directory);
       assertThat(shell.onExit().join().exitValue())
           .as("'%s' at member %d:%n%s", heading, member, output)
@@ -94,8 +101,9 @@ final class Bank implements AutoCloseable {
 
   /** A replica is always its own process, since {@code exec} ignores shell functions. */
   void startReplica() throws IOException {
+    guide.markUsed("Start");
     replica =
-        createShell("exec " + guide.useBlock("Start"))
+        createShell("exec " + guide.getBlock("Start"))
             .redirectErrorStream(false)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.appendTo(resolveFile("replica.log").toFile()))
@@ -118,23 +126,26 @@ final class Bank implements AutoCloseable {
         .endsWith("stopped");
   }
 
-  /** Stages a build that records its process id and arguments instead of running a replica. */
-  void stageRecordingBuild() throws IOException {
-    Path launcher =
-        Files.createDirectories(resolveFile("builds/" + StagedBuild.PROTOCOL_VERSION + "/bin"))
-            .resolve("tierlog");
-    Files.writeString(
-        launcher,
-        "#!/bin/sh\necho $$ \"$@\" >invocation\necho '"
-            + StagedBuild.formatProtocolVersion(StagedBuild.PROTOCOL_VERSION)
-            + "'");
-    Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+  void waitForEvent(String event) throws IOException, InterruptedException {
+    waitUntil(
+        () -> Files.readString(resolveFile("replica.log")).contains("\"event\":\"" + event + '"'));
   }
 
-  void assertReplicaExecutesStagedBuild() throws IOException, InterruptedException {
-    assertThat(replica.waitFor()).as(Files.readString(resolveFile("replica.log"))).isZero();
-    assertThat(resolveFile("invocation"))
-        .hasContent(replica.pid() + " start --config replica.toml");
+  /** Expects the process that {@link #startReplica} created to execute the JVM of {@code home}. */
+  void waitForInstallation(Path home) throws IOException, InterruptedException {
+    waitUntil(() -> replica.info().command().orElse("").startsWith(home + "/"));
+  }
+
+  void waitUntil(Polling.Condition condition) throws IOException, InterruptedException {
+    assertThat(Polling.waitUntil(TIMEOUT, condition))
+        .as(Files.readString(resolveFile("replica.log")))
+        .isTrue();
+  }
+
+  /** Stands in for 1 GiB of payments. With a limit of 1 byte, closing the store seals a segment. */
+  void sealSegment(Hash clusterId) {
+    StoreOptions options = new StoreOptions(1, 1 << 20, 1 << 16, 1 << 20, 8192, 16);
+    SegmentStore.open(new FileDisk(resolveFile("data")), clusterId, member, options).close();
   }
 
   @Override

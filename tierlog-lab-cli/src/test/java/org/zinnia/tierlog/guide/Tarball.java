@@ -1,0 +1,92 @@
+package org.zinnia.tierlog.guide;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.zinnia.tierlog.server.runtime.BuildInfo;
+
+/** The production tarball of the classes under test, built and unpacked once for all tests. */
+final class Tarball {
+  static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+
+  /** Most of a guide's CPU time is the start of JVMs. */
+  static final String FAST_START_OPTIONS =
+      "-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -XX:-AlwaysPreTouch -Xms64m -Xmn32m";
+
+  private static final Path WORK_DIRECTORY = Path.of("target/tarball").toAbsolutePath();
+
+  /** javac inlines the version, and the constants that are derived from it. */
+  private static final String NEXT_BUILD_SCRIPT =
+      """
+      mkdir next next-classes
+      sed -E 's/(int LATEST = [0-9]+)/\\1 + 1/' \\
+        "$(find "$ROOT/tierlog-protocol/src" -name ProtocolVersion.java)" >ProtocolVersion.java
+      grep -rlE 'ProtocolVersion.LATEST|(PROTOCOL|WIRE)_VERSION' \\
+        "$ROOT"/tierlog-{protocol,core,server,cli}/src/main/java |
+        xargs -d '\\n' "$JDK/bin/javac" -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -nowarn \\
+          -d next-classes -cp 'current/lib/*' ProtocolVersion.java
+      cp --archive --link current/* next
+      # The launcher sorts the class path by name.
+      "$JDK/bin/jar" --create --file next/lib/0-next-version.jar -C next-classes .
+      """;
+
+  private static final Supplier<Path> HOME = Suppliers.memoize(Tarball::buildAndUnpack);
+
+  private Tarball() {}
+
+  static Path getHome() {
+    return HOME.get();
+  }
+
+  /** Returns a copy of the installation that has the next protocol version. */
+  static Path createNextBuild() {
+    Path nextHome = getHome().resolveSibling("next");
+    runScript(WORK_DIRECTORY, NEXT_BUILD_SCRIPT);
+    return nextHome;
+  }
+
+  /** Maven has packaged the modules and listed their class path, so nothing is compiled again. */
+  private static Path buildAndUnpack() {
+    runScript(
+        WORK_DIRECTORY.getParent(),
+        """
+        rm -rf tarball
+        mkdir -p tarball/{lib,current}
+        cd tarball
+        xargs -d : -a "$ROOT/tierlog-cli/target/runtime-class-path" cp -t lib
+        cp "$ROOT/tierlog-cli/target/tierlog-cli-$VERSION.jar" lib
+        tar -xf "$("$ROOT/packaging/build-tarball.sh" "$JDK" tierlog "$PWD/lib" "$PWD")" \\
+          --strip-components 1 -C current
+        """);
+    return WORK_DIRECTORY.resolve("current");
+  }
+
+  private static void runScript(Path directory, String script) {
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-euo", "pipefail", "-c", script)
+            .directory(directory.toFile())
+            .redirectErrorStream(true);
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "ROOT",
+                ROOT.toString(),
+                "JDK",
+                System.getProperty("java.home"),
+                "VERSION",
+                BuildInfo.getVersion()));
+    try {
+      Process shell = builder.start();
+      String output = shell.inputReader().readAllAsString();
+      assertThat(shell.onExit().join().exitValue()).as(output).isZero();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
