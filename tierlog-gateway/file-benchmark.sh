@@ -65,7 +65,8 @@ print_event "killed the writer"
 send_file 1 >"$REPORT"
 print_event "the standby saved $(count_payments 1 saved) and replayed $(count_payments 1 replayed)"
 
-grep -oP '<TxSts>ACSC</TxSts><ClrSysRef>\K[0-9]+' "$REPORT" | sort -n >"$WORK_DIRECTORY/indexes"
+sed 's/<TxSts>/\n/g' "$REPORT" | grep -oP '^ACSC</TxSts><ClrSysRef>\K[0-9]+' |
+  sort -n >"$WORK_DIRECTORY/indexes"
 (($(wc -l <"$WORK_DIRECTORY/indexes") == TRANSACTION_COUNT))
 for member in 0 1; do
   ./tierlog statement --lab "$LAB" --member "$member" --since 0 | grep ',settled$' | cut -d , -f 1 |

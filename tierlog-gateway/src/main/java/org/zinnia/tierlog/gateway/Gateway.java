@@ -12,6 +12,7 @@ import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.grpc.GrpcListener;
 import org.zinnia.tierlog.gateway.http.HttpListener;
+import org.zinnia.tierlog.gateway.iso20022.WarmUpFile;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.RocksKeyTable;
@@ -73,6 +74,9 @@ public final class Gateway implements AutoCloseable {
               settings.member(),
               new NativeEd25519Scheme().createSigner(clientSecrets.getFirst()));
       MessageCipher cipher = new MessageCipher(clientSecrets, identity::getConfiguration);
+      if (settings.participants() != null) {
+        Thread.startVirtualThread(() -> WarmUpFile.processFile(settings.member(), cipher));
+      }
       LogProbe probe = new LogProbe(log::refreshFloor, identity::isRevoked);
       closeSteps.push(probe::close);
       KeyIndex keys =

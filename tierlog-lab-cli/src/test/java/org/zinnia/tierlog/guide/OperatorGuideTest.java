@@ -62,6 +62,7 @@ class OperatorGuideTest {
         new OperatorGuide(
             Tarball.getHome().resolve("docs/operations.md"),
             Tarball.getHome().resolve("docs/archive.md"));
+    Path nextHome = Tarball.createNextBuild();
     foundCluster();
     Bank leaver = banks.getLast();
     try (PaymentLoad load = new PaymentLoad(banks.subList(0, FOUNDER_COUNT - 1), RATE_PER_S)) {
@@ -80,7 +81,7 @@ class OperatorGuideTest {
               "bank-%03d".formatted(joiner.getMember()));
       assertThat(joiner.runBlock("Make a payment")).isNotEmpty();
       printCommitGap(load, "restarting each replica, one with an empty disk");
-      upgradeCluster();
+      upgradeCluster(nextHome);
       printCommitGap(load, "upgrading");
 
       int paymentCount = load.awaitReceipts();
@@ -89,7 +90,7 @@ class OperatorGuideTest {
       }
       System.out.printf("%d replicas hold all %d payments%n", banks.size(), paymentCount);
     }
-    archiveAndAdoptHistory(banks.get(1));
+    archiveAndAdoptHistory(banks.get(1), nextHome);
     assertThat(guide.getUnusedHeadings()).isEmpty();
   }
 
@@ -158,8 +159,7 @@ class OperatorGuideTest {
   }
 
   /** The proposer stages its build only after the boundary. */
-  private void upgradeCluster() throws IOException, InterruptedException {
-    Path nextHome = Tarball.createNextBuild();
+  private void upgradeCluster(Path nextHome) throws IOException, InterruptedException {
     for (Bank bank : banks) {
       bank.setVariable("VERSION", Integer.toString(StagedBuild.PROTOCOL_VERSION));
       bank.setVariable("NEXT_BUILD", nextHome.toString());
@@ -180,19 +180,20 @@ class OperatorGuideTest {
     proposer.runBlock("Stage the next build");
     proposer.waitForInstallation(nextHome);
     proposer.runBlock("Wait until ready");
-    restartReplica(proposer, false);
-    proposer.waitForInstallation(nextHome);
-    banks.forEach(bank -> bank.setVariable("PATH", formatSearchPath(nextHome)));
   }
 
-  private void archiveAndAdoptHistory(Bank bank) throws IOException, InterruptedException {
+  private void archiveAndAdoptHistory(Bank bank, Path nextHome)
+      throws IOException, InterruptedException {
     try (SeaweedServer server = new SeaweedServer(Files.createDirectory(directory.resolve("s3")))) {
       Files.copy(
           server.getS3File(), bank.resolveFile("s3.toml"), StandardCopyOption.COPY_ATTRIBUTES);
       bank.stopReplica();
       bank.sealSegment(Hash.parseHex(clusterId));
       bank.runBlock("S3-compatible storage");
+      // The bank's tierlog is still the old installation, which must execute the new one.
       bank.startReplica();
+      bank.waitForInstallation(nextHome);
+      bank.setVariable("PATH", formatSearchPath(nextHome));
       bank.runBlock("Wait until ready");
       ArchiveLocation archive = new S3Location(server.getS3File());
       bank.waitUntil(

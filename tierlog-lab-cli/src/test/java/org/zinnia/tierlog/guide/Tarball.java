@@ -16,7 +16,7 @@ final class Tarball {
 
   /** Most of a guide's CPU time is the start of JVMs. */
   static final String FAST_START_OPTIONS =
-      "-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -XX:-AlwaysPreTouch -Xms64m -Xmn32m";
+      "-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseParallelGC -XX:-AlwaysPreTouch -Xms64m -Xmn32m";
 
   private static final Path WORK_DIRECTORY = Path.of("target/tarball").toAbsolutePath();
 

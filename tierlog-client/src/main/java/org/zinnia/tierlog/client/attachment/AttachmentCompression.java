@@ -3,6 +3,7 @@ package org.zinnia.tierlog.client.attachment;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -36,15 +37,14 @@ final class AttachmentCompression {
     deflater.setDictionary(DICTIONARY);
     deflater.setInput(plaintext.asByteBuffer());
     deflater.finish();
-    Encoder output = new Encoder();
-    byte[] buffer = new byte[BUFFER_BYTES];
+    int minLength = Math.ceilDiv(plaintext.getLength(), MAX_EXPANSION);
+    byte[] output = new byte[plaintext.getLength() / 2 + 1];
+    int length = deflater.deflate(output);
     while (!deflater.finished()) {
-      output.writeFixedBytes(Bytes.wrap(buffer, 0, deflater.deflate(buffer)));
+      output = Arrays.copyOf(output, 2 * output.length);
+      length += deflater.deflate(output, length, output.length - length);
     }
-    byte[] padded =
-        new byte[Math.max(output.getLength(), Math.ceilDiv(plaintext.getLength(), MAX_EXPANSION))];
-    output.toBytes().copyTo(padded, 0);
-    return padded;
+    return Arrays.copyOf(output, Math.max(length, minLength));
   }
 
   static Bytes decompressBytes(byte[] compressed) throws DataFormatException {

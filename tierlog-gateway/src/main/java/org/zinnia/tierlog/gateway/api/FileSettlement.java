@@ -23,10 +23,10 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** Settles the transactions of a pacs.008. It blocks. Thread-safe. */
 public final class FileSettlement {
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 768 << 10;
 
   /** Leaves the writer room for other callers' payments. */
-  private static final int MAX_BATCHES_IN_FLIGHT = 32;
+  private static final int MAX_BATCHES_IN_FLIGHT = 50;
 
   private final Quota memory =
       new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");

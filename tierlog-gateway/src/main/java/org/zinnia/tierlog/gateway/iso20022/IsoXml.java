@@ -80,6 +80,8 @@ final class IsoXml {
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
     factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
+    // Each element's namespace is compared with a constant.
+    factory.setProperty(XMLInputFactory2.P_INTERN_NS_URIS, true);
     factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, MAX_ELEMENT_DEPTH);
 
     return factory;

@@ -29,6 +29,11 @@ final class Pacs008Reader {
 
   private final CountingInputStream input;
   private final XMLStreamReader reader;
+  private final StringBuilder xml = new StringBuilder();
+
+  /** The text since the last tag, which the parser may deliver in several parts. */
+  private final StringBuilder text = new StringBuilder();
+
   private long elementOffset;
 
   Pacs008Reader(InputStream source) throws XMLStreamException {
@@ -83,48 +88,47 @@ final class Pacs008Reader {
 
   private String readElement() throws XMLStreamException {
     elementOffset = input.getCount();
-    StringBuilder xml = new StringBuilder(2048);
-    appendElement(xml, "");
+    xml.setLength(0);
+    appendElement("");
     return xml.toString();
   }
 
-  private void appendElement(StringBuilder xml, String parentNamespace) throws XMLStreamException {
+  private void appendElement(String parentNamespace) throws XMLStreamException {
     String name = reader.getLocalName();
     // Supplementary data keeps its own namespace.
     String namespace = NAMESPACE.equals(reader.getNamespaceURI()) ? "" : reader.getNamespaceURI();
     xml.append('<').append(name);
     if (!namespace.equals(parentNamespace)) {
-      appendAttribute(xml, "xmlns", namespace);
+      appendAttribute("xmlns", namespace);
     }
     for (int i = 0; i < reader.getAttributeCount(); i++) {
       if (reader.getAttributeNamespace(i).isEmpty()) {
-        appendAttribute(xml, reader.getAttributeLocalName(i), reader.getAttributeValue(i));
+        appendAttribute(reader.getAttributeLocalName(i), reader.getAttributeValue(i));
       }
     }
     xml.append('>');
-    StringBuilder text = new StringBuilder(0);
     for (int event = reader.next(); event != END_ELEMENT; event = reader.next()) {
       if (event == START_ELEMENT) {
-        appendText(xml, text);
-        appendElement(xml, namespace);
+        appendText();
+        appendElement(namespace);
       } else if ((event == CHARACTERS || event == CDATA)
           && !(text.isEmpty() && reader.isWhiteSpace())) {
         text.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
       }
     }
-    appendText(xml, text);
+    appendText();
     xml.append("</").append(name).append('>');
   }
 
   /** Moves {@code text} to {@code xml}. */
-  private static void appendText(StringBuilder xml, StringBuilder text) {
+  private void appendText() {
     if (!text.isEmpty()) {
       xml.append(XmlEscapers.xmlContentEscaper().escape(text.toString().strip()));
       text.setLength(0);
     }
   }
 
-  private static void appendAttribute(StringBuilder xml, String name, String value) {
+  private void appendAttribute(String name, String value) {
     xml.append(' ')
         .append(name)
         .append("=\"")

@@ -4,16 +4,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Keeps a member's key table in step with the log. Its methods block. Not thread-safe. */
+/**
+ * Keeps a member's key table in step with the log. Its methods block. Only a call of {@link
+ * #updateTable} that {@link #startWriter} awaits may overlap another call.
+ */
 public final class KeyIndex {
   private final LogAccess log;
   private final int member;
   private final KeyTable table;
   private final MessageCipher cipher;
   private final Duration retention;
-  private boolean hasReadRetiredStreams;
+  private volatile boolean hasReadRetiredStreams;
 
   public KeyIndex(
       LogAccess log, int member, KeyTable table, MessageCipher cipher, Duration retention) {
@@ -53,12 +57,13 @@ public final class KeyIndex {
   }
 
   /** Like {@link PaymentWriter#start}. The writer owns the table until its executor has ended. */
-  public PaymentWriter startWriter(Executor executor) {
+  public PaymentWriter startWriter(CompletableFuture<?> tableUpdate, Executor executor) {
     if (!hasReadRetiredStreams) {
+      tableUpdate.join();
       updateTable();
     }
     return PaymentWriter.start(
-        log, StreamSet.createWritable(member), table, cipher, retention, executor);
+        log, StreamSet.createWritable(member), table, tableUpdate, cipher, retention, executor);
   }
 
   private Map<Integer, Long> fetchNextSequences(StreamSet streams) {

@@ -100,15 +100,18 @@ public final class PaymentWriter {
   /**
    * Fences earlier processes and completes {@code table}, blocking meanwhile. The caller may be any
    * thread.
+   *
+   * @param tableUpdate completes when no other thread uses {@code table}
    */
   public static PaymentWriter start(
       LogAccess log,
       StreamSet streams,
       KeyTable table,
+      CompletableFuture<?> tableUpdate,
       MessageCipher cipher,
       Duration retention,
       Executor executor) {
-    Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams);
+    Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams, tableUpdate);
     PaymentWriter writer = new PaymentWriter(log, streams, table, retention, executor);
     new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(writer.getCutoffMs());
     firstSequences.forEach(

@@ -49,11 +49,15 @@ final class StreamFence {
   /**
    * Returns, for each stream, the first sequence that only this process can write. It blocks, and
    * fails with the cause {@link FencedException} if another process interferes.
+   *
+   * @param tableUpdate is awaited before step 3, so that the key table stays below the result
    */
-  static Map<Integer, Long> acquireStreams(LogAccess log, StreamSet streams) {
+  static Map<Integer, Long> acquireStreams(
+      LogAccess log, StreamSet streams, CompletableFuture<?> tableUpdate) {
     List<StreamFence> fences =
         streams.getStreams().stream().map(stream -> new StreamFence(log, streams, stream)).toList();
     Map<Integer, Long> filledEnds = runOnAll(fences, StreamFence::fencePredecessors);
+    tableUpdate.join();
     return runOnAll(
         fences, fence -> fence.confirmClaim(Objects.requireNonNull(filledEnds.get(fence.stream))));
   }

@@ -29,8 +29,8 @@ final class LocalWriter implements PaymentStore, AutoCloseable {
   private final PaymentWriter writer;
 
   /** Blocks until earlier writers are fenced and the key table is complete. */
-  LocalWriter(KeyIndex keys, Duration linger) {
-    writer = keys.startWriter(thread);
+  LocalWriter(KeyIndex keys, CompletableFuture<?> tableUpdate, Duration linger) {
+    writer = keys.startWriter(tableUpdate, thread);
     var _ =
         thread.scheduleWithFixedDelay(
             () -> runOrFail(writer::sendPayments), 0, linger.toMillis(), TimeUnit.MILLISECONDS);

@@ -220,7 +220,6 @@ public final class WriterElection implements AutoCloseable {
           log.submitBundle(createId(termNumber), List.of(announcement)).join().getFirst();
       if (winner.instruction().equals(announcement)) {
         LOGGER.log(Logger.Level.INFO, "taking over the streams for term " + termNumber);
-        tableUpdate.join();
         runWriter(termNumber, store);
       }
     } finally {
@@ -232,7 +231,7 @@ public final class WriterElection implements AutoCloseable {
   private void runWriter(long termNumber, CompletableFuture<PaymentStore> store) {
     Duration linger =
         Duration.ofMillis(Math.max(1, identity.getConfiguration().parameters().bundleLingerMs()));
-    try (LocalWriter writer = new LocalWriter(keys, linger)) {
+    try (LocalWriter writer = new LocalWriter(keys, tableUpdate, linger)) {
       streamRelease = new CompletableFuture<>();
       LOGGER.log(Logger.Level.INFO, "writer in term " + termNumber + " as " + ownAnnouncement);
       store.complete(writer);

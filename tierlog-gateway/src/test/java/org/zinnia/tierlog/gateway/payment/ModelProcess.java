@@ -43,7 +43,15 @@ final class ModelProcess implements LogAccess {
   }
 
   void start(StreamSet streams, Duration retention) {
-    writer = PaymentWriter.start(this, streams, table, Payments.CIPHER, retention, Runnable::run);
+    writer =
+        PaymentWriter.start(
+            this,
+            streams,
+            table,
+            CompletableFuture.allOf(),
+            Payments.CIPHER,
+            retention,
+            Runnable::run);
   }
 
   Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {

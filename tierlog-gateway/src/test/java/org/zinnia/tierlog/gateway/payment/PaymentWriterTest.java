@@ -167,7 +167,8 @@ class PaymentWriterTest {
     keys.retireStreams(log.getStream(StreamSet.ELECTION_STREAM).size());
 
     assertThat(log.findOrderableBundles()).isEmpty();
-    assertThat(keys.startWriter(Runnable::run).findPayment("saved")).isPresent();
+    assertThat(keys.startWriter(CompletableFuture.allOf(), Runnable::run).findPayment("saved"))
+        .isPresent();
   }
 
   private ModelProcess startProcess(MemoryKeyTable table) {

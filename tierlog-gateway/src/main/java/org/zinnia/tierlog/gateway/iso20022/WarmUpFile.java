@@ -1,0 +1,73 @@
+package org.zinnia.tierlog.gateway.iso20022;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/**
+ * Reads and answers a sample pacs.008 without submitting it. A standby's first file would otherwise
+ * wait for the ISO 20022 model to load and compile, during a takeover.
+ */
+public final class WarmUpFile {
+  private static final int TRANSACTION_COUNT = 3000;
+
+  private static final String TRANSACTION =
+      """
+      <CdtTrfTxInf>
+        <PmtId><EndToEndId>sample</EndToEndId></PmtId>
+        <IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt><IntrBkSttlmDt>2020-01-31</IntrBkSttlmDt>
+        <ChrgBr>SLEV</ChrgBr>
+        <Dbtr><Nm>Payer</Nm><PstlAdr><TwnNm>Town</TwnNm><Ctry>DE</Ctry></PstlAdr></Dbtr>
+        <DbtrAcct><Id><IBAN>DE00000000000000000000</IBAN></Id></DbtrAcct>
+        <DbtrAgt><FinInstnId><BICFI>BANKDEFFXXX</BICFI></FinInstnId></DbtrAgt>
+        <CdtrAgt><FinInstnId><BICFI>BANKDEFF</BICFI></FinInstnId></CdtrAgt>
+        <Cdtr><Nm>Payee</Nm></Cdtr><RmtInf><Ustrd>Invoice</Ustrd></RmtInf>
+      </CdtTrfTxInf>
+      """;
+
+  private WarmUpFile() {}
+
+  /** Blocks for a few seconds of CPU time. */
+  public static void processFile(int member, MessageCipher cipher) {
+    String xml =
+        """
+      <Document xmlns="%s"><FIToFICstmrCdtTrf>
+        <GrpHdr><MsgId>sample</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>%s
+      </FIToFICstmrCdtTrf></Document>
+      """
+            .formatted(
+                Pacs008Reader.NAMESPACE, TRANSACTION_COUNT, TRANSACTION.repeat(TRANSACTION_COUNT));
+    PaymentFile file =
+        PaymentFile.read(
+            new ByteArrayInputStream(xml.getBytes(UTF_8)),
+            new Participants("EUR", Map.of("BANKDEFF", member + ":0")),
+            member,
+            cipher,
+            Transfer.NO_EXPIRY,
+            _ -> {});
+    Map<String, SubmitResult> results = new HashMap<>();
+    for (Payment payment : file.listPayments()) {
+      String key = payment.idempotencyKey();
+      results.put(
+          key,
+          new SubmitResult(key, SubmitResult.Status.SAVED, new InstructionId(member, 0, 0), 0));
+    }
+    try {
+      new StatusReport(file, results, Map.of(0L, Outcome.SETTLED))
+          .writeXml(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
