@@ -77,7 +77,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   void startReplica(ReplicaFactory factory) {
     Runnable creation =
         () -> {
-          replica = factory.createReplica(getNowMs(), hooks.getWallClockMs());
+          replica = factory.createReplica(getReplicaTimeMs(), hooks.getWallClockMs());
           status = replica.getStatus();
           loggedStatus = status;
           pollTask.requestRun();
@@ -195,13 +195,15 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   private Replica advanceClock() {
     Replica target = Objects.requireNonNull(replica);
-    target.setTime(getNowMs(), hooks.getWallClockMs());
+    target.setTime(getReplicaTimeMs(), hooks.getWallClockMs());
     return target;
   }
 
   private void pollReplica() {
     Replica target = advanceClock();
-    long deadlineMs = hooks.pollReplica(target, getNowMs(), hooks.getWallClockMs());
+    long deadlineMs =
+        hooks.convertDeadlineMs(
+            hooks.pollReplica(target, getReplicaTimeMs(), hooks.getWallClockMs()));
     if (getNowMs() >= nextStatusMs) {
       nextStatusMs = getNowMs() + STATUS_INTERVAL_MS;
 
@@ -231,6 +233,10 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     timerDeadlineMs = deadlineMs;
     long delayNs = TimeUnit.MILLISECONDS.toNanos(Math.max(0, deadlineMs)) - getElapsedNs();
     timer = loop.schedule(pollTask::requestRun, delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  private long getReplicaTimeMs() {
+    return hooks.readReplicaTimeMs(getNowMs());
   }
 
   private long getElapsedNs() {

@@ -162,6 +162,12 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       epochs.addListener(_ -> Thread.startVirtualThread(update));
       // The protocol thread may have committed a record meanwhile.
       update.run();
+      new CandidateConnector(
+              epochs,
+              self,
+              () -> protocol.getStatus().topLayerView().round(),
+              transport::openControlLink)
+          .startTimer(loops.getControlLoop());
       EpochDiscovery discovery = new EpochDiscovery(epochs, self);
       addResource(
           new BackgroundTask(

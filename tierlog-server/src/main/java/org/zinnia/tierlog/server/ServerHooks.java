@@ -50,6 +50,16 @@ public interface ServerHooks extends ConnectionHooks {
   /** Sees each checkpoint that has enough replies, on the protocol thread. */
   default void onSaved(SavedCheckpoint checkpoint) {}
 
+  /** Returns the replica's monotonic time at {@code nowMs}, on the protocol thread. */
+  default long readReplicaTimeMs(long nowMs) {
+    return nowMs;
+  }
+
+  /** Returns when the replica's monotonic time will reach {@code deadlineMs}. */
+  default long convertDeadlineMs(long deadlineMs) {
+    return deadlineMs;
+  }
+
   /** Returns the Unix time. Called on any thread. */
   default long getWallClockMs() {
     return System.currentTimeMillis();

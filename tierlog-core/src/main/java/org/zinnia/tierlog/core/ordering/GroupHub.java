@@ -11,26 +11,27 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /**
  * Forwards the leader's broadcasts to a group, and sends it the group's answers in few messages.
  */
 final class GroupHub {
-  /**
-   * How long an answer waits for others. Members of one region vote within two or three of these.
-   */
-  private static final int LINGER_MS = 5;
+  /** An answer waits for others for the block interval divided by this: 5 ms by default. */
+  private static final int LINGER_DIVISOR = 20;
 
   private final ReplicaContext context;
   private final EngineId engine;
+  private final int lingerMs;
   private final Deadline nextReport;
   private final Map<Integer, EngineMessage.Vote> votes = new HashMap<>();
   private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
   private List<Integer> members = List.of();
 
-  GroupHub(ReplicaContext context, EngineId engine) {
+  GroupHub(ReplicaContext context, Epoch epoch) {
     this.context = context;
-    this.engine = engine;
+    this.engine = epoch.getValidators().getEngine();
+    this.lingerMs = epoch.getParameters().blockIntervalMs() / LINGER_DIVISOR;
     this.nextReport = context.createDeadline();
   }
 
@@ -45,7 +46,7 @@ final class GroupHub {
       return;
     }
     if (isEmpty()) {
-      nextReport.restart(LINGER_MS);
+      nextReport.restart(lingerMs);
     }
     switch (answer) {
       case PeerMessage.Agreement(EngineMessage.Vote vote) -> votes.put(member, vote);

@@ -63,7 +63,7 @@ final class LeaderLink {
     this.statuses = statuses;
     this.view = engine.getView();
     this.leader = engine.getLeader();
-    this.groupHub = new GroupHub(context, epoch.getValidators().getEngine());
+    this.groupHub = new GroupHub(context, epoch);
 
     this.leaderSilence = context.createDeadline();
     this.nextDirectRequest = context.createDeadline();

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -10,8 +11,17 @@ import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** Brings a lab's replicas on this machine up and down. */
 public final class LabLauncher {
+  /** The system property that tells a replica of a large lab that it shares its cores. */
+  public static final String PACKED_PROPERTY = "tierlog.lab.packed";
+
+  /** In a smaller lab, neither the leaders' work nor the retries of a start matter. */
+  private static final int MIN_PACKED_MEMBERS = 64;
+
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration TIMEOUT_PER_REPLICA_AND_CORE = Duration.ofSeconds(30);
+
+  /** More JVMs at once would only starve those that already answer their peers. */
+  private static final int STARTING_REPLICAS_PER_CORE = 2;
 
   private final LabDirectory lab;
   private final ReplicaProcesses processes;
@@ -35,6 +45,7 @@ public final class LabLauncher {
     JvmSizing sizing = JvmSizing.measureMachine(members.size());
     List<Integer> startedMembers =
         LabLock.applyChange(lab.getRoot(), () -> startReplicas(members, sizing, options));
+    int commitCount = isPacked(startedMembers.size(), sizing) ? StartupClock.SLOW_COMMIT_COUNT : 1;
     progress.accept("started %d of %d replicas".formatted(startedMembers.size(), members.size()));
     Duration timeout =
         Objects.requireNonNullElse(
@@ -44,7 +55,7 @@ public final class LabLauncher {
                     .multipliedBy(members.size())
                     .dividedBy(sizing.coreCount())));
     try {
-      new ReadinessCheck(lab, members, progress).waitUntilReady(timeout);
+      new ReadinessCheck(lab, members, commitCount, progress).waitUntilReady(timeout);
     } catch (ReplicaExitedException e) {
       processes.killReplicas(startedMembers);
       throw e;
@@ -63,7 +74,8 @@ public final class LabLauncher {
   private List<Integer> startReplicas(
       List<Integer> members, JvmSizing sizing, LaunchOptions options) throws IOException {
     int stoppedCount = members.size() - processes.findProcesses(members).size();
-    MemoryCheck.checkFits(stoppedCount, MemoryCheck.readAvailableMib(sizing));
+    ResourceCheck.checkMemory(stoppedCount, ResourceCheck.readAvailableMib(sizing));
+    ResourceCheck.checkThreads(stoppedCount, ResourceCheck.readAvailableThreads());
     for (int member : members) {
       ReplicaProvisioner.provisionReplica(lab, member, options.dataRoot());
       if (options.monitoringPort() != null) {
@@ -82,10 +94,34 @@ public final class LabLauncher {
       if (processes.findProcesses(lab.getMembers()).isEmpty()) {
         ReplicaRuntime.deleteRuntimes(lab);
       }
-      ReplicaRuntime.installRuntime(
-          lab, sizing.createOptions(), usesAotCache, options.jvmOptions());
+      List<String> jvmOptions = new ArrayList<>(sizing.createOptions());
+      jvmOptions.add("-D" + PACKED_PROPERTY + "=" + isPacked(members.size(), sizing));
+      ReplicaRuntime.installRuntime(lab, jvmOptions, usesAotCache, options.jvmOptions());
     }
-    return processes.startReplicas(members);
+    return isPacked(stoppedCount, sizing)
+        ? startGradually(members, STARTING_REPLICAS_PER_CORE * sizing.coreCount())
+        : processes.startReplicas(members);
+  }
+
+  /** Starts each replica once the one {@code windowSize} before it listens, or has exited. */
+  private List<Integer> startGradually(List<Integer> members, int windowSize) throws IOException {
+    List<Integer> startedMembers = new ArrayList<>();
+    try {
+      for (int member : members) {
+        if (startedMembers.size() >= windowSize) {
+          processes.waitUntilStarted(startedMembers.get(startedMembers.size() - windowSize));
+        }
+        startedMembers.addAll(processes.startReplicas(List.of(member), /* startsSlowly= */ true));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return startedMembers;
+  }
+
+  /** Returns whether the lab is large, and {@code replicaCount} replicas would share cores. */
+  private boolean isPacked(int replicaCount, JvmSizing sizing) {
+    return lab.getMembers().size() >= MIN_PACKED_MEMBERS && replicaCount > sizing.coreCount();
   }
 
   /** Undoes the faults of commands that were killed before they could. */

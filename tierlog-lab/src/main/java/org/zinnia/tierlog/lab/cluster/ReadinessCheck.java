@@ -13,6 +13,7 @@ final class ReadinessCheck {
 
   private final LabDirectory lab;
   private final List<Integer> members;
+  private final int commitCount;
   private final Consumer<String> progress;
   private final Map<ReplicaState, Integer> countByState = new EnumMap<>(ReplicaState.class);
   private long lastProgressNs = System.nanoTime();
@@ -20,9 +21,12 @@ final class ReadinessCheck {
   /** The committed height when all replicas first reported. A higher one is a new commit. */
   private long initialHeight = Long.MAX_VALUE;
 
-  ReadinessCheck(LabDirectory lab, List<Integer> members, Consumer<String> progress) {
+  /** Creates a check that, on one machine, also waits for {@code commitCount} new blocks. */
+  ReadinessCheck(
+      LabDirectory lab, List<Integer> members, int commitCount, Consumer<String> progress) {
     this.lab = lab;
     this.members = members;
+    this.commitCount = commitCount;
     this.progress = progress;
   }
 
@@ -64,6 +68,7 @@ final class ReadinessCheck {
     }
     initialHeight = Math.min(initialHeight, height);
     return lab.hasSeveralHosts()
-        || (!countByState.containsKey(ReplicaState.RECOVERING) && height > initialHeight);
+        || (!countByState.containsKey(ReplicaState.RECOVERING)
+            && height - initialHeight >= commitCount);
   }
 }

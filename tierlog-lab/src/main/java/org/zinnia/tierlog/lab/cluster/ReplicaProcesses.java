@@ -19,6 +19,7 @@ import org.zinnia.tierlog.server.runtime.JvmSizing;
  * directory, so any later command finds the processes of an earlier one. Thread-safe.
  */
 public final class ReplicaProcesses {
+  static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -51,12 +52,21 @@ public final class ReplicaProcesses {
 
   /** Starts those of {@code members} that are not running, and returns them. */
   public List<Integer> startReplicas(Collection<Integer> members) throws IOException {
+    return members.isEmpty() ? List.of() : startReplicas(members, /* startsSlowly= */ false);
+  }
+
+  /**
+   * Like {@link #startReplicas(Collection)}, with a slow {@link StartupClock} if {@code
+   * startsSlowly}.
+   */
+  List<Integer> startReplicas(Collection<Integer> members, boolean startsSlowly)
+      throws IOException {
     return LabLock.applyChange(
         lab.getRoot(),
         () -> {
           List<Integer> startedMembers = new ArrayList<>();
-          List<String> javaCommand =
-              members.isEmpty() ? List.of() : ReplicaRuntime.readJavaCommand(lab);
+          List<String> javaCommand = new ArrayList<>(ReplicaRuntime.readJavaCommand(lab));
+          javaCommand.add("-D" + StartupClock.SLOW_START_PROPERTY + "=" + startsSlowly);
           for (int member : members) {
             if (findProcess(member).isEmpty()) {
               startReplica(lab.getReplica(member), javaCommand);
@@ -65,6 +75,14 @@ public final class ReplicaProcesses {
           }
           return startedMembers;
         });
+  }
+
+  /** Returns whether the member's replica listens, or has exited, before a timeout. */
+  boolean waitUntilStarted(int member) throws IOException, InterruptedException {
+    return Polling.waitUntil(
+        START_TIMEOUT,
+        () ->
+            Files.exists(lab.getReplica(member).getReportFile()) || findProcess(member).isEmpty());
   }
 
   public void sendSignal(Collection<Integer> members, Signal signal) throws IOException {

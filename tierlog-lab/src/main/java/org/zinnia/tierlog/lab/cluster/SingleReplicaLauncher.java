@@ -1,9 +1,7 @@
 package org.zinnia.tierlog.lab.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -13,7 +11,6 @@ import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** Starts one replica of a new lab, whose other members never run. */
 public final class SingleReplicaLauncher {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int LOCAL_SEGMENTS = 4;
 
   private SingleReplicaLauncher() {}
@@ -37,14 +34,10 @@ public final class SingleReplicaLauncher {
     ReplicaRuntime.installRuntime(lab, sizing.createOptions(), false, jvmOptions);
     ReplicaProcesses processes = new ReplicaProcesses(lab);
     processes.startReplicas(List.of(member));
-    Polling.Condition isStartOver =
-        () ->
-            Files.exists(lab.getReplica(member).getReportFile())
-                || processes.findProcess(member).isEmpty();
     Checks.checkState(
-        Polling.waitUntil(TIMEOUT, isStartOver),
+        processes.waitUntilStarted(member),
         "the replica did not listen within %d s",
-        TIMEOUT.toSeconds());
+        ReplicaProcesses.START_TIMEOUT.toSeconds());
     return processes
         .findProcess(member)
         .orElseThrow(() -> new IllegalStateException("the replica exited"));

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.cluster.ActiveFaults;
 import org.zinnia.tierlog.lab.cluster.FaultEffect;
 import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;
+import org.zinnia.tierlog.lab.cluster.StartupClock;
 import org.zinnia.tierlog.lab.cluster.SyncedSizes;
 import org.zinnia.tierlog.lab.liar.Liar;
 import org.zinnia.tierlog.lab.network.Endpoint;
@@ -32,6 +33,8 @@ final class LabHooks extends Liar {
   private final SyncedSizes syncedSizes;
   private final TraceFile traceFile;
   private final ReplicaTracer tracer;
+  private final StartupClock clock =
+      new StartupClock(Boolean.getBoolean(StartupClock.SLOW_START_PROPERTY));
   private volatile ActiveFaults faults = ActiveFaults.NONE;
   private volatile long clockOffsetMs;
 
@@ -55,6 +58,16 @@ final class LabHooks extends Liar {
       links.setFaults(newFaults.toLinkFaults());
       setLies(newFaults.collectLies(member), newFaults.collectMembers(FaultEffect.LYING));
     }
+  }
+
+  @Override
+  public long readReplicaTimeMs(long nowMs) {
+    return clock.readTimeMs(nowMs);
+  }
+
+  @Override
+  public long convertDeadlineMs(long deadlineMs) {
+    return clock.convertDeadlineMs(deadlineMs);
   }
 
   @Override
@@ -105,6 +118,7 @@ final class LabHooks extends Liar {
 
   @Override
   public void onCommitted(CommittedBlock block) {
+    clock.onCommitted();
     tracer.onCommitted(block);
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.cluster.FaultStateFile;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
+import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;
 import org.zinnia.tierlog.lab.cluster.ReplicaReport;
 import org.zinnia.tierlog.lab.cluster.ReportFile;
@@ -26,6 +27,9 @@ public final class LabReplica {
   private final FaultStateFile faultState;
   private final LabHooks hooks;
   private final AtomicReference<@Nullable ReplicaServer> currentServer = new AtomicReference<>();
+
+  /** Present if the replica owns its process, in a packed lab. */
+  private @Nullable CpuPriority priority;
 
   LabReplica(Path labRoot, int member) throws IOException {
     directory = LabDirectory.resolveReplica(labRoot, member);
@@ -45,6 +49,9 @@ public final class LabReplica {
       AmazonCorrettoCryptoProvider.install();
     }
     LabReplica replica = new LabReplica(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+    if (Boolean.getBoolean(LabLauncher.PACKED_PROPERTY)) {
+      replica.priority = new CpuPriority(replica.directory.member());
+    }
     System.exit(ReplicaProcess.run(replica.config, replica.hooks, replica::startMonitor));
   }
 
@@ -71,6 +78,9 @@ public final class LabReplica {
         hooks.setFaults(faultState.readFaults());
         ReplicaServer server = Objects.requireNonNull(currentServer.get());
         ReplicaStatus status = server.getStatus();
+        if (priority != null) {
+          priority.followRole(status);
+        }
         long nowMs = System.currentTimeMillis();
         if (!status.equals(writtenStatus)
             || Math.abs(nowMs - writtenAtMs) >= ReportFile.REFRESH_INTERVAL_MS) {

@@ -46,6 +46,7 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
       List.of(
           "-XX:TieredStopAtLevel=1",
           "-XX:CompileThresholdScaling=0.1",
+          "-Djdk.virtualThreadScheduler.parallelism=1",
           "-Dtierlog.lab.nativeDigests=true");
 
   /**

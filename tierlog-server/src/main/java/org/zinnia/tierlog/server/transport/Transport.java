@@ -208,6 +208,12 @@ public final class Transport implements Network {
     context.inbound().budgets().chargeMisbehavior(peer);
   }
 
+  /** Dials {@code peer}, unless it already has a control connection. */
+  public void openControlLink(int peer) {
+    PeerLink link = getLink(peer, TrafficClass.CONTROL);
+    link.getLoop().execute(link::openConnection);
+  }
+
   public TrafficCounters getCounters() {
     return counters;
   }

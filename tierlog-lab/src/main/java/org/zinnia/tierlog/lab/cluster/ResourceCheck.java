@@ -6,12 +6,14 @@ import java.nio.file.Path;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.server.runtime.JvmSizing;
 
-/** Refuses replicas that cannot fit in memory, which would otherwise thrash for many minutes. */
-final class MemoryCheck {
+/** Refuses replicas that the machine cannot hold, which would otherwise fail only after minutes. */
+final class ResourceCheck {
   /** What an idle JVM with the smallest heap occupies. See journal/packed-machine.md. */
   private static final long MIN_REPLICA_MIB = 110;
 
-  private MemoryCheck() {}
+  private static final long MIN_REPLICA_THREADS = 30;
+
+  private ResourceCheck() {}
 
   /** Returns the memory that new processes can get without swapping, within a container's limit. */
   static long readAvailableMib(JvmSizing sizing) throws IOException {
@@ -23,7 +25,27 @@ final class MemoryCheck {
     return Math.min(Long.parseLong(line.replaceAll("\\D", "")) >> 10, sizing.memoryBytes() >> 20);
   }
 
-  static void checkFits(int replicaCount, long availableMib) {
+  /** Returns how many process ids are unused. Each thread needs one. */
+  static long readAvailableThreads() throws IOException {
+    // The fourth field of /proc/loadavg is "runnable/total".
+    String threadCount =
+        Files.readAllLines(Path.of("/proc/loadavg")).getFirst().split("[ /]", -1)[4];
+    String maxPid = Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).getFirst();
+    return Long.parseLong(maxPid) - Long.parseLong(threadCount);
+  }
+
+  static void checkThreads(int replicaCount, long availableThreads) {
+    Checks.checkArgument(
+        replicaCount * MIN_REPLICA_THREADS <= availableThreads,
+        "starting %d replicas needs at least %d threads (%d each), but only %d process ids are"
+            + " unused; raise the sysctl kernel.pid_max, or use fewer members",
+        replicaCount,
+        replicaCount * MIN_REPLICA_THREADS,
+        MIN_REPLICA_THREADS,
+        availableThreads);
+  }
+
+  static void checkMemory(int replicaCount, long availableMib) {
     Checks.checkArgument(
         replicaCount * MIN_REPLICA_MIB <= availableMib,
         "starting %d replicas needs at least %d MiB of memory (%d each), but %d MiB are available,"

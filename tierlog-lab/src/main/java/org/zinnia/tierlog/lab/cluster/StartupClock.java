@@ -1,0 +1,45 @@
+package org.zinnia.tierlog.lab.cluster;
+
+/**
+ * The monotonic time of a lab replica. Where many JVMs start on few cores, the last listens long
+ * after the timeouts of the first have expired, and their retries would starve it. In such a start
+ * this clock runs at a sixteenth of real time, and doubles its speed with each of the first
+ * commits. See journal/packed-machine.md. One thread makes all calls.
+ */
+public final class StartupClock {
+  /** The system property that makes a replica's clock start slowly. */
+  public static final String SLOW_START_PROPERTY = "tierlog.lab.slowStart";
+
+  /** A slow clock runs at full speed after this many commits. */
+  static final int SLOW_COMMIT_COUNT = 4;
+
+  private int slowdown;
+  private long lastReadMs;
+
+  // The real time and this clock's time at the last change of speed.
+  private long realOriginMs;
+  private long originMs;
+
+  public StartupClock(boolean startsSlowly) {
+    this.slowdown = startsSlowly ? 1 << SLOW_COMMIT_COUNT : 1;
+  }
+
+  /** Returns this clock's time at {@code realMs}, which never decreases. */
+  public long readTimeMs(long realMs) {
+    lastReadMs = realMs;
+    return originMs + (realMs - realOriginMs) / slowdown;
+  }
+
+  /** Returns the real time at which this clock reaches {@code deadlineMs} at its current speed. */
+  public long convertDeadlineMs(long deadlineMs) {
+    return deadlineMs == Long.MAX_VALUE
+        ? deadlineMs
+        : realOriginMs + (deadlineMs - originMs) * slowdown;
+  }
+
+  public void onCommitted() {
+    originMs = readTimeMs(lastReadMs);
+    realOriginMs = lastReadMs;
+    slowdown = Math.ceilDiv(slowdown, 2);
+  }
+}
