@@ -55,6 +55,9 @@ On 120 real machines, saturation still deposed 2 to 7 correct lane leaders a sec
 
 Goodput under that overload did not improve: 48.6, 43.7, 44.1 and 43.6 MB/s.
 
+The slack, of up to seven timeouts, at first covered a dead leader too. One kept its lane for 2.0 s in seed 18744, which then missed the recovery
+bound. A silent leader now gets one timeout of it at most.
+
 ## Hubs
 
 | Rule | Result |

@@ -199,9 +199,11 @@ final class Pacemaker {
         roundGrace.hasExpired()
             || (isLeaderSilent && clock.isDue(roundStartMs + config.getFirstTimeoutMs()));
     lateSinceMs = isLate && isGraceOver ? Math.min(lateSinceMs, clock.getNowMs()) : NEVER;
+    // Queues do not explain a long silence, and a dead leader prolongs the overload.
+    long maxLateMs = isLeaderSilent ? Math.min(slackMs, config.baseTimeoutMs()) : slackMs;
     if (hasLeaderFailed
         || (lateSinceMs != NEVER
-            && clock.isDue(lateSinceMs + slackMs)
+            && clock.isDue(lateSinceMs + maxLateMs)
             && (isLeaderSilent || startGrace.hasExpired()))) {
       if (complaintSweep == null) {
         complaintSweep = new CandidateSweep(config, peers, clock, round + 1);

@@ -35,6 +35,14 @@ class PacemakerTest {
   }
 
   @Test
+  void aSilentLeaderGetsAtMostOneTimeoutOfSlack() {
+    slackMs = 7 * TIMEOUT_MS;
+    isLeaderSilent = true;
+
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo(2 * TIMEOUT_MS);
+  }
+
+  @Test
   void slackPostponesAComplaintUnlessTheLeaderIsLost() {
     slackMs = TIMEOUT_MS;
     assertThat(measureTimeUntilComplaintMs()).isEqualTo(2 * TIMEOUT_MS);
