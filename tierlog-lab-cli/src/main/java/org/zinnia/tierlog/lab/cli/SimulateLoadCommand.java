@@ -67,13 +67,13 @@ final class SimulateLoadCommand implements Callable<Integer> {
       names = "--capacity-mb-s",
       paramLabel = "C",
       description = "MB/s in plus out that saturate the mean machine. Default: ${DEFAULT-VALUE}.")
-  int capacityMegabytesPerS = 300;
+  int capacityMegabytesPerS = 400;
 
   @Option(
       names = "--spread-percent",
       paramLabel = "P",
       description = "How far machines differ from that capacity. Default: ${DEFAULT-VALUE}.")
-  int capacitySpreadPercent = 40;
+  int capacitySpreadPercent = 30;
 
   @Option(
       names = "--warm-up-s",

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -41,6 +42,7 @@ public final class LoadSimulation {
   private static final int LONG_PAUSE_PERIOD = 50;
 
   private static final int MAX_LONG_PAUSE_MS = 700;
+  private static final double MEDIAN_UPLOAD_MBIT_S = 1920;
   private static final int SLOW_SYNC_MS = 250;
   private static final double THROTTLED_FRACTION = 0.1;
 
@@ -99,6 +101,7 @@ public final class LoadSimulation {
     double spread = scenario.capacitySpreadPercent() / 100.0;
     cluster.limitProcessors(
         () -> scenario.capacityMegabytesPerS() * random.nextDouble(1 - spread, 1 + spread));
+    cluster.getMachines().forEach(this::restoreUpload);
     List.of(stageTimer, leaderChanges, trafficMeter, new LogsAgree(), new NoFalseAccusation())
         .forEach(cluster::addObserver);
   }
@@ -146,7 +149,7 @@ public final class LoadSimulation {
       case SLOW_DISK ->
           targets.forEach(machine -> machine.setMinSyncMs(isActive ? SLOW_SYNC_MS : 0));
       case THROTTLE_UPLOAD ->
-          targets.forEach(isActive ? this::throttleUpload : cluster.getNetwork()::restoreUpload);
+          targets.forEach(isActive ? this::throttleUpload : this::restoreUpload);
       case LIE -> liars.setLying(isActive);
       case SPLIT -> {
         if (isActive) {
@@ -158,6 +161,17 @@ public final class LoadSimulation {
         }
       }
     }
+  }
+
+  /** On the measured machines, upload rates differ by about the square of their processors. */
+  private void restoreUpload(Machine machine) {
+    double speed = machine.getProcessor().getMegabytesPerS() / scenario.capacityMegabytesPerS();
+    cluster
+        .getNetwork()
+        .limitUpload(
+            machine,
+            Objects.requireNonNullElse(
+                scenario.network().bandwidthMbitS(), MEDIAN_UPLOAD_MBIT_S * speed * speed));
   }
 
   private void throttleUpload(Machine machine) {

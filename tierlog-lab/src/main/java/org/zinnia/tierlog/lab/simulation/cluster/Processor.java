@@ -36,6 +36,10 @@ public final class Processor {
     return usage;
   }
 
+  public double getMegabytesPerS() {
+    return bytesPerUs;
+  }
+
   /** Returns the load since the last call. */
   int measureLoadPercent() {
     return meter.measurePercent(this);
