@@ -29,6 +29,9 @@ final class BundleQueue {
           .thenComparingInt(BundleHeader::instructionCount)
           .thenComparing(BundleHeader::root);
 
+  /** A member keeps this much of its unused share, so that its random bursts do not wait. */
+  private static final long BURST_COST = 128 << 10;
+
   /** The members that have bundles queued. */
   private final Map<Integer, MemberQueue> queues = new LinkedHashMap<>();
 
@@ -124,8 +127,8 @@ final class BundleQueue {
         }
         taken.add(bundle);
         takenCost += cost;
-        virtualTime = turn.startTag();
-        finishTags.put(turn.member(), virtualTime + cost);
+        virtualTime = Math.max(virtualTime, turn.startTag());
+        finishTags.put(turn.member(), turn.startTag() + cost);
       }
       stream.pollFirstEntry();
       queue.streams.pollFirstEntry();
@@ -149,6 +152,7 @@ final class BundleQueue {
   }
 
   private Turn createTurn(int member, MemberQueue queue) {
-    return new Turn(member, queue, Math.max(virtualTime, finishTags.getOrDefault(member, 0L)));
+    long finishTag = finishTags.getOrDefault(member, Long.MIN_VALUE);
+    return new Turn(member, queue, Math.max(virtualTime - BURST_COST, finishTag));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.protocol.Limits;
@@ -55,6 +56,21 @@ class BundleQueueTest {
     offerBundle(quiet);
 
     assertThat(takeBundles(1)).containsExactly(quiet);
+  }
+
+  @Test
+  void aQuietMembersBurstDoesNotWaitBehindBackloggedMembers() {
+    for (int member = 0; member < 3; member++) {
+      fillQueue(member, LARGE_BYTES / 4);
+    }
+    takeBundles(1 << 20);
+    List<VerifiedBundle> burst =
+        IntStream.range(0, 4)
+            .mapToObj(sequence -> createBundle(3, 0, sequence, LARGE_BYTES / 4))
+            .toList();
+    burst.forEach(this::offerBundle);
+
+    assertThat(takeBundles(1 << 20).subList(0, burst.size())).isEqualTo(burst);
   }
 
   @Test
