@@ -121,6 +121,10 @@ final class Proposer {
     if (justify.isCommit()) {
       recordCommit(justify);
     }
+    if (!uncertified.isEmpty() && commitVotes.hasRecentRequest() && host.isOverloaded()) {
+      // The commit vote for a later certificate covers this one, with fewer messages.
+      return justify;
+    }
     if (config.usesCommitVotes() && committedHeight < contentHeight) {
       commitVotes.addRequest(justify);
     }
@@ -149,7 +153,8 @@ final class Proposer {
   }
 
   void poll() {
-    if (tip.height() - justify.getProposal().height() < config.getMaxUncertifiedCount()
+    if (tip.height() - justify.getProposal().height()
+            < config.getMaxUncertifiedCount(host.isOverloaded())
         && chain.holds(tip)) {
       tryPropose();
     }
