@@ -44,6 +44,7 @@ final class DeliveryRate {
   private double loadPerMs;
 
   private double costPerMs;
+  private double punctualShare = 1;
 
   /** The time of an acknowledgement, and the total that had been acknowledged by then. */
   private record Progress(long timeMs, long cost) {}
@@ -65,6 +66,11 @@ final class DeliveryRate {
 
   double getCostPerMs() {
     return costPerMs;
+  }
+
+  /** Returns the share of the recent batches that completed within the target delay. */
+  double getPunctualShare() {
+    return punctualShare;
   }
 
   boolean hasFlights() {
@@ -115,6 +121,7 @@ final class DeliveryRate {
         Math.max(Math.max(delayMs, (double) flight.spanMs()), MIN_SAMPLE_SHARE * targetDelayMs);
     double sample = (progress.cost() - start.cost()) / sampleMs;
     double step = Math.min(gapShare, MAX_STEP_SHARE) / SMOOTHING_TARGET_DELAYS;
+    punctualShare += step * ((delayMs > targetDelayMs ? 0 : 1) - punctualShare);
     double rate = costPerMs;
     if (isSaturated || delayMs > targetDelayMs) {
       rate += step * (sample - rate);

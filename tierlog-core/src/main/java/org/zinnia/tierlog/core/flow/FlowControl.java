@@ -23,7 +23,13 @@ public final class FlowControl {
    */
   private static final double HEADROOM = 2;
 
-  private static final int INITIAL_COST_PER_MS = 2500;
+  /** While batches are ordered in time, a window has this much more room to grow into. */
+  private static final double GROWTH_SHARE = 0.5;
+
+  /** The rate that the lanes together assume before they have measured any. */
+  private static final double INITIAL_TOTAL_COST_PER_MS = 15_000;
+
+  private static final double MIN_INITIAL_COST_PER_MS = 2500;
 
   /** The full repair budget is the sum of the lanes' windows, divided by this. */
   private static final int REPAIR_SHARE_DIVISOR = 8;
@@ -58,8 +64,9 @@ public final class FlowControl {
     int targetDelayMs = timing.targetDelayMs();
     this.maxWindow = parameters.laneWindowBytes();
     this.targetDelay = new TargetDelay(targetDelayMs);
+    double initialRate = Math.max(MIN_INITIAL_COST_PER_MS, INITIAL_TOTAL_COST_PER_MS / laneCount);
     this.rates =
-        Stream.generate(() -> new DeliveryRate(INITIAL_COST_PER_MS, HEADROOM, context.getNowMs()))
+        Stream.generate(() -> new DeliveryRate(initialRate, HEADROOM, context.getNowMs()))
             .limit(laneCount)
             .toList();
 
@@ -109,7 +116,12 @@ public final class FlowControl {
 
   /** Returns how much the lane may have unordered. */
   public long getWindow(int lane) {
-    return Math.min(maxWindow, (long) (getRate(lane) * getTargetDelayMs()));
+    // One gain serves all lanes, or those with short delays would displace the others.
+    double gain = 1;
+    for (DeliveryRate rate : rates) {
+      gain += GROWTH_SHARE * rate.getPunctualShare() / rates.size();
+    }
+    return Math.min(maxWindow, (long) (gain * getRate(lane) * getTargetDelayMs()));
   }
 
   /** No lane is held below the mean, so lanes with one bottleneck converge. */

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.core.flow;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
  * The size of a lane leader's batches in one view. Besides the lane's window, it keeps a shorter
@@ -12,10 +12,13 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
 public final class Pacer {
 
   /** A leader proposes at up to this multiple of its known rate, which finds spare capacity. */
-  private static final double PACING_GAIN = 2;
+  private static final double PACING_GAIN = 1.75;
 
-  /** A batch may make up for this many lane intervals, which covers a late proposal. */
-  private static final int MAX_BATCH_INTERVALS = 2;
+  /**
+   * A batch makes up for little more than one interval. Each hop stores a whole batch before it
+   * forwards it, so large ones delay their own votes.
+   */
+  private static final double MAX_BATCH_INTERVALS = 1.1;
 
   /**
    * Each batch costs a round of messages, so a busy leader waits for this part of its vote window.
@@ -26,6 +29,7 @@ public final class Pacer {
   private final int lane;
   private final int laneIntervalMs;
   private final DeliveryRate voteRate;
+  private final CongestionLimit congestion;
 
   /** The costs of the batches that have no certificate, by height. */
   private final NavigableMap<Long, Long> uncertifiedCosts = new TreeMap<>();
@@ -36,11 +40,12 @@ public final class Pacer {
   /** When a batch was last certified, or proposed after all earlier ones had been. */
   private long awaitedSinceMs;
 
-  public Pacer(FlowControl flow, int lane, Parameters parameters, long nowMs) {
+  public Pacer(FlowControl flow, int lane, Timing timing, long nowMs) {
     this.flow = flow;
     this.lane = lane;
-    this.laneIntervalMs = parameters.laneIntervalMs();
+    this.laneIntervalMs = timing.laneIntervalMs();
     this.voteRate = new DeliveryRate(flow.getRate(lane), /* headroom= */ 1, nowMs);
+    this.congestion = new CongestionLimit(timing.roundTripMs());
     this.lastBatchMs = nowMs - laneIntervalMs;
   }
 
@@ -49,15 +54,18 @@ public final class Pacer {
     long voteWindow = (long) (voteRate.getCostPerMs() * flow.getVoteDelayMs());
     long room = Math.min(flow.getWindow(lane) - unorderedCost, voteWindow - uncertifiedCost);
     double costPerMs = Math.min(flow.getRate(lane), voteRate.getCostPerMs());
-    long pacedMs = Math.min(nowMs - lastBatchMs, (long) MAX_BATCH_INTERVALS * laneIntervalMs);
+    long pacedMs = Math.min(nowMs - lastBatchMs, (long) (MAX_BATCH_INTERVALS * laneIntervalMs));
 
-    long pacedCost = (long) (PACING_GAIN * costPerMs * pacedMs);
+    long pacedCost =
+        (long) (Math.min(PACING_GAIN * costPerMs, congestion.getCostPerMs()) * pacedMs);
     boolean isTooSmall =
         !uncertifiedCosts.isEmpty() && voteWindow - uncertifiedCost < voteWindow / MIN_ROOM_DIVISOR;
     return isTooSmall ? 0 : Math.min(room, pacedCost);
   }
 
-  public void onProposed(long height, long cost, long nowMs) {
+  /** Reports a batch, and for how long pushes now wait in the queues of the lane's relays. */
+  public void onProposed(long height, long cost, int queueDelayMs, long nowMs) {
+    congestion.onProposed(cost, nowMs - lastBatchMs, queueDelayMs, flow.getMinRate(lane));
     if (uncertifiedCosts.isEmpty()) {
       awaitedSinceMs = nowMs;
       voteRate.onAcknowledged(0, 0, flow.getVoteDelayMs(), false, nowMs);

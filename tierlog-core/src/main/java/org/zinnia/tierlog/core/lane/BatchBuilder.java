@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.lane;
 
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -23,19 +24,26 @@ final class BatchBuilder {
   private final FlowControl flow;
   private final Lane lane;
   private final LaneIntake intake;
+  private final IntSupplier relayDelayMs;
   private final Deadline nextNotice;
   private boolean hasQuorum;
   private @Nullable View view;
   private @Nullable Pacer pacer;
 
   BatchBuilder(
-      ReplicaContext context, Epoch epoch, FlowControl flow, Lane lane, LaneIntake intake) {
+      ReplicaContext context,
+      Epoch epoch,
+      FlowControl flow,
+      Lane lane,
+      LaneIntake intake,
+      IntSupplier relayDelayMs) {
     this.context = context;
     this.epoch = epoch;
     this.timing = epoch.getTiming();
     this.flow = flow;
     this.lane = lane;
     this.intake = intake;
+    this.relayDelayMs = relayDelayMs;
     this.nextNotice = context.createDeadline();
   }
 
@@ -46,6 +54,7 @@ final class BatchBuilder {
     if (pacer == null || intake.isEmpty()) {
       return null;
     }
+
     long limit = pacer.getBatchLimit(lane.getChain().getCost(parent), nowMs);
     if (limit <= 0) {
       return null;
@@ -55,7 +64,9 @@ final class BatchBuilder {
     pacer.onProposed(
         parent.height() + 1,
         Cost.computeBatchCost(body.getBatch(), body.getBundles().size()),
+        relayDelayMs.getAsInt(),
         nowMs);
+
     return body;
   }
 
@@ -63,7 +74,7 @@ final class BatchBuilder {
   void followVotes(View ledView, Rank certified) {
     if (pacer == null || !ledView.equals(view)) {
       view = ledView;
-      pacer = new Pacer(flow, lane.getIndex(), epoch.getParameters(), context.getNowMs());
+      pacer = new Pacer(flow, lane.getIndex(), timing, context.getNowMs());
     }
     hasQuorum = certified.view().equals(view);
     if (hasQuorum) {

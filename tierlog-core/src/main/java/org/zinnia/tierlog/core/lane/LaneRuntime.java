@@ -83,6 +83,8 @@ public final class LaneRuntime {
         lane.followView(rosters.getLatestView());
       }
       case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
+      case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
+      case PeerMessage.RelayEcho echo -> relay.onEcho(sender, echo);
       case PeerMessage.OverloadNotice _ -> {
         if (sender == lane.getLeader()) {
           environment.flow().onOverloadNotice(lane.getIndex());

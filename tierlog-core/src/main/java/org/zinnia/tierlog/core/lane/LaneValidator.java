@@ -75,11 +75,9 @@ final class LaneValidator extends TierHost {
     this.relay = relay;
     this.rateLimit = new BundleRateLimit(context.clock(), parameters.bundleLingerMs());
     this.intake = new LaneIntake(context, parameters, id, environment.counters(), rateLimit);
-    this.builder = new BatchBuilder(context, epoch, environment.flow(), lane, intake);
     this.watch = new BundleWatch(context, parameters.laneTimeoutMs(), id, environment.counters());
     this.throughput = new ThroughputWatch(context.clock(), environment.flow(), lane.getIndex());
-    this.reporter =
-        new RelayReporter(context, epoch, id, environment.flow(), environment.exemption());
+    this.reporter = new RelayReporter(context, epoch, id, relay, environment.exemption());
     this.proposalSender =
         new ProposalSender(
             context,
@@ -89,6 +87,9 @@ final class LaneValidator extends TierHost {
             environment.rosters(),
             index -> environment.lanes().get(index).isSuspended());
 
+    this.builder =
+        new BatchBuilder(
+            context, epoch, environment.flow(), lane, intake, proposalSender::computeQueueDelayMs);
     EngineConfig config =
         new EngineConfig(
             committee,
@@ -167,7 +168,7 @@ final class LaneValidator extends TierHost {
       reportCommitted(commit.getCommitted());
     }
     intake.setView(engine.getView(), engine.getLeader());
-    reporter.poll(engine.getLeader(), lane.getOrderedByteCount());
+    reporter.poll(engine.getLeader());
     isBundleOverdue = pollWatch();
 
     if (engine.getLeader() == context.getSelf()) {

@@ -206,15 +206,25 @@ public sealed interface PeerMessage extends Encodable {
   /** Asks a supplier to push nothing for a lease, or to resume. */
   record RelayPause(EngineId engine, boolean isPaused) implements Scoped {}
 
+  /** Precedes a pushed batch. Its receiver answers with a {@link RelayEcho}. */
+  record RelayProbe(EngineId engine, long sentMs) implements Scoped {
+    @Override
+    public TrafficClass getTrafficClass() {
+      return TrafficClass.BULK;
+    }
+  }
+
+  record RelayEcho(EngineId engine, long sentMs) implements Scoped {}
+
   /**
    * Tells a lane's leader how much a member can relay.
    *
-   * @param cpuPercent the load of its machine, or 0 if that is unknown or irrelevant
+   * @param queueDelayMs how long its pushes wait behind earlier ones
    * @param isExempt whether it asks to be left off the {@link RelayRoster} for a lease
    */
-  record RelayReport(EngineId engine, int cpuPercent, boolean isExempt) implements Scoped {
+  record RelayReport(EngineId engine, int queueDelayMs, boolean isExempt) implements Scoped {
     public RelayReport {
-      Checks.checkRange("cpuPercent", cpuPercent, 0, 100);
+      Checks.checkRange("queueDelayMs", queueDelayMs, 0, Integer.MAX_VALUE);
     }
   }
 

@@ -62,6 +62,8 @@ public final class PeerMessageCodec {
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
   private static final int STREAM_PROBE = 26;
+  private static final int RELAY_PROBE = 27;
+  private static final int RELAY_ECHO = 28;
 
   private PeerMessageCodec() {}
 
@@ -94,10 +96,14 @@ public final class PeerMessageCodec {
       case PeerMessage.RelayRoster m -> m.encodeFields(out.writeByte(RELAY_ROSTER));
       case PeerMessage.LaneTips m ->
           out.writeByte(LANE_TIPS).write(m.engine()).writeList(m.commits());
+      case PeerMessage.RelayProbe m ->
+          out.writeByte(RELAY_PROBE).write(m.engine()).writeLong(m.sentMs());
+      case PeerMessage.RelayEcho m ->
+          out.writeByte(RELAY_ECHO).write(m.engine()).writeLong(m.sentMs());
       case PeerMessage.RelayReport m ->
           out.writeByte(RELAY_REPORT)
               .write(m.engine())
-              .writeByte(m.cpuPercent())
+              .writeInt(m.queueDelayMs())
               .writeBoolean(m.isExempt());
       case BatchRequest m ->
           out.writeByte(BATCH_REQUEST)
@@ -167,7 +173,9 @@ public final class PeerMessageCodec {
           new PeerMessage.LaneTips(
               EngineId.decode(in), in.readList(Limits.MAX_COMMITTEES, QuorumCertificate::decode));
       case RELAY_REPORT ->
-          new PeerMessage.RelayReport(EngineId.decode(in), in.readByte(), in.readBoolean());
+          new PeerMessage.RelayReport(EngineId.decode(in), in.readInt(), in.readBoolean());
+      case RELAY_PROBE -> new PeerMessage.RelayProbe(EngineId.decode(in), in.readLong());
+      case RELAY_ECHO -> new PeerMessage.RelayEcho(EngineId.decode(in), in.readLong());
       case BATCH_REQUEST ->
           new BatchRequest(
               EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));

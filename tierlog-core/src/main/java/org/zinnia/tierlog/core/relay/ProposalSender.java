@@ -95,6 +95,11 @@ public final class ProposalSender {
     }
   }
 
+  /** Returns how long batches wait in the queues of this leader's relays. */
+  public int computeQueueDelayMs() {
+    return selector == null ? 0 : selector.computeQueueDelayMs();
+  }
+
   public void onConnectionLost(int member) {
     if (selector != null && committee.contains(member)) {
       selector.onConnectionLost(member);
@@ -114,7 +119,7 @@ public final class ProposalSender {
       publishedRoles = null;
     }
     hasLargeBatches |= relay.isLarge(proposal);
-    selector.onProposal(proposal, rosters.getLatest().plan());
+    selector.onProposal(proposal);
     RelayRoles roles = collectRoles(selector);
     if (isWorthPublishing(roles)) {
       boolean isFirstOfView = publishedRoles == null;

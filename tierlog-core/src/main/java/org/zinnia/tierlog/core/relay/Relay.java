@@ -26,6 +26,7 @@ public final class Relay {
   private final Parameters parameters;
   private final ValidatorSet committee;
   private final RosterHistory rosters;
+  private final UploadMonitor upload;
 
   /** When each pause expires, by member. */
   private final Map<Integer, Long> pauseEndsMs = new HashMap<>();
@@ -42,6 +43,7 @@ public final class Relay {
     this.parameters = epoch.getParameters();
     this.committee = committee;
     this.rosters = rosters;
+    this.upload = new UploadMonitor(context, epoch.getTiming(), committee.getEngine());
 
     this.deferralEnd = context.createDeadline();
     this.nextAnnouncement = context.createDeadline();
@@ -70,6 +72,7 @@ public final class Relay {
     if (proposer != context.getSelf()) {
       announceRoster(route, route.receivers());
     }
+    upload.beforePush(receivers, batch.getBatch().byteCount());
     defer(receivers, delivery);
     if (batch.getBatch().hasContent()) {
       flush();
@@ -94,6 +97,20 @@ public final class Relay {
       nextAnnouncement.restart(parameters.laneTimeoutMs());
       context.outbox().multicast(receivers, roster);
     }
+  }
+
+  public void onProbe(int sender, PeerMessage.RelayProbe probe) {
+    if (rosters.isSupplier(sender)) {
+      context.outbox().send(sender, new PeerMessage.RelayEcho(probe.engine(), probe.sentMs()));
+    }
+  }
+
+  public void onEcho(int sender, PeerMessage.RelayEcho echo) {
+    upload.onEcho(sender, echo);
+  }
+
+  int computeQueueDelayMs() {
+    return upload.computeQueueDelayMs();
   }
 
   public void setPaused(int member, boolean isPaused) {

@@ -6,81 +6,97 @@ import java.util.List;
 import org.zinnia.tierlog.core.message.RelayRoles;
 
 /**
- * A lane's leader takes copies from the relays that are short of CPU or persistently late. It does
- * so rarely, because each moved receiver needs a new connection. See journal/dissemination.md.
+ * A lane's leader moves copies from the relays whose pushes queue up to the others. See
+ * journal/relay-congestion.md.
  */
 final class RelayWeights {
-  /** The weights change once in this time at most, by the means over it. */
-  static final int PERIOD_MS = 3000;
+  /** The weights change once in this many round trips, by when the reports show the last change. */
+  private static final int PERIOD_ROUND_TRIPS = 3;
 
-  /** A reduced weight does not grow for this long. */
-  static final int HOLD_MS = 20_000;
-
-  /** Up to this load, a relay keeps its copies however idle the others are. */
-  private static final int MIN_CPU_LIMIT_PERCENT = 80;
-
-  /** The limit is also this far above the load that a third of the relays do not exceed. */
-  private static final int CPU_MARGIN_PERCENT = 5;
-
-  /** The weight that is removed for each percent of load above the limit less the margin. */
-  private static final double WEIGHT_PER_PERCENT = 0.35;
+  /** A reduced weight grows by one step after this many periods without a queue. */
+  private static final int RECOVERY_PERIODS = 16;
 
   private static final int RECOVERY_STEP = 2;
 
-  /** However many relays are saturated, the others send at most a third above the mean. */
-  private static final int MIN_MEAN_WEIGHT = RelayRoles.MAX_WEIGHT * 3 / 4;
+  /** However many relays report a queue, the others send at most 1.6 times the mean. */
+  private static final int MIN_MEAN_WEIGHT = 10;
 
-  /** One member in this many is relieved for being late in a period. More would slow the others. */
-  private static final int LATE_SHARE_DIVISOR = 8;
-
+  private final int roundTripMs;
+  private final int periodMs;
   private final List<Slot> slots;
   private long periodStartMs;
-  private int proposalCount;
+  private long periodCount;
 
   private static final class Slot {
     int weight;
-    long holdUntilMs;
+    int queueDelayMs;
+    long reportExpiryMs = Long.MIN_VALUE;
 
-    // Of the current period.
-    double cpuPercentSum;
-    int reportCount;
-    int lateCount;
+    /** By how much its queue delay exceeded the common one at the end of the last period. */
+    int previousExcessMs;
 
-    Slot(int weight, long holdUntilMs) {
+    /** Whether it has had a queue since weights last grew. */
+    boolean hasQueued;
+
+    Slot(int weight) {
       this.weight = weight;
-      this.holdUntilMs = holdUntilMs;
     }
 
-    double getCpuPercent() {
-      return cpuPercentSum / reportCount;
+    int getQueueDelayMs(long nowMs) {
+      return nowMs < reportExpiryMs ? queueDelayMs : 0;
     }
   }
 
   /** Starts from the weights of the last roster, which may be another leader's. */
-  RelayWeights(List<Integer> inherited, long nowMs) {
-    this.slots = inherited.stream().map(weight -> new Slot(weight, nowMs + HOLD_MS)).toList();
+  RelayWeights(List<Integer> inherited, int roundTripMs, long nowMs) {
+    this.roundTripMs = roundTripMs;
+    this.periodMs = PERIOD_ROUND_TRIPS * roundTripMs;
+    this.slots = inherited.stream().map(Slot::new).toList();
     this.periodStartMs = nowMs;
   }
 
-  void onLoadReport(int slot, int cpuPercent) {
-    slots.get(slot).cpuPercentSum += cpuPercent;
-    slots.get(slot).reportCount++;
+  void onReport(int slot, int queueDelayMs, long nowMs) {
+    slots.get(slot).queueDelayMs = queueDelayMs;
+    slots.get(slot).reportExpiryMs = nowMs + roundTripMs * 3L / 2;
   }
 
-  /** Reports who is late at the time of a proposal, and who relays. */
-  void onProposal(BitSet lateSlots, BitSet relaySlots, long nowMs) {
-    proposalCount++;
-    lateSlots.stream().forEach(slot -> slots.get(slot).lateCount++);
-    if (nowMs - periodStartMs < PERIOD_MS) {
+  /** Returns the greatest queue delay that half of the members report. */
+  int computeCommonDelayMs(long nowMs) {
+    int[] delaysMs =
+        slots.stream().mapToInt(slot -> slot.getQueueDelayMs(nowMs)).sorted().toArray();
+    return delaysMs[(delaysMs.length + 1) / 2];
+  }
+
+  /** Halves the weight of a member that has stopped voting, so that it returns to less work. */
+  void onAbsence(int slot) {
+    slots.get(slot).weight = Math.max(RelayRoles.MIN_WEIGHT, slots.get(slot).weight / 2);
+  }
+
+  /** Adapts the weights of {@code relaySlots}, if a period has passed. */
+  void updateWeights(BitSet relaySlots, long nowMs) {
+    if (nowMs - periodStartMs < periodMs) {
       return;
     }
-    updateWeights(relaySlots.stream().mapToObj(slots::get).toList(), nowMs);
     periodStartMs = nowMs;
-    proposalCount = 0;
-    for (Slot slot : slots) {
-      slot.cpuPercentSum = 0;
-      slot.reportCount = 0;
-      slot.lateCount = 0;
+    List<Slot> relays = relaySlots.stream().mapToObj(slots::get).toList();
+    int commonDelayMs = computeCommonDelayMs(nowMs);
+    relays.forEach(slot -> reduceWeight(slot, slot.getQueueDelayMs(nowMs) - commonDelayMs));
+    if (++periodCount % RECOVERY_PERIODS == 0) {
+      for (Slot slot : relays) {
+        raiseWeight(slot, slot.hasQueued ? 0 : RECOVERY_STEP);
+        slot.hasQueued = false;
+      }
+    }
+    // The relay with the shortest queue and the least relief gives some of it back first.
+    while (relays.stream().mapToInt(slot -> slot.weight).sum() < MIN_MEAN_WEIGHT * relays.size()) {
+      relays.stream()
+          .filter(slot -> slot.weight < RelayRoles.MAX_WEIGHT)
+          .min(
+              Comparator.comparingDouble(
+                  slot ->
+                      ((double) roundTripMs + slot.getQueueDelayMs(nowMs))
+                          * (2 * RelayRoles.MAX_WEIGHT - slot.weight)))
+          .ifPresent(slot -> raiseWeight(slot, 1));
     }
   }
 
@@ -89,44 +105,21 @@ final class RelayWeights {
     return slots.stream().map(slot -> slot.weight).toList();
   }
 
-  private void updateWeights(List<Slot> relays, long nowMs) {
-    double limitPercent = computeCpuLimitPercent(relays);
-    List<Slot> latest =
-        relays.stream()
-            .filter(slot -> 2 * slot.lateCount > proposalCount)
-            .sorted(Comparator.comparingInt(slot -> -slot.lateCount))
-            .limit(Math.max(1, slots.size() / LATE_SHARE_DIVISOR))
-            .toList();
-    for (Slot slot : relays) {
-      double excessPercent = (slot.reportCount == 0 ? 0 : slot.getCpuPercent()) - limitPercent;
-      long reduction = latest.contains(slot) ? slot.weight / 2 : 0;
-      if (excessPercent > 0) {
-        reduction =
-            Math.max(
-                reduction, Math.round(WEIGHT_PER_PERCENT * (excessPercent + CPU_MARGIN_PERCENT)));
-      }
-      if (reduction > 0) {
-        slot.weight = (int) Math.max(RelayRoles.MIN_WEIGHT, slot.weight - reduction);
-        slot.holdUntilMs = nowMs + HOLD_MS;
-      } else if (nowMs >= slot.holdUntilMs && excessPercent < -2 * CPU_MARGIN_PERCENT) {
-        slot.weight = Math.min(RelayRoles.MAX_WEIGHT, slot.weight + RECOVERY_STEP);
-      }
-    }
-    while (relays.stream().mapToInt(slot -> slot.weight).sum() < MIN_MEAN_WEIGHT * relays.size()) {
-      relays.forEach(slot -> slot.weight = Math.min(RelayRoles.MAX_WEIGHT, slot.weight + 1));
+  /**
+   * Takes the share of its copies that would remove its excess in two periods, at its trend. An
+   * excess of less than half a round trip is not worth a roster.
+   */
+  private void reduceWeight(Slot slot, int excessMs) {
+    double expectedExcessMs = 2.0 * excessMs - slot.previousExcessMs;
+    slot.previousExcessMs = excessMs;
+    if (excessMs > roundTripMs / 2) {
+      slot.hasQueued = true;
+      double share = Math.clamp(expectedExcessMs / (2.0 * periodMs), 0, 0.5);
+      slot.weight = (int) Math.max(RelayRoles.MIN_WEIGHT, Math.round(slot.weight * (1 - share)));
     }
   }
 
-  /** Nothing proves a report, and a third of false ones cannot move the limit past a true one. */
-  private static double computeCpuLimitPercent(List<Slot> relays) {
-    double[] percents =
-        relays.stream()
-            .filter(slot -> slot.reportCount > 0)
-            .mapToDouble(Slot::getCpuPercent)
-            .sorted()
-            .toArray();
-    return percents.length == 0
-        ? MIN_CPU_LIMIT_PERCENT
-        : Math.max(MIN_CPU_LIMIT_PERCENT, percents[percents.length / 3] + CPU_MARGIN_PERCENT);
+  private static void raiseWeight(Slot slot, int step) {
+    slot.weight = Math.min(RelayRoles.MAX_WEIGHT, slot.weight + step);
   }
 }

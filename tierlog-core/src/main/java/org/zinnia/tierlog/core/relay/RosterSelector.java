@@ -3,11 +3,8 @@ package org.zinnia.tierlog.core.relay;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
@@ -22,8 +19,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * The leader of one view judges its members by their votes. Lag is measured from the certificates,
- * so a dead or paused member stops relaying, a saturated one relays less, and a lane that is slow
- * as a whole keeps its roster.
+ * so a dead or paused member stops relaying, and a lane that is slow as a whole keeps its roster.
  */
 final class RosterSelector {
   private static final long NO_VOTE = -1;
@@ -57,7 +53,7 @@ final class RosterSelector {
     this.committee = committee;
     this.view = viewCertificate == null ? View.FIRST : viewCertificate.statement().view();
     this.viewCertificate = viewCertificate;
-    this.weights = new RelayWeights(inheritedWeights, context.getNowMs());
+    this.weights = new RelayWeights(inheritedWeights, parameters.roundTripMs(), context.getNowMs());
     this.votedHeights = new long[committee.getSize()];
     this.exemptUntilMs = new long[committee.getSize()];
     if (viewCertificate != null) {
@@ -91,35 +87,32 @@ final class RosterSelector {
     if (report.isExempt()) {
       exemptUntilMs[slot] = context.getNowMs() + Relay.getLeaseMs(parameters);
     }
-    if (report.cpuPercent() > 0) {
-      weights.onLoadReport(slot, report.cpuPercent());
-    }
+    weights.onReport(slot, report.queueDelayMs(), context.getNowMs());
+  }
+
+  /** Returns the queue delay that weights do not remove. */
+  int computeQueueDelayMs() {
+    return weights.computeCommonDelayMs(context.getNowMs());
   }
 
   List<Integer> listWeights() {
     return weights.listWeights();
   }
 
-  /**
-   * A member is late if it has not voted for what was certified a round trip ago. After half a
-   * timeout without that vote it is absent.
-   *
-   * @param plan by which the previous batches went
-   */
-  void onProposal(Proposal proposal, RelayPlan plan) {
+  /** A member is absent if it has not voted for what was certified half a timeout ago. */
+  void onProposal(Proposal proposal) {
     long nowMs = context.getNowMs();
     if (proposal.getJustify().getView().equals(view)) {
       certifiedHeights.put(nowMs, proposal.getJustify().getProposal().height());
     }
     Long requiredMs = certifiedHeights.floorKey(nowMs - parameters.laneTimeoutMs() / 2);
     if (requiredMs != null) {
+      int[] presentSlots = streamSlots().filter(slot -> !isAbsent(slot)).toArray();
       certifiedHeights.headMap(requiredMs).clear();
       requiredHeight = certifiedHeights.firstEntry().getValue();
+      Arrays.stream(presentSlots).filter(this::isAbsent).forEach(weights::onAbsence);
     }
-    Map.Entry<Long, Long> due = certifiedHeights.floorEntry(nowMs - parameters.roundTripMs());
-    long dueHeight = due == null ? 0 : due.getValue();
-    weights.onProposal(
-        findLateSlots(slot -> votedHeights[slot] < dueHeight, plan), selectRelays(), nowMs);
+    weights.updateWeights(selectRelays(), nowMs);
   }
 
   IntStream streamAbsentMembers() {
@@ -143,27 +136,6 @@ final class RosterSelector {
           });
     }
     return relays;
-  }
-
-  /** If several members have one hub and all of them lag, it is the hub that is late. */
-  private BitSet findLateSlots(IntPredicate isLagging, RelayPlan plan) {
-    List<Integer> members = committee.getMembers();
-    Map<Integer, List<Integer>> slotsBySupplier =
-        streamSlots()
-            .filter(slot -> !isAbsent(slot))
-            .boxed()
-            .collect(Collectors.groupingBy(slot -> plan.getSupplier(members.get(slot))));
-    BitSet lateSlots = new BitSet();
-    slotsBySupplier.forEach(
-        (supplier, slots) -> {
-          boolean isHub = supplier != context.getSelf() && committee.contains(supplier);
-          if (isHub && slots.size() > 1 && slots.stream().allMatch(isLagging::test)) {
-            lateSlots.set(committee.getIndex(supplier));
-          } else {
-            slots.stream().filter(isLagging::test).forEach(lateSlots::set);
-          }
-        });
-    return lateSlots;
   }
 
   private boolean isAbsent(int slot) {

@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /** Runs twelve windows against a model: one FIFO bottleneck, then a fixed delay, then a block. */
 class LaneWindowsTest {
@@ -58,7 +59,7 @@ class LaneWindowsTest {
       this.flow = new FlowControl(context, parameters, LANE_COUNT);
       this.pacers =
           IntStream.range(0, LANE_COUNT)
-              .mapToObj(lane -> new Pacer(flow, lane, parameters, 0))
+              .mapToObj(lane -> new Pacer(flow, lane, Timing.derive(parameters), 0))
               .toList();
       this.baseDelayMs = baseDelayMs;
     }
@@ -99,7 +100,7 @@ class LaneWindowsTest {
         flow.onOverloadNotice(lane);
       }
       if (weight > 0) {
-        pacers.get(lane).onProposed(nowMs, weight, nowMs);
+        pacers.get(lane).onProposed(nowMs, weight, 0, nowMs);
         queuedBytes[lane] -= weight;
         backlogWeights[lane] += weight;
         busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + weight / capacityBytesPerMs;

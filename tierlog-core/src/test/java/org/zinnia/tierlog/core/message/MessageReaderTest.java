@@ -115,6 +115,8 @@ class MessageReaderTest {
               Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
           new PeerMessage.LaneTips(TOP_LAYER, List.of()),
           new PeerMessage.RelayReport(LANE, 70, true),
+          new PeerMessage.RelayProbe(LANE, 1234),
+          new PeerMessage.RelayEcho(LANE, 1234),
           new BatchResponseEnd(LANE),
           new PeerMessage.OverloadNotice(LANE),
           new BlockRequest(TOP_LAYER, 4, ref),

@@ -2,86 +2,87 @@ package org.zinnia.tierlog.core.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.RelayRoles;
 
 class RelayWeightsTest {
   private static final int RELAY_COUNT = 24;
-  private static final int INTERVAL_MS = 100;
+  private static final int INTERVAL_MS = 50;
+  private static final int ROUND_TRIP_MS = 150;
   private static final BitSet RELAY_SLOTS = BitSet.valueOf(new long[] {(1L << RELAY_COUNT) - 1});
 
   private final RelayWeights weights =
-      new RelayWeights(Collections.nCopies(RELAY_COUNT, RelayRoles.MAX_WEIGHT), 0);
-  private final BitSet lateSlots = new BitSet();
+      new RelayWeights(Collections.nCopies(RELAY_COUNT, RelayRoles.MAX_WEIGHT), ROUND_TRIP_MS, 0);
+  private final double[] queueDelaysMs = new double[RELAY_COUNT];
   private long nowMs;
 
   @Test
-  void weightsSettleOnMachinesThatDifferTwofold() {
-    assertThat(computeCpuPercent(0)).isEqualTo(100);
-
-    runProposals(5 * RelayWeights.PERIOD_MS, this::computeCpuPercent);
-    List<Integer> settled = weights.listWeights();
-    assertThat(RELAY_SLOTS.stream().map(this::computeCpuPercent)).allMatch(load -> load <= 85);
-
-    runProposals(3 * RelayWeights.HOLD_MS, this::computeCpuPercent);
-    assertThat(weights.listWeights()).isEqualTo(settled);
-  }
-
-  @Test
-  void aThirdThatReportsNoLoadGainsNoCopies() {
-    runProposals(RelayWeights.HOLD_MS, slot -> slot < RELAY_COUNT / 3 ? 0 : 95);
-
-    assertThat(weights.listWeights()).containsOnly(RelayRoles.MAX_WEIGHT);
-  }
-
-  @Test
-  void aSaturatedMajorityDoesNotOverloadTheOthers() {
-    runProposals(RelayWeights.HOLD_MS, slot -> slot < 10 ? 70 : 100);
-
-    assertThat(weights.listWeights().stream().mapToInt(weight -> weight).average().orElseThrow())
-        .isBetween(12.0, 13.0);
-  }
-
-  @Test
-  void aShortPauseChangesNothing() {
-    lateSlots.set(0);
-    runProposals(1000, _ -> 50);
-    lateSlots.clear();
-    runProposals(RelayWeights.PERIOD_MS, _ -> 50);
-
-    assertThat(weights.listWeights()).containsOnly(RelayRoles.MAX_WEIGHT);
-  }
-
-  @Test
-  void anEighthIsRelievedForBeingLateAndRecoversAfterTheHoldTime() {
-    lateSlots.set(0, RELAY_COUNT / 3);
-    runProposals(RelayWeights.PERIOD_MS, _ -> 50);
-    lateSlots.clear();
-
-    runProposals(RelayWeights.HOLD_MS - INTERVAL_MS, _ -> 50);
-    assertThat(Collections.frequency(weights.listWeights(), RelayRoles.MAX_WEIGHT / 2))
-        .isEqualTo(3);
-    runProposals(RelayWeights.HOLD_MS, _ -> 50);
-    assertThat(weights.listWeights()).containsOnly(RelayRoles.MAX_WEIGHT);
-  }
-
-  private void runProposals(int durationMs, IntUnaryOperator cpuPercents) {
-    for (int count = 0; count < durationMs / INTERVAL_MS; count++) {
-      nowMs += INTERVAL_MS;
-      RELAY_SLOTS.stream()
-          .forEach(slot -> weights.onLoadReport(slot, cpuPercents.applyAsInt(slot)));
-      weights.onProposal(lateSlots, RELAY_SLOTS, nowMs);
+  void queuesDrainAndStayShortOnUplinksThatDifferThreefold() {
+    runProposals(1000, this::advanceQueue);
+    assertThat(queueDelaysMs[0]).isGreaterThan(ROUND_TRIP_MS / 2.0);
+    runProposals(3000, this::advanceQueue);
+    for (int second = 0; second < 60; second++) {
+      runProposals(1000, this::advanceQueue);
+      assertThat(Arrays.stream(queueDelaysMs)).allMatch(delayMs -> delayMs < 2 * ROUND_TRIP_MS);
     }
   }
 
-  /** Each machine receives 50 MB/s, sends as much on average, and can handle 92 to 184 MB/s. */
-  private int computeCpuPercent(int slot) {
-    List<Integer> current = weights.listWeights();
-    double meanWeight = current.stream().mapToInt(weight -> weight).average().orElseThrow();
-    return (int) Math.min(100, 100 * (50 + 50 * current.get(slot) / meanWeight) / (92 + 4 * slot));
+  @Test
+  void aThirdThatReportsNoQueueGainsNoCopies() {
+    runProposals(20_000, slot -> slot < RELAY_COUNT / 3 ? 0 : 500);
+    assertThat(weights.listWeights()).containsOnly(RelayRoles.MAX_WEIGHT);
+    assertThat(weights.computeCommonDelayMs(nowMs)).isEqualTo(500);
+  }
+
+  @Test
+  void aMinorityThatFeignsQueuesNeitherSlowsTheLaneNorOverloadsTheOthers() {
+    runProposals(20_000, slot -> slot < RELAY_COUNT / 2 - 1 ? Integer.MAX_VALUE : 0);
+    assertThat(weights.computeCommonDelayMs(nowMs)).isZero();
+    assertThat(computeMeanWeight()).isEqualTo(10);
+  }
+
+  @Test
+  void aShortQueueChangesNothing() {
+    runProposals(20_000, slot -> slot == 0 ? ROUND_TRIP_MS / 2 : 0);
+    assertThat(weights.listWeights()).containsOnly(RelayRoles.MAX_WEIGHT);
+  }
+
+  @Test
+  void reportsExpire() {
+    runProposals(1000, _ -> 500);
+    assertThat(weights.computeCommonDelayMs(nowMs + 2 * ROUND_TRIP_MS)).isZero();
+  }
+
+  @Test
+  void aMemberReturnsFromAnAbsenceWithHalfItsWeightAndRecovers() {
+    weights.onAbsence(0);
+    runProposals(5000, _ -> 0);
+    assertThat(weights.listWeights().getFirst()).isEqualTo(RelayRoles.MAX_WEIGHT / 2);
+    runProposals(30_000, _ -> 0);
+    assertThat(weights.listWeights()).containsOnly(RelayRoles.MAX_WEIGHT);
+  }
+
+  private void runProposals(int durationMs, IntUnaryOperator reportedDelaysMs) {
+    for (int count = 0; count < durationMs / INTERVAL_MS; count++) {
+      nowMs += INTERVAL_MS;
+      RELAY_SLOTS.stream()
+          .forEach(slot -> weights.onReport(slot, reportedDelaysMs.applyAsInt(slot), nowMs));
+      weights.updateWeights(RELAY_SLOTS, nowMs);
+    }
+  }
+
+  /** Relays send 140 MB/s on average, over uplinks of 100 to 307 MB/s. */
+  private int advanceQueue(int slot) {
+    double load = 140 * weights.listWeights().get(slot) / computeMeanWeight() / (100 + 9 * slot);
+    queueDelaysMs[slot] = Math.max(0, queueDelaysMs[slot] + (load - 1) * INTERVAL_MS);
+    return (int) queueDelaysMs[slot];
+  }
+
+  private double computeMeanWeight() {
+    return weights.listWeights().stream().mapToInt(weight -> weight).average().orElseThrow();
   }
 }
