@@ -43,6 +43,8 @@
     <allowed.modules>none</allowed.modules>
     <!-- A module whose tests run in virtual time turns this on, and marks the others @Isolated. -->
     <test.concurrent>false</test.concurrent>
+    <!-- A module whose tests start clusters sets same_thread, and runs only its classes concurrently. -->
+    <test.methodMode>concurrent</test.methodMode>
     <test.threadCount>2</test.threadCount>
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.arguments>
   </properties>
@@ -404,7 +406,8 @@
               jqwik.database = target/jqwik-database
               jqwik.reporting.onlyfailures = true
               junit.jupiter.execution.parallel.enabled = ${test.concurrent}
-              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.mode.default = ${test.methodMode}
+              junit.jupiter.execution.parallel.mode.classes.default = concurrent
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
               junit.jupiter.execution.parallel.config.strategy = fixed
               junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.threadCount}

@@ -15,6 +15,8 @@
 
   <properties>
     <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client,*:tierlog-gateway,*:tierlog-lab</allowed.modules>
+    <test.concurrent>true</test.concurrent>
+    <test.methodMode>same_thread</test.methodMode>
   </properties>
 
   <dependencies>

@@ -22,12 +22,7 @@ record InstructionStatuses(List<Row> instructions) {
   record Row(String id, @Nullable Long index, @Nullable String outcome) {}
 
   static InstructionStatuses readStatuses(TierlogClient client, Path idFile) throws IOException {
-    List<InstructionId> ids =
-        SmallFiles.readText(idFile, "identifier file", MAX_FILE_BYTES)
-            .lines()
-            .filter(line -> !line.isBlank())
-            .map(line -> InstructionId.parse(line.strip()))
-            .toList();
+    List<InstructionId> ids = readIds(idFile);
     List<OptionalLong> indexes = client.findIndexes(ids).join();
     Iterator<Outcome> outcomes =
         client
@@ -43,6 +38,23 @@ record InstructionStatuses(List<Row> instructions) {
               : new Row(id, index.getAsLong(), outcomes.next().formatName()));
     }
     return new InstructionStatuses(rows);
+  }
+
+  private static List<InstructionId> readIds(Path file) throws IOException {
+    List<String> lines =
+        SmallFiles.readText(file, "identifier file", MAX_FILE_BYTES).lines().toList();
+    List<InstructionId> ids = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      try {
+        if (!lines.get(index).isBlank()) {
+          ids.add(InstructionId.parse(lines.get(index).strip()));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "identifier file %s, line %d: %s".formatted(file, index + 1, e.getMessage()), e);
+      }
+    }
+    return ids;
   }
 
   String formatCsv() {

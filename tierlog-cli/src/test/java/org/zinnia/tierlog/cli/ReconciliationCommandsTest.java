@@ -43,6 +43,8 @@ class ReconciliationCommandsTest {
     assertThat(runAs(1, "read --ids " + ids).assertSuccess().out().lines())
         .containsExactly(
             "id,index,outcome", "0:7:1,1,insufficient_funds", "0:7:9,,", "0:7:0,0,settled");
+    runAs(1, "read --ids " + Files.writeString(ids, "0:7:1\n\n0:7:2,"))
+        .assertInvalidInput("line 3: identifier is \"0:7:2,\"");
 
     Instant firstTime = Instant.parse(verified.at("/receipts/0/time").stringValue());
     assertThat(
@@ -72,6 +74,12 @@ class ReconciliationCommandsTest {
     Path compact =
         Files.copy(Path.of(rejected.get("receipt").stringValue()), directory.resolve("alone.json"));
     verifyFiles(compact.toString()).assertInvalidInput("needs 1 epoch boundaries");
+    Path edited =
+        Files.writeString(
+            directory.resolve("edited.json"),
+            Files.readString(compact).replace("insufficient_funds", "paid"));
+    verifyFiles(edited.toString())
+        .assertInvalidInput("field outcome: \"paid\" is unknown, expected one of [settled,");
 
     verifyReceipt(rejected, "--export " + directory).assertSuccess();
 

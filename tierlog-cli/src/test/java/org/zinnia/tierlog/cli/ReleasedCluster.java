@@ -30,6 +30,9 @@ final class ReleasedCluster implements AutoCloseable {
   static final int MEMBER_COUNT = 4;
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** The resource that a test locks if it starts the replicas. */
+  static final String PORTS = "released-ports";
+
   private final Path directory;
   private final List<ReplicaServer> servers = new ArrayList<>();
 

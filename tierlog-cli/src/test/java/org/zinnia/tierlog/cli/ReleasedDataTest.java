@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.execution.LogExecutor;
@@ -34,6 +35,7 @@ import tools.jackson.databind.JsonNode;
  * Opens the files of a cluster that release 0.1.0 has run, and expects the answers that it gave.
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@ResourceLock(ReleasedCluster.PORTS)
 class ReleasedDataTest {
   private static final String GATEWAY_ADDRESS = "127.0.0.1:29530";
 

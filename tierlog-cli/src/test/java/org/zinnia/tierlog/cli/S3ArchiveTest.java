@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -38,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Archives to a real S3 server, and audits and adopts what is there. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@ResourceLock(ReleasedCluster.PORTS)
 class S3ArchiveTest {
   private static final String LOG_ID = "0123456789abcdef";
 

@@ -3,7 +3,6 @@ package org.zinnia.tierlog.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -125,8 +124,7 @@ public record ReceiptFile(
 
   private static ExecutionProof parseExecution(JsonNode root) {
     return new ExecutionProof(
-        ProofJson.parseField(
-            root, "outcome", node -> Outcome.valueOf(node.stringValue().toUpperCase(Locale.ROOT))),
+        ProofJson.parseField(root, "outcome", node -> Outcome.parseName(node.stringValue())),
         ProofJson.decodeField(root, "outcome_proof", OutcomeProof::decode),
         ProofJson.decodeField(root, "block_proof", BlockBoundsProof::decode));
   }

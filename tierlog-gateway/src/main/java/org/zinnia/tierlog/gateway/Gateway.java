@@ -75,7 +75,7 @@ public final class Gateway implements AutoCloseable {
               new NativeEd25519Scheme().createSigner(clientSecrets.getFirst()));
       MessageCipher cipher = new MessageCipher(clientSecrets, identity::getConfiguration);
       if (settings.participants() != null) {
-        Thread.startVirtualThread(() -> WarmUpFile.processFile(settings.member(), cipher));
+        WarmUpFile.startProcessing(settings.member(), cipher);
       }
       LogProbe probe = new LogProbe(log::refreshFloor, identity::isRevoked);
       closeSteps.push(probe::close);

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
@@ -21,6 +22,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  */
 public final class WarmUpFile {
   private static final int TRANSACTION_COUNT = 3000;
+  private static final AtomicBoolean HAS_STARTED = new AtomicBoolean();
 
   private static final String TRANSACTION =
       """
@@ -38,8 +40,14 @@ public final class WarmUpFile {
 
   private WarmUpFile() {}
 
-  /** Blocks for a few seconds of CPU time. */
-  public static void processFile(int member, MessageCipher cipher) {
+  /** Processes the file in the background, once in the life of the JVM. */
+  public static void startProcessing(int member, MessageCipher cipher) {
+    if (!HAS_STARTED.getAndSet(true)) {
+      Thread.startVirtualThread(() -> processFile(member, cipher));
+    }
+  }
+
+  private static void processFile(int member, MessageCipher cipher) {
     String xml =
         """
       <Document xmlns="%s"><FIToFICstmrCdtTrf>

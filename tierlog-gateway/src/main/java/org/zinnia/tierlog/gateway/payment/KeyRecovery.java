@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.Checks;
@@ -19,6 +20,9 @@ import org.zinnia.tierlog.protocol.Checks;
 final class KeyRecovery {
   private static final Logger LOGGER = System.getLogger(KeyRecovery.class.getName());
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** An ISO 20022 record costs a decryption. For fewer records, waking other threads costs more. */
+  private static final int MIN_PARALLEL_RECORDS = 256;
 
   private final LogAccess log;
   private final StreamSet streams;
@@ -108,9 +112,11 @@ final class KeyRecovery {
       List<LogEntry> records = takeMissingRecords(entries);
       long missingCount = countMissingRecords();
       nextPage = missingCount > 0 && !records.isEmpty() ? log.readEntries(index) : null;
-      // A row of an ISO 20022 payment costs a decryption.
       table.addRows(
-          records.parallelStream().map(this::createRow).flatMap(Optional::stream).toList(),
+          StreamSupport.stream(records.spliterator(), records.size() >= MIN_PARALLEL_RECORDS)
+              .map(this::createRow)
+              .flatMap(Optional::stream)
+              .toList(),
           nextSequences);
       reportProgress(index, missingCount);
     }

@@ -35,6 +35,18 @@ public enum Outcome {
     return BY_CODE.get(code);
   }
 
+  /** Parses a result of {@link #formatName}, in any letter case. */
+  public static Outcome parseName(String name) {
+    return BY_CODE.stream()
+        .filter(outcome -> outcome.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "\"%s\" is unknown, expected one of %s"
+                        .formatted(name, BY_CODE.stream().map(Outcome::formatName).toList())));
+  }
+
   /** Returns the name that files and commands use. */
   public String formatName() {
     return name().toLowerCase(Locale.ROOT);
