@@ -47,13 +47,13 @@ final class LeaderChangeLog implements Observer {
     }
   }
 
+  /** A proposal opens no round, since a lying supplier can forge a batch of any view. */
   @Override
   public void onProposalAppended(Machine machine, Proposal proposal) {
-    if (proposal.getView().round() > 0) {
-      Round round = getRound(proposal.getEngine(), proposal.getView());
-      if (round.firstProposalMs == null) {
-        round.firstProposalMs = cluster.getScheduler().getNowMs();
-      }
+    Map<Long, Round> rounds = roundsByEngine.get(proposal.getEngine());
+    Round round = rounds == null ? null : rounds.get(proposal.getView().round());
+    if (round != null && round.firstProposalMs == null) {
+      round.firstProposalMs = cluster.getScheduler().getNowMs();
     }
   }
 
