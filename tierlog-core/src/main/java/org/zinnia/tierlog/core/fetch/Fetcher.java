@@ -72,7 +72,9 @@ public final class Fetcher {
     this.flow = flow;
     this.committee = committee.getMembers();
     this.members = epoch.getValidators().getMembers();
-    String region = epoch.getMember(context.getSelf()).region();
+    // A new member replays epochs that do not list it.
+    String region =
+        members.contains(context.getSelf()) ? epoch.getMember(context.getSelf()).region() : null;
     this.nearbyPeers =
         Stream.concat(this.committee.stream(), members.stream())
             .filter(member -> epoch.getMember(member).region().equals(region))
