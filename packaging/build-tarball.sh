@@ -3,6 +3,8 @@
 # Usage: build-tarball.sh JDK_HOME NAME LIB_DIRECTORY OUTPUT_DIRECTORY
 set -euo pipefail
 shopt -s inherit_errexit
+# The ahead-of-time cache is valid only for the order in which bin/tierlog lists the jars.
+export LC_ALL=C
 
 # All of Java SE, the JDK modules that the jars use, and jcmd for diagnosis.
 readonly MODULES=java.se,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.jcmd
@@ -32,6 +34,20 @@ tar --create --exclude=node_modules --exclude=target --directory "$root_director
 echo "tierlog: linking the Java runtime" >&2
 "$jdk_home/bin/jlink" --add-modules "$MODULES" --no-header-files --no-man-pages \
   --generate-cds-archive --output "$home_directory/runtime" >&2
+
+echo "tierlog: training the replica's ahead-of-time cache" >&2
+jars=("$home_directory"/lib/*.jar)
+java=("$home_directory/runtime/bin/java" --class-path "$(IFS=: && echo "${jars[*]}")")
+settings=$("${java[@]}" org.zinnia.tierlog.server.runtime.JvmSizing)
+mapfile -t options < <(grep '^-' <<<"$settings")
+training_log=$staging_directory/training.log
+# Adapters are machine code, which would tie the cache to this machine's processor.
+"${java[@]}" "${options[@]}" -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
+  -XX:AOTCacheOutput="$home_directory/lib/replica.aot" \
+  org.zinnia.tierlog.server.training.TrainingRun "$staging_directory" &>"$training_log" || {
+  cat "$training_log" >&2
+  exit 1
+}
 
 echo "tierlog: compressing" >&2
 tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX \

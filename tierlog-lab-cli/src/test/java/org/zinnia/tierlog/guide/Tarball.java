@@ -31,6 +31,7 @@ final class Tarball {
         xargs -d '\\n' "$JDK/bin/javac" -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -nowarn \\
           -d next-classes -cp 'current/lib/*' ProtocolVersion.java
       cp --archive --link current/* next
+      rm next/lib/replica.aot
       # The launcher sorts the class path by name.
       "$JDK/bin/jar" --create --file next/lib/0-next-version.jar -C next-classes .
       """;

@@ -58,8 +58,7 @@ final class LabUpCommand implements Callable<Integer> {
   @Option(
       names = "--aot-cache",
       negatable = true,
-      description =
-          "First build a class cache for the JVMs (default: when starting many per core).")
+      description = "First build the JVMs' cache (default: for one replica, or many per core).")
   @Nullable Boolean usesAotCache;
 
   @Option(

@@ -6,10 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** Builds the JVM's ahead-of-time cache, from which replicas map their classes already linked. */
 final class AotCache {
-  private static final String TRAINING_CLASS = "org.zinnia.tierlog.lab.replica.TrainingRun";
+  private static final String TRAINING_CLASS = "org.zinnia.tierlog.lab.replica.LabTrainingRun";
   private static final int TIMEOUT_S = 300;
   private static final int MIN_REPLICAS = 64;
   private static final int MIN_REPLICAS_PER_CORE = 3;
@@ -17,11 +18,12 @@ final class AotCache {
   private AotCache() {}
 
   /**
-   * Returns whether starting this many replicas saves more time than the build takes; see
-   * journal/lab.md.
+   * Returns true for a machine's only replica, which is to run as it does from the tarball, and for
+   * so many that their starts save more time than the build takes; see journal/lab.md.
    */
-  static boolean isWorthwhile(int replicaCount, int coreCount) {
-    return replicaCount >= Math.max(MIN_REPLICAS, MIN_REPLICAS_PER_CORE * coreCount);
+  static boolean isWorthwhile(int startCount, JvmSizing sizing) {
+    return sizing.replicaCount() == 1
+        || startCount >= Math.max(MIN_REPLICAS, MIN_REPLICAS_PER_CORE * sizing.coreCount());
   }
 
   /**

@@ -87,7 +87,7 @@ public final class LabLauncher {
     if (stoppedCount > 0) {
       boolean usesAotCache =
           Objects.requireNonNullElse(
-              options.usesAotCache(), AotCache.isWorthwhile(stoppedCount, sizing.coreCount()));
+              options.usesAotCache(), AotCache.isWorthwhile(stoppedCount, sizing));
       if (usesAotCache) {
         progress.accept("building the JVMs' class cache");
       }
