@@ -50,6 +50,7 @@ public final class Engine {
 
   private final CommitTimer commitTimer;
   private final OverloadSlack overloadSlack;
+  private final PauseDetector pauseDetector;
   private final Recovery recovery;
   private final NoncePool nonces;
 
@@ -95,6 +96,7 @@ public final class Engine {
 
     this.commitTimer = new CommitTimer(config, clock);
     this.overloadSlack = new OverloadSlack(config.baseTimeoutMs(), host::isOverloaded, clock);
+    this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
     this.highest = state.lock();
@@ -347,14 +349,15 @@ public final class Engine {
         highest,
         highestCommit == null || chain.hasReached(highestCommit.getCommitted()));
     voter.poll(this::getProgress, highest);
+    boolean wasPaused = pauseDetector.pollRecentPause();
     if (recovery.mayLead()) {
-      pollLeadership();
+      pollLeadership(!wasPaused);
     } else if (isFirstViewUnused()) {
       handover.pollRecoveringLeader();
     }
     handover.poll(pacemaker.getRound(), proposer != null || claim != null || isFirstViewUnused());
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
-    if (!recovery.mayComplain()) {
+    if (wasPaused || !recovery.mayComplain()) {
       return;
     }
     long slackMs = overloadSlack.pollSlackMs();
@@ -381,11 +384,13 @@ public final class Engine {
     }
   }
 
-  private void pollLeadership() {
+  private void pollLeadership(boolean mayClaim) {
     if (proposer == null && getLeader() == config.self() && isFirstViewUnused()) {
       proposer = new Proposer(config, chain, host, peers, nonces, clock, highest, null);
     }
-    tryClaimView();
+    if (mayClaim) {
+      tryClaimView();
+    }
     if (claim != null) {
       claim.poll(highest);
     }

@@ -5,8 +5,10 @@ import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Resignation;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewConflict;
+import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -42,6 +44,24 @@ class HandoverTest {
     fixture.deliver(validators.getLeader(WORKING), fixture.createNewView(WORKING, fixture.genesis));
 
     assertThat(fixture.host.takeSent(ViewConflict.class)).hasSize(1);
+  }
+
+  @Test
+  void aResumedCandidateWaitsATimeoutBeforeItClaimsOrComplains() {
+    ValidatorFixture fixture = createFixture(new View(1, 0));
+    fixture.startEngine(RecoveryStage.NONCE_COMMITTED);
+    fixture.clock.setTime(10L * TIMEOUT_MS, 0);
+    fixture.pollUntilIdle();
+    assertThat(fixture.host.takeSent(EngineMessage.Complaint.class)).isEmpty();
+
+    fixture.deliver(
+        fixture.others.getFirst(),
+        new EngineMessage.RoundStart(
+            new Progress(fixture.genesis, null, fixture.certifyComplaints(0))));
+    assertThat(fixture.engine.getView()).isEqualTo(View.FIRST);
+
+    fixture.runFor(TIMEOUT_MS);
+    assertThat(fixture.engine.getView()).isEqualTo(new View(1, 0));
   }
 
   @Test
