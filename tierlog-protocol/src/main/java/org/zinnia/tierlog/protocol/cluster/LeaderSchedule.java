@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -20,8 +22,14 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * left. The other rounds are uniform, so that a faulty or lost region costs one round in two.
  */
 final class LeaderSchedule {
+  /**
+   * With a third of the leader region dead, this many of its candidates all are in one round of 27.
+   */
+  private static final int REGIONAL_CANDIDATE_COUNT = 3;
+
   private final Hash seed;
   private final EngineId engine;
+  private final Predicate<Integer> isInLeaderRegion;
 
   /** The members that may lead: those that are not barred, or all if every one is. */
   private final List<Integer> eligibleMembers;
@@ -42,6 +50,13 @@ final class LeaderSchedule {
   LeaderSchedule(Epoch epoch, EngineId engine, List<Integer> members, List<Integer> busyMembers) {
     this.seed = epoch.getSeed();
     this.engine = engine;
+    Configuration configuration = epoch.getConfiguration();
+    this.isInLeaderRegion =
+        member ->
+            configuration
+                .getMember(member)
+                .region()
+                .equals(configuration.parameters().leaderRegion());
     List<Integer> unbarred =
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleMembers = unbarred.isEmpty() ? members : unbarred;
@@ -50,7 +65,7 @@ final class LeaderSchedule {
         record == null
             ? List.of()
             : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
-    this.rotation = createRotation(epoch.getConfiguration(), busyMembers);
+    this.rotation = createRotation(busyMembers);
   }
 
   int getCandidateCount() {
@@ -87,21 +102,30 @@ final class LeaderSchedule {
             .mapToObj(this::getFirstCandidate)
             .collect(Collectors.toSet());
     // The complement keeps this shuffle apart from the two that the rotation is drawn from.
-    return shuffleMembers(~round).stream()
-        .sorted(
-            Comparator.comparing((Integer member) -> member != first)
-                .thenComparing(recentLeaders::contains)
-                .thenComparing(changedMembers::contains))
-        .toList();
+    List<Integer> candidates =
+        shuffleMembers(~round).stream()
+            .sorted(
+                Comparator.comparing((Integer member) -> member != first)
+                    .thenComparing(recentLeaders::contains)
+                    .thenComparing(changedMembers::contains))
+            .toList();
+    Stream<Integer> preferred =
+        candidates.stream()
+            .filter(
+                member ->
+                    member == first
+                        || (isInLeaderRegion.test(member)
+                            && !recentLeaders.contains(member)
+                            && !changedMembers.contains(member)))
+            .limit(round % 2 == 1 ? REGIONAL_CANDIDATE_COUNT : 1);
+    return Stream.concat(preferred, candidates.stream()).distinct().toList();
   }
 
-  private List<Integer> createRotation(Configuration configuration, List<Integer> busyMembers) {
-    String region = configuration.parameters().leaderRegion();
+  private List<Integer> createRotation(List<Integer> busyMembers) {
     Comparator<Integer> anyRegion =
         Comparator.<Integer, Boolean>comparing(changedMembers::contains)
             .thenComparing(busyMembers::contains);
-    Comparator<Integer> leaderRegion =
-        anyRegion.thenComparing(member -> !configuration.getMember(member).region().equals(region));
+    Comparator<Integer> leaderRegion = anyRegion.thenComparing(isInLeaderRegion.negate()::test);
     List<Integer> leaders =
         new ArrayList<>(List.of(Collections.min(shuffleMembers(0), leaderRegion)));
     Set<Integer> remaining = new LinkedHashSet<>(shuffleMembers(1));

@@ -44,6 +44,12 @@ class LeaderScheduleTest {
     assertThat(Stream.of(2, 4, 6, 8).map(this::getLeaderRegion).distinct()).hasSizeGreaterThan(1);
   }
 
+  @Test
+  void anOddRoundStaysInTheLeaderRegionUnlessThreeCandidatesFail() {
+    assertThat(validators.getCandidates(1).subList(0, 3))
+        .allMatch(member -> epoch.getMember(member).region().equals("west"));
+  }
+
   private String getLeaderRegion(int round) {
     return epoch.getMember(leaders.get(round)).region();
   }
