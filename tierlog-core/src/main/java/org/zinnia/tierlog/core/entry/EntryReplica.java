@@ -137,7 +137,7 @@ public final class EntryReplica {
       removeStreams(
           stream ->
               progress.limitToRunningMs(stream.getUnorderedMs(context.getNowMs())) > expiryMs);
-      streams.forEach(router::checkTimeouts);
+      router.checkTimeouts(streams);
     }
   }
 

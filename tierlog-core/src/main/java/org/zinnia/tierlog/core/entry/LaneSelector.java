@@ -27,6 +27,9 @@ final class LaneSelector {
   private final LogProgress progress;
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
 
+  /** When at most half of the lanes were last seen taking bundles. */
+  private long lastInactiveMs;
+
   /** The {@code forwarder} is a random member, in case only the path to the leader is broken. */
   private record Suspicion(int leader, long untilMs, int forwarder) {}
 
@@ -58,6 +61,22 @@ final class LaneSelector {
   boolean hasBetterLane(Lane current) {
     return lanes.stream()
         .anyMatch(lane -> !lane.equals(current) && isActive(lane) && hasRoom(lane));
+  }
+
+  void sampleActivity() {
+    if (2 * lanes.stream().filter(this::isActive).count() <= lanes.size()) {
+      lastInactiveMs = context.getNowMs();
+    }
+  }
+
+  /**
+   * Returns the part of the last {@code elapsedMs} in which a correct lane could take bundles.
+   * Until the windows are full, that needs no tier 2.
+   */
+  long limitToBatchingMs(long elapsedMs) {
+    return Math.max(
+        progress.limitToRunningMs(elapsedMs),
+        Math.min(elapsedMs, context.getNowMs() - lastInactiveMs));
   }
 
   void suspectLeader(Lane lane) {

@@ -10,6 +10,7 @@ final class LogProgress {
   private static final int MIN_RESTART_INTERVAL_TIMEOUTS = 4;
 
   private final StepClock clock;
+  private long committedMs;
   private long stalledAtMs;
   private long resumedMs = Long.MIN_VALUE / 2;
 
@@ -24,6 +25,7 @@ final class LogProgress {
         || (isStalled() && nowMs - resumedMs > MIN_RESTART_INTERVAL_TIMEOUTS * stallTimeoutMs)) {
       resumedMs = nowMs;
     }
+    committedMs = nowMs;
     stalledAtMs = nowMs + stallTimeoutMs;
   }
 
@@ -31,8 +33,13 @@ final class LogProgress {
     return clock.getNowMs() >= stalledAtMs;
   }
 
-  /** Returns the part of the last {@code elapsedMs} that followed the latest stall. */
+  /**
+   * Returns the part of the last {@code elapsedMs} between the latest stall and the latest commit.
+   * The time since then may be the start of another stall.
+   */
   long limitToRunningMs(long elapsedMs) {
-    return isStalled() ? 0 : Math.min(elapsedMs, clock.getNowMs() - resumedMs);
+    return isStalled()
+        ? 0
+        : Math.clamp(elapsedMs - (clock.getNowMs() - committedMs), 0, committedMs - resumedMs);
   }
 }

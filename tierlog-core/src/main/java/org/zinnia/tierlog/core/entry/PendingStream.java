@@ -46,6 +46,7 @@ final class PendingStream {
   private int failureCount;
   private long pausedUntilMs;
   private long assignedMs;
+  private long lastBatchedMs;
   private long lastOrderedMs;
 
   /**
@@ -95,6 +96,11 @@ final class PendingStream {
   /** Returns for how long a bundle that was sent has been in no batch. */
   long getUnbatchedMs(long nowMs) {
     return Math.max(0, nowMs - unbatchedSinceMs);
+  }
+
+  /** Returns how long ago a batch last had a bundle of the stream. */
+  long getUnservedMs(long nowMs) {
+    return nowMs - lastBatchedMs;
   }
 
   /** Returns for how long the stream has had its current lane and leader. */
@@ -157,6 +163,7 @@ final class PendingStream {
     }
 
     batchedSequence = sequence;
+    lastBatchedMs = nowMs;
     isProbed = false;
     hasChangedLeader = false;
     sentSequence = Math.max(sentSequence, sequence);

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.entry;
 
 import java.util.List;
+import java.util.Map;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.FlowControl;
@@ -141,8 +142,13 @@ final class StreamRouter {
     }
   }
 
+  void checkTimeouts(Map<StreamId, PendingStream> streams) {
+    selector.sampleActivity();
+    streams.forEach(this::checkStream);
+  }
+
   /** Moves the stream if its lane has failed it, or if another would serve it much sooner. */
-  void checkTimeouts(StreamId id, PendingStream stream) {
+  private void checkStream(StreamId id, PendingStream stream) {
     if (stream.followsGap(stream.getFirstBundle().getHeader())) {
       return;
     }
@@ -150,17 +156,20 @@ final class StreamRouter {
     Lane lane = lanes.get(stream.getLane());
     long nowMs = context.getNowMs();
     long assignedMs = progress.limitToRunningMs(stream.getAssignedMs(nowMs));
-    long unbatchedMs = Math.min(assignedMs, stream.getUnbatchedMs(nowMs));
+    long unbatchedMs =
+        selector.limitToBatchingMs(
+            Math.min(stream.getAssignedMs(nowMs), stream.getUnbatchedMs(nowMs)));
     long unorderedMs = Math.min(assignedMs, stream.getUnorderedMs(nowMs));
     boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex());
     boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
-    boolean isStarved = unbatchedMs > 2L * flow.getBatchingTimeoutMs();
+    long extendedTimeoutMs = 2L * flow.getBatchingTimeoutMs();
+    boolean isStarved = Math.min(unbatchedMs, stream.getUnservedMs(nowMs)) > extendedTimeoutMs;
 
     if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
         || (isLate
             && !isOverloaded
             // If no lane does better, the cause is more likely this replica or the network.
-            && (isStarved || selector.hasBetterLane(lane)))) {
+            && (unbatchedMs > extendedTimeoutMs || selector.hasBetterLane(lane)))) {
       onFailure(id, stream, lane);
     } else if (lane.isSuspended() || isWorthLeaving(stream, lane, isLate, isStarved)) {
       moveStream(id, stream, selector.chooseOtherLane(lane));
