@@ -58,7 +58,7 @@ public final class EntryReplica {
   public void startEpoch(Epoch epoch, List<Lane> lanes, FlowControl flow) {
     timing = epoch.getTiming();
     memberCount = epoch.getValidators().getSize();
-    router = new StreamRouter(context, epoch, lanes, flow, progress, counters);
+    router = new StreamRouter(context, epoch, lanes, flow, progress, counters, streams);
     cursors = lanes.stream().map(LaneCursor::new).toList();
     removeStreams(stream -> !stream.isAuthorized(epoch));
     streams.forEach(router::adoptStream);
@@ -137,7 +137,7 @@ public final class EntryReplica {
       removeStreams(
           stream ->
               progress.limitToRunningMs(stream.getUnorderedMs(context.getNowMs())) > expiryMs);
-      router.checkTimeouts(streams);
+      router.checkTimeouts();
     }
   }
 

@@ -6,10 +6,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -25,6 +28,7 @@ final class LaneSelector {
   private final List<Lane> lanes;
   private final FlowControl flow;
   private final LogProgress progress;
+  private final Map<StreamId, PendingStream> streams;
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
 
   /** When at most half of the lanes were last seen taking bundles. */
@@ -38,13 +42,15 @@ final class LaneSelector {
       Epoch epoch,
       List<Lane> lanes,
       FlowControl flow,
-      LogProgress progress) {
+      LogProgress progress,
+      Map<StreamId, PendingStream> streams) {
     this.context = context;
     this.epoch = epoch;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.flow = flow;
     this.progress = progress;
+    this.streams = streams;
   }
 
   /** Returns whether the lane is suspended, or holds bundles that tier 2 does not order. */
@@ -102,13 +108,18 @@ final class LaneSelector {
    */
   Lane chooseLane(StreamId stream) {
     Lane home = lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
-    return isHealthy(home) && (hasRoom(home) || !hasBetterLane(home))
-        ? home
-        : chooseOtherLane(home);
+    if (isHealthy(home) && (hasRoom(home) || !hasBetterLane(home))) {
+      return home;
+    }
+    Lane other = chooseOtherLane(stream, home);
+    // Room does not last in an overload, and a member has one share of a lane for all its streams.
+    boolean isCrowded = flow.isClusterOverloaded() && countSiblings(stream)[other.getIndex()] > 0;
+    return isHealthy(home) && isCrowded ? home : other;
   }
 
   /** Draws one of the best lanes, which is {@code current} only if all others are suspended. */
-  Lane chooseOtherLane(Lane current) {
+  Lane chooseOtherLane(StreamId stream, Lane current) {
+    int[] siblingCounts = countSiblings(stream);
     List<Lane> shuffled = new ArrayList<>(lanes);
     Collections.shuffle(shuffled, context.random());
     return Collections.min(
@@ -118,11 +129,26 @@ final class LaneSelector {
             .thenComparing(this::isStalled)
             .thenComparing(lane -> !isHealthy(lane))
             .thenComparing(lane -> !isActive(lane))
-            .thenComparing(lane -> !hasRoom(lane)));
+            .thenComparing(lane -> !hasRoom(lane))
+            .thenComparingInt(lane -> siblingCounts[lane.getIndex()]));
   }
 
   boolean hasRoom(Lane lane) {
     return isHealthy(lane) && !flow.isLaneOverloaded(lane.getIndex());
+  }
+
+  /**
+   * Counts by lane the pending streams with nearby numbers, over which a client spreads its load.
+   */
+  private int[] countSiblings(StreamId stream) {
+    int[] counts = new int[lanes.size()];
+    IntStream.range(
+            Math.max(0, stream.stream() - lanes.size() + 1),
+            Math.min(stream.stream() + lanes.size(), Limits.MAX_STREAMS_PER_MEMBER))
+        .mapToObj(number -> streams.get(new StreamId(stream.member(), number)))
+        .filter(Objects::nonNull)
+        .forEach(sibling -> counts[sibling.getLane()]++);
+    return counts;
   }
 
   private boolean isActive(Lane lane) {

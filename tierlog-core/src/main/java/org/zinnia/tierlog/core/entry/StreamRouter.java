@@ -31,6 +31,7 @@ final class StreamRouter {
   private final LogProgress progress;
   private final StreamCounters counters;
   private final LaneSelector selector;
+  private final Map<StreamId, PendingStream> streams;
 
   StreamRouter(
       ReplicaContext context,
@@ -38,14 +39,16 @@ final class StreamRouter {
       List<Lane> lanes,
       FlowControl flow,
       LogProgress progress,
-      StreamCounters counters) {
+      StreamCounters counters,
+      Map<StreamId, PendingStream> streams) {
     this.context = context;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.flow = flow;
     this.progress = progress;
     this.counters = counters;
-    this.selector = new LaneSelector(context, epoch, lanes, flow, progress);
+    this.selector = new LaneSelector(context, epoch, lanes, flow, progress, streams);
+    this.streams = streams;
   }
 
   /** Lists the unsuspended lanes that hold bundles, and whose ordered tip does not move. */
@@ -142,7 +145,7 @@ final class StreamRouter {
     }
   }
 
-  void checkTimeouts(Map<StreamId, PendingStream> streams) {
+  void checkTimeouts() {
     selector.sampleActivity();
     streams.forEach(this::checkStream);
   }
@@ -171,8 +174,8 @@ final class StreamRouter {
             // If no lane does better, the cause is more likely this replica or the network.
             && (unbatchedMs > extendedTimeoutMs || selector.hasBetterLane(lane)))) {
       onFailure(id, stream, lane);
-    } else if (lane.isSuspended() || isWorthLeaving(stream, lane, isLate, isStarved)) {
-      moveStream(id, stream, selector.chooseOtherLane(lane));
+    } else if (lane.isSuspended() || isWorthLeaving(id, stream, lane, isLate, isStarved)) {
+      moveStream(id, stream, selector.chooseOtherLane(id, lane));
     } else {
       sendUnsent(stream);
       // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
@@ -200,16 +203,16 @@ final class StreamRouter {
    * too, but a fair queue starves no stream.
    */
   private boolean isWorthLeaving(
-      PendingStream stream, Lane lane, boolean isLate, boolean isStarved) {
+      StreamId id, PendingStream stream, Lane lane, boolean isLate, boolean isStarved) {
     if (!isStarved && flow.isLaneOverloaded(lane.getIndex()) && flow.isClusterOverloaded()) {
       return false;
     }
     if (selector.isStalled(lane)) {
-      return selector.hasRoom(selector.chooseOtherLane(lane));
+      return selector.hasRoom(selector.chooseOtherLane(id, lane));
     }
     boolean hasAlternative =
         isStarved
-            ? selector.hasRoom(selector.chooseOtherLane(lane))
+            ? selector.hasRoom(selector.chooseOtherLane(id, lane))
             : isLate && selector.hasBetterLane(lane);
     return hasAlternative
         && flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex())));
@@ -224,7 +227,7 @@ final class StreamRouter {
     VerifiedBundle oldest = stream.getFirstBundle();
     selector.suspectLeader(lane);
     stream.recordFailure();
-    moveStream(id, stream, selector.chooseOtherLane(lane));
+    moveStream(id, stream, selector.chooseOtherLane(id, lane));
 
     // A stalled lane usually replaces its leader by itself, but a liar can hide the stall from some
     // members.
