@@ -116,6 +116,17 @@ class SubmitFailoverTest {
   }
 
   @Test
+  void replicaThatLagsIsLeftAlthoughNoResultTakesTwoTimeouts() {
+    offerLoad(5000, 100);
+    transport.logState = LogState.OVERLOADED;
+    transport.ownLagMs = 1000;
+    transport.resultDelayMs = callIndex -> callIndex == 0 ? TIMEOUT_MS + 300 : 500;
+    offerLoad(2 * TIMEOUT_MS, 100);
+
+    assertThat(transport.entryReplicas).hasSize(2);
+  }
+
+  @Test
   void moveAfterAnOutageRepeatsOnlyWhatTheEarlierRateSupports() {
     offerLoad(5000, 200);
     transport.logState = LogState.STALLED;
@@ -149,6 +160,22 @@ class SubmitFailoverTest {
     assertThat(transport.failover.getReplica()).isNotZero();
 
     assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThanOrEqualTo(500);
+    assertThat(transport.failover.getReplica()).isZero();
+  }
+
+  @Test
+  void busyClientReturnsAtOnceAfterAnOutageOfAllReplicas() {
+    offerLoad(1000, BUSY_INTERVAL_MS);
+    transport.silentReplicas.addAll(ranking.rankReplicas(0));
+    transport.failover.onCallFailed(transport.sentBundles.getFirst().call());
+    offerLoad(2 * TIMEOUT_MS, BUSY_INTERVAL_MS);
+    transport.logState = LogState.OVERLOADED;
+    transport.silentReplicas.retainAll(List.of(0));
+    offerLoad(1000, BUSY_INTERVAL_MS);
+    assertThat(transport.failover.getReplica()).isNotZero();
+
+    transport.silentReplicas.clear();
+    offerLoad(1000, BUSY_INTERVAL_MS);
     assertThat(transport.failover.getReplica()).isZero();
   }
 

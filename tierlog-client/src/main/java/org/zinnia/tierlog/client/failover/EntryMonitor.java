@@ -34,7 +34,7 @@ final class EntryMonitor {
   }
 
   void onCallOpened(long nowMs) {
-    if (isLate(nowMs) && getIdleMs(nowMs) < timeoutMs) {
+    if (isSlow(nowMs) && getIdleMs(nowMs) < timeoutMs) {
       backoffFactor = Math.min(2 * backoffFactor, MAX_BACKOFF_FACTOR);
     }
     unansweredPingCount = 0;
@@ -65,18 +65,19 @@ final class EntryMonitor {
     return unansweredPingCount > MAX_UNANSWERED_PINGS;
   }
 
+  /** Returns whether some candidate's status could justify a move. */
   boolean isSlow(long nowMs) {
-    return getIdleMs(nowMs) >= timeoutMs || isLate(nowMs);
+    return getIdleMs(nowMs) >= timeoutMs
+        || (isBackoffOver(nowMs) && queue.getLongestWaitMs(nowMs) >= timeoutMs);
   }
 
   /** The entry replica's own log state is never used, since it could excuse its censorship. */
   boolean isMoveUseful(SubmitTransport.Health candidate, long nowMs) {
+    boolean isLagging = isSlow(nowMs) && candidate.blockTimeMs() - MAX_LAG_MS > blockTimeMs;
     return isSilent()
         || switch (candidate.logState()) {
-          case NORMAL -> isSlow(nowMs);
-          case OVERLOADED ->
-              getIdleMs(nowMs) >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs
-                  || (isSlow(nowMs) && candidate.blockTimeMs() - MAX_LAG_MS > blockTimeMs);
+          case NORMAL -> isLagging || getIdleMs(nowMs) >= timeoutMs || isLate(nowMs);
+          case OVERLOADED -> isLagging || getIdleMs(nowMs) >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs;
           case STALLED -> false;
         };
   }
@@ -87,7 +88,10 @@ final class EntryMonitor {
   }
 
   private boolean isLate(long nowMs) {
-    return Math.min(nowMs - callStartMs, queue.getLongestWaitMs(nowMs))
-        >= backoffFactor * timeoutMs;
+    return isBackoffOver(nowMs) && queue.getLongestWaitMs(nowMs) >= backoffFactor * timeoutMs;
+  }
+
+  private boolean isBackoffOver(long nowMs) {
+    return nowMs - callStartMs >= backoffFactor * timeoutMs;
   }
 }

@@ -36,6 +36,11 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
 
   private long nextReturnProbeMs = Long.MIN_VALUE;
   private int healthyReturnProbeCount;
+  private long callFailedMs = Long.MAX_VALUE;
+
+  /** Whether no replica was available before this call, so the preferred one is no colder. */
+  private boolean followsOutage;
+
   private boolean isTicking;
 
   /** What the failover needs to know of a bundle. */
@@ -123,6 +128,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   public void onCallFailed(SubmitTransport.Call source) {
     if (source.equals(call)) {
       call = null;
+      callFailedMs = transport.getNowMs();
       searchIfDue();
     }
   }
@@ -194,8 +200,10 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
 
   private void onPreferredProbed(SubmitTransport.Health health) {
     int requiredCount = queue.getWindowSize() > 1 ? BUSY_RETURN_PROBE_COUNT : RETURN_PROBE_COUNT;
-    if (health.logState() == SubmitTransport.LogState.NORMAL
-        && ++healthyReturnProbeCount >= requiredCount) {
+    if (call == null
+        || followsOutage
+        || (health.logState() == SubmitTransport.LogState.NORMAL
+            && ++healthyReturnProbeCount >= requiredCount)) {
       moveToPreferred();
     }
   }
@@ -215,6 +223,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     if (call != null) {
       call.stopSending();
     }
+    followsOutage = call == null && callFailedMs <= transport.getNowMs() - timeoutMs;
     call = transport.openCall(replica);
     cursor = cursor.rewind();
     queue.setGrowthAllowed(replica == preferredReplica);

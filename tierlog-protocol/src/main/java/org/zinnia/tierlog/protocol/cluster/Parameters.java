@@ -115,7 +115,7 @@ public record Parameters(
         scaledBlockIntervalMs,
         Math.max(laneTimeoutMs, 4 * roundTripMs + scaledLaneIntervalMs),
         blockTimeoutMs + scaledBlockIntervalMs - blockIntervalMs,
-        resendTimeoutMs + 4 * fanOutMs,
+        resendTimeoutMs + fanOutMs,
         bundleLingerMs + fanOutMs / 5,
         laneWindowBytes,
         epochDurationMs,
