@@ -60,8 +60,6 @@ final class AotCache {
     return List.of(
         "-XX:AOTCache=" + cacheFile,
         "-XX:+UnlockDiagnosticVMOptions",
-        "-XX:ArchiveRelocationMode=0",
-        // Method profiles only help the optimising compiler, and their replay needs a thread.
-        "-XX:-AOTReplayTraining");
+        "-XX:ArchiveRelocationMode=0");
   }
 }

@@ -46,6 +46,9 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
       List.of(
           "-XX:TieredStopAtLevel=1",
           "-XX:CompileThresholdScaling=0.1",
+          // Method profiles only help the optimising compiler, and their replay needs a thread.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-AOTReplayTraining",
           "-Djdk.virtualThreadScheduler.parallelism=1",
           "-Dtierlog.lab.nativeDigests=true");
 
