@@ -1,0 +1,41 @@
+# The speed of replay
+
+## Problem
+
+On 120 machines at 120,000 instructions/s, 10 of 12 restarted replicas still lagged 24 s after an outage of 12 s. They were no
+faster once a further third had crashed and the log stood still, so p99 reached 30 s.
+
+## Cause
+
+We suspected the serving budget, and then the cold JVM. A trace of every request on 35 machines showed neither: the
+restarted replica used about one core, and mostly waited.
+
+1. An answer ends at 4 MiB. An incomplete one had its sender avoided for 32 times its duration, so replay used up its near peers
+   (80 ms an answer) and went on to distant ones without a connection (500 to 1,000 ms).
+2. Those requests timed out after 308 ms and were answered twice. Duplicates spend the repair budget, and the timeout is then 1.8 s.
+   Each dead peer cost that much, in each lane separately.
+3. Lanes ran at most 32 blocks ahead, and only to the end of the current 64 while later blocks were missing. One waiting lane
+   stopped all.
+4. After four refusals a server queued the request, which then timed out as well. Twelve lanes reach four at once.
+
+## Results
+
+Simulated: 28 members in 4 lanes, 48 MB/s, an outage of 6 s, one seed. Each cell is the time until all restarted replicas are within 16 blocks.
+
+| Version | Three restart | and five others crash | or fall silent | Eight restart |
+|---|---|---|---|---|
+| Before | 5 s | Over 9 s, no gain | Over 9 s, no gain | Over 9 s |
+| Own region first; timely answers are not avoided; a lost connection ends a request; 32 to 64 blocks ahead | 5 s | 6 s | 8 s | 8 s |
+| Also refusals for two timeouts, and a serving budget of the log's rate instead of two thirds | 3 s | 6 s | 5 s | 7 s |
+
+The changes within a row were not measured apart. p99 moved by less than 0.1 s. Earlier simulations had missed the fault because none
+reported a lag, and none failed further peers during a replay.
+
+On 35 four-core machines, ten replicas that had been killed for 12 s then replayed at about 88 MB/s beside a log of 48, with p99 within
+1.4 s. One of the ten, whose VM showed steal time in a later run, reached only 75 MB/s. That is one run.
+
+## Rejected on paper
+
+- **Staying with any peer that sends new batches.** A corrupted committee can send a branch without end. An incomplete answer
+  therefore counts as useful only while the log keeps growing.
+- **Fetching as far ahead as memory allows.** The server reads each block up to the target for every request.
