@@ -42,6 +42,7 @@ public final class FlowControl {
   private static final int MAX_NOTICE_TARGET_DELAYS = 3;
   private static final int CPU_SAMPLE_INTERVAL_MS = 1000;
   private static final int SATURATED_CPU_PERCENT = 95;
+  private static final int BUSY_CPU_PERCENT = 85;
   private static final int SPARE_CPU_PERCENT = 60;
 
   private final ReplicaContext context;
@@ -139,8 +140,10 @@ public final class FlowControl {
     return (long) timing.batchingTimeoutMs() * getTargetDelayMs() / timing.targetDelayMs();
   }
 
+  /** A busy leader's is shorter, or it would saturate and fall behind on the other lanes. */
   int getVoteDelayMs() {
-    return targetDelay.getVoteDelayMs();
+    int delayMs = targetDelay.getVoteDelayMs();
+    return cpuPercent.orElse(0) >= BUSY_CPU_PERCENT ? delayMs * 3 / 4 : delayMs;
   }
 
   public int getTargetDelayMs() {
@@ -165,11 +168,6 @@ public final class FlowControl {
   /** Returns whether half of the lanes are overloaded, which a few liars cannot bring about. */
   public boolean isClusterOverloaded() {
     return 2 * countOverloadedLanes() >= rates.size();
-  }
-
-  /** Returns the machine's CPU load in the last second, if the shell knows it. */
-  public OptionalInt getCpuPercent() {
-    return cpuPercent;
   }
 
   /** Returns whether bytes are likely to be late because they are queued, and not lost. */

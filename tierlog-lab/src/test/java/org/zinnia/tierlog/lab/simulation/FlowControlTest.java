@@ -38,8 +38,7 @@ class FlowControlTest {
         runLoad(100, 2 * SUSTAINABLE_MEGABYTES_PER_S, CAPACITY_MEGABYTES_PER_S, "none", 10, 0);
 
     assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
-    // The target of 2 s is missed by members whose own replica is saturated: journal/overload.md.
-    assertThat(result.fairP99Ms()).isBetween(1L, 3000L);
+    assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
   }
 
   private static LoadResult runLoad(
