@@ -89,6 +89,15 @@ public record EngineConfig(
     return isTopLayer() ? 1 : PIPELINE_DEPTH - 2;
   }
 
+  /**
+   * Returns for how long after a proposal its certificate is worth an empty proposal. Packed
+   * replicas are bound by their total work, and not by the leader's.
+   */
+  int getEarlyCommitMs() {
+    return proposalIntervalMs * 2 / 3
+        - (Parameters.isPackedInterval(proposalIntervalMs) ? 0 : getFanOutMs() / 2);
+  }
+
   /** Returns how long the leader waits for a vote before it repeats the proposal. */
   int getRetransmissionMs() {
     return usesHubs() ? timing.hubTimeoutMs() : baseTimeoutMs() / 2;

@@ -181,8 +181,7 @@ final class Proposer {
       if (payload != null) {
         nextProposal.restart(config.proposalIntervalMs());
         nextEarlyProposal.restart(config.getMinProposalIntervalMs());
-        earlyCommitDeadline.restart(
-            config.proposalIntervalMs() * 2L / 3 - config.getFanOutMs() / 2);
+        earlyCommitDeadline.restart(config.getEarlyCommitMs());
         propose(payload, nonces.takeAll());
       }
     } else if (isCommitOwed && uncertified.isEmpty() && !earlyCommitDeadline.hasExpired()) {

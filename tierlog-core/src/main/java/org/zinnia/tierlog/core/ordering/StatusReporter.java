@@ -9,6 +9,7 @@ import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
  * Tells tier 2's leader what this replica holds: with each vote, or alone once a change has waited
@@ -72,10 +73,9 @@ final class StatusReporter {
             executedStates.getExecutedHeight(),
             getLaneStatuses());
     link.sendAnswer(reported);
-    // Votes are cast in the first two round trips of an interval. In a longer one, the next block
-    // would otherwise be cut from statuses that are most of an interval old.
-    int roundTripMs = epoch.getTiming().roundTripMs();
-    nextReport.restart(
-        epoch.getParameters().blockIntervalMs() > 2 * roundTripMs ? roundTripMs : pauseMs);
+    // Votes are cast early in a long interval, so the next block would otherwise be cut from
+    // statuses that are most of an interval old.
+    int intervalMs = epoch.getParameters().blockIntervalMs();
+    nextReport.restart(Parameters.isPackedInterval(intervalMs) ? intervalMs * 2 / 5 : pauseMs);
   }
 }

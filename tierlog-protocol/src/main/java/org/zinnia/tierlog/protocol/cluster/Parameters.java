@@ -101,6 +101,11 @@ public record Parameters(
     return Math.max(0, validatorCount - FREE_FAN_OUT);
   }
 
+  /** Returns whether a proposal interval is that of replicas with a third of a core or less. */
+  public static boolean isPackedInterval(int intervalMs) {
+    return intervalMs >= 3 * ROUND_COST_CORE_MS;
+  }
+
   /**
    * Adapts derived parameters to a large membership. Each of the four rounds that order a bundle
    * takes longer, and every replica verifies the bundles of more members.
@@ -109,14 +114,17 @@ public record Parameters(
     int fanOutMs = computeFanOutMs(memberCount);
     int scaledLaneIntervalMs = laneIntervalMs + fanOutMs / 10;
     int scaledBlockIntervalMs = Math.max(blockIntervalMs, fanOutMs / 4);
+    // On shared cores, each burst of work delays every replica, and retries would prolong it.
+    boolean isPacked = isPackedInterval(blockIntervalMs);
+    int queueingMs = isPacked ? fanOutMs : 0;
     return new Parameters(
-        roundTripMs,
+        roundTripMs + queueingMs,
         scaledLaneIntervalMs,
         scaledBlockIntervalMs,
-        Math.max(laneTimeoutMs, 4 * roundTripMs + scaledLaneIntervalMs),
-        blockTimeoutMs + scaledBlockIntervalMs - blockIntervalMs,
-        resendTimeoutMs + fanOutMs,
-        bundleLingerMs + fanOutMs / 5,
+        Math.max(laneTimeoutMs, 4 * roundTripMs + scaledLaneIntervalMs) + 4 * queueingMs,
+        blockTimeoutMs + scaledBlockIntervalMs - blockIntervalMs + 4 * queueingMs,
+        resendTimeoutMs + fanOutMs + 5 * queueingMs,
+        isPacked ? bundleLingerMs : bundleLingerMs + fanOutMs / 5,
         laneWindowBytes,
         epochDurationMs,
         leaderRegion);
