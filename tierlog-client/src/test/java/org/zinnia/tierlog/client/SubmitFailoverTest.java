@@ -191,6 +191,21 @@ class SubmitFailoverTest {
   }
 
   @Test
+  void windowDoublesButNoMoreAtAnotherMembersReplica() {
+    transport.silentReplicas.add(0);
+    offerLoad(1000, BUSY_INTERVAL_MS);
+    transport.resultDelayMs = _ -> 200;
+    IntStream.range(0, 30_000).forEach(index -> submitBundle(index % 3));
+    transport.runFor(1500);
+    long unresolvedCount = transport.failover.listBundles().size();
+    transport.runFor(200);
+    long resolvedCount = unresolvedCount - transport.failover.listBundles().size();
+
+    assertThat(transport.failover.getReplica()).isNotZero();
+    assertThat(resolvedCount * BUNDLE_BYTES).isBetween(60L << 20, 80L << 20);
+  }
+
+  @Test
   void backlogOutsideTheWindowIsNotLate() {
     IntStream.range(0, 40_000).forEach(_ -> submitBundle(0));
     assertThat(transport.sentBundles).hasSizeLessThan(1000);

@@ -33,7 +33,7 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   /** Its request ids are above those of the window. */
   private final NavigableMap<Long, B> backlog = new TreeMap<>();
 
-  private boolean isGrowthAllowed = true;
+  private long maxGrowthCost = Long.MAX_VALUE;
   private long windowCost;
   private long nextRequestId;
 
@@ -42,9 +42,9 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
     this.resolved = new RecentVolume(horizonMs);
   }
 
-  /** A replica holds more than the least window only for its own member. */
-  void setGrowthAllowed(boolean isAllowed) {
-    isGrowthAllowed = isAllowed;
+  /** A replica holds more than twice the least window only for its own member. */
+  void setGrowthUnlimited(boolean isUnlimited) {
+    maxGrowthCost = isUnlimited ? Long.MAX_VALUE : MIN_WINDOW_COST;
   }
 
   int getWindowSize() {
@@ -105,7 +105,7 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   }
 
   private void fillWindow(long nowMs) {
-    long maxCost = MIN_WINDOW_COST + (isGrowthAllowed ? resolved.getCost() : 0);
+    long maxCost = MIN_WINDOW_COST + Math.min(resolved.getCost(), maxGrowthCost);
     while (!backlog.isEmpty() && windowCost < maxCost) {
       Map.Entry<Long, B> oldest = backlog.pollFirstEntry();
       window.put(oldest.getKey(), new WindowEntry<>(oldest.getValue(), nowMs));

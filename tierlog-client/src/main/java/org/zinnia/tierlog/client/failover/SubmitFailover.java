@@ -226,7 +226,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     followsOutage = call == null && callFailedMs <= transport.getNowMs() - timeoutMs;
     call = transport.openCall(replica);
     cursor = cursor.rewind();
-    queue.setGrowthAllowed(replica == preferredReplica);
+    queue.setGrowthUnlimited(replica == preferredReplica);
     rounds = new ProbeRounds(ranking);
     healthyReturnProbeCount = 0;
     monitor.onCallOpened(transport.getNowMs());

@@ -10,7 +10,7 @@ import java.util.Map;
  */
 final class EntryQuotas {
   private static final long OWN_COST = 128L << 20;
-  private static final long POOL_COST = 96L << 20;
+  private static final long POOL_COST = 192L << 20;
 
   private final int ownMember;
   private final Map<Integer, Long> costsByMember = new HashMap<>();

@@ -29,7 +29,7 @@ class EntryReplicaTest {
 
   @Test
   void bundlesThatFillGapsCountAgainstTheirMembersQuota() {
-    int streamCount = 64;
+    int streamCount = 128;
     IntStream.range(0, streamCount).forEach(stream -> isAccepted(1, stream, 5, 0));
 
     long acceptedCount =
@@ -37,7 +37,7 @@ class EntryReplicaTest {
             .filter(stream -> isAccepted(1, stream, 0, LARGE_BYTES))
             .count();
 
-    assertThat(acceptedCount * LARGE_BYTES).isBetween(40L << 20, 49L << 20);
+    assertThat(acceptedCount * LARGE_BYTES).isBetween(88L << 20, 97L << 20);
   }
 
   @Test
