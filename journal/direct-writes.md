@@ -56,3 +56,9 @@ That is about 0.03 core of the 1.0 to 1.7 that the replica used: smaller than th
 suggested. Direct is the default, since it is cheaper and keeps 48 MB/s out of an 8 GiB machine's page
 cache. The cost is that a peer or client more than about five seconds behind is served from the disk,
 which was not timed. Buffered writes remain behind `tierlog.storage.bufferedWrites`.
+
+## The size of the ring
+
+On overloaded four-core VMs at 110 MB/s, batches had left the ring of 256 MiB before they were executed. Reading them back took 12%
+of six replicas' CPU time, against 1% for copies from the ring. A heap of 4 GiB now has 512 MiB; that size was not measured apart.
+A larger ring would slow the first seconds after a start, because the sync thread touches each of its pages first.

@@ -20,8 +20,25 @@ Less inlining is the whole gain here, and costs about 0.5 µs on the bulk thread
 nothing on this steady path. They are kept because the two-core machines, which deoptimised under
 overload, were measured with them (C2 0.06 core); they were not measured apart there.
 
-Not solved: in a run of 630 s before this change, about 10 MB was promoted in each young collection, and a
-full collection of 414 ms came after 303 s. No other collector was compared.
+In a run of 630 s before this change, about 10 MB was promoted in each young collection, and a
+full collection of 414 ms came after 303 s.
+
+## The collector of a machine's only replica
+
+An entry replica holds its member's unordered bundles, 40 MB or more at 150,000/s. They overflowed the serial collector's
+survivor space of 25 MB, so each collection grew the heap into untouched pages. One run each, on 35 four-core VMs:
+
+| Collector | Young generation, survivor space | Pauses of that replica | The busy generator's p99 |
+|---|---|---|---|
+| Serial | 256, 25 MiB | 65 to 160 ms, every 0.45 s | The client moved; 4.5 s |
+| Serial | 512, 128 MiB | 11 to 18 ms, every 0.6 s | 1,069 ms |
+| Parallel | 1,024, 170 MiB | 12 to 18 ms, every 1.6 s | 802 ms |
+| ZGC | | Not read | Two lanes had a queue and the client moved; not traced to the collector |
+
+The first row had 100,000/s from the other members, and the rest 50,000/s. Those three used the same CPU time, 1.22 cores, and
+their leaders differed, so the survivor space is the only clear gain. We chose the parallel collector because it also touches the initial heap on
+all cores. Its young generation is 768 MiB, so that `-Xmx1g` still starts. At 120,000/s a replica now pauses for 6 ms every 4 s,
+instead of 11 ms every second.
 
 ## With shared cores
 

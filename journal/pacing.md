@@ -23,7 +23,7 @@ Simulated p50 in ms, one seed. Each row includes those above it. The simulated c
 was 395, 392 and 383 ms before and **336, 348 and 344 ms** with the variant. At 120 members a round through the hubs
 already takes 90 ms of the 100 ms interval, so there is little to gain.
 
-## Why it is reverted
+## Why the variant was reverted
 
 `FlowControlTest` requires a goodput of 14.4 MB/s under overload. With its seed:
 
@@ -42,7 +42,51 @@ already takes 90 ms of the 100 ms interval, so there is little to gain.
   forbids bursts while a queue remains.
 - With the variant, `nextEpochRestoresASuspendedLane` finds two conclusive seeds of ten, and needs three. No run violates its property.
 
-Next: pipeline tier 2 while the cluster is overloaded, and follow certificates otherwise. The SDK's change fails neither test.
+## Kept: early proposals while there is spare capacity
+
+The variant replaced the timers. Now they stay, and a leader only adds proposals while its CPU load is under 60% and no lane
+has a queue. An overloaded cluster thus behaves as before, and `FlowControlTest` passes unchanged. So does the other test, but
+trivially: only the load simulator models CPU, so the seeded campaign and the liars' simulations never propose early.
+
+We timed the rounds on 35 four-core VMs with the continental delays, at 120,000/s, with hubs forced on. A round of tier 2 took
+74 ms for 46 ms of network. Building the block took 4, checking it 4 and the sync 3. A hub checked the block *before* its copies
+left, because the flush followed the poll, and then lingered for up to 15 ms.
+
+| 35 VMs, 120,000/s, one run of 16 s each | p50, ms | p99, ms |
+|---|---|---|
+| Five lanes, hubs, before | 472 | 656; about 600 in most seconds |
+| The same with early proposals, the flush before the poll and a hub linger of 5 ms | 414 | 530 |
+| Eight lanes, no hubs, `95965c7`; from the traced sample | 448 (mean) | 628 |
+| Eight lanes, no hubs, `cf9b653f` | 375 | 496 |
+| Eight lanes, hubs, `bd778c0c` | 466 | 711 |
+
+In the last run, three committees of four or five had leaders outside the leader region, one of them overseas.
+
+Each change's own gain, by switching off only that one:
+
+| Change | Measured as | Without | With |
+|---|---|---|---|
+| Early proposals | p50 at 20/s, 16 cold processes, three runs on a noisy host | 359, 367, 351 | 343, 347, 343 |
+| | Simulated p50, 120 members, 48 MB/s | 523 | 489 |
+| The SDK's bursts of three bundles | p50 at 20/s | 379, 365, 392 | 343, 347, 343 |
+| The flush before the poll | p50 at 20/s, where there is no hub: **no gain** | 341, 338, 343 | 343, 347, 343 |
+| ... together with the hub's linger | A round through hubs on the VMs, ms | 74.5 | 70.4 |
+| The hub's linger of 5 ms | Simulated p50 and worst second's p99 | 496, 707 | 489, 668 |
+| Pairings on three cores | 12 certificates on a busy guest, ms | 8.1, 7.0, 7.5 | 4.7, 4.0, 4.2 |
+
+On the VMs the parallel pairings gain less: 4.4 ms for eight lanes, against 3.5 ms for five on one core. The bundle linger of 25 ms
+was not measured apart. The price of it all is CPU that was idle: the median VM used 1.85 cores instead of 1.5.
+
+**Tried and dropped: a second status in each round.** Voters near the leader vote early, so their statuses are the oldest when the
+next block is cut. On the VMs, 12% of the lane tips were cut short for want of statuses, and 40% in the last run above. One more status
+25 ms after each vote lowered the simulated p99 of the wait for a block from 116 to 97 ms, but changed neither the total nor p50 at 20/s.
+
+**Not built.**
+
+- Two blocks in flight through the hubs would save about 20 ms, and double the pairings.
+- Forwarding a batch before all of it has arrived: a lane's round with data takes only 3 to 9 ms longer than its commit round.
+- 250 ms at 20/s needs one round fewer, since four rounds of 54 ms and the two hops already take that long. Tier 2 would have to
+  order batches that their lane may still abandon.
 
 ## One busy member
 
@@ -67,3 +111,17 @@ Reading the generator showed that it drained a backlog at 205,000 rows a second 
 
 Two runs settled at 154,000/s after a stall, with idle CPU. That matches the 48 MiB that a replica holds for another member,
 at 0.7 s, so the client had probably moved. This was not confirmed.
+
+### On 35 VMs
+
+| Run | Result | Cause |
+|---|---|---|
+| 150,000/s beside 100,000/s | Held for 15 s, then fell to 115,000/s | The entry replica [paused for its collector](jvm-options.md#the-collector-of-a-machines-only-replica), and the client moved. That cluster also carried little more than the total |
+| 150,000/s beside 50,000/s, parallel collector | p99 802 ms | |
+| 250,000/s beside 10,000/s, after a ramp of 17 s from cold | 155,000/s | Two lanes had a queue at 130,000/s, and the client moved |
+
+That confirms the guess above: at another member's replica the client forwarded a steady 62 MB/s, which is its window of 40 MiB. That window now
+grows to 80 MiB, which was not run on the VMs. In the last run the client also returned once, with its backlog, and left again after 2 s.
+
+Bundles of 64 KiB made the busiest members send about half of all signatures at high rates. They now grow with the bytes that await receipts. By
+calculation that saves 0.1 core at 400,000/s; it was not measured apart from the shorter linger, which adds small bundles.

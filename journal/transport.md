@@ -13,8 +13,8 @@ rejected by reasoning, and not built.
 ## Decisions
 
 **The control event loop is the protocol thread.** A separate protocol thread would add two wake-ups to
-every vote. Each event queues one poll, and each send queues one flush behind it, so a turn of the loop
-reads everything, polls once and flushes once per peer. The bulk loops do what grows with bytes: TLS,
+every vote. A turn of the loop reads everything, flushes what that has sent, polls once and flushes again;
+[pacing](pacing.md) says why one flush was not enough. The bulk loops do what grows with bytes: TLS,
 hashing, bundle signatures and gRPC.
 
 **Accepted connections change loop after their hello.** There is one peer port, and the traffic class is
