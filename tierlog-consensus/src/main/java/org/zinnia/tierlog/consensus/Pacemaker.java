@@ -199,8 +199,9 @@ final class Pacemaker {
         roundGrace.hasExpired()
             || (isLeaderSilent && clock.isDue(roundStartMs + config.getFirstTimeoutMs()));
     lateSinceMs = isLate && isGraceOver ? Math.min(lateSinceMs, clock.getNowMs()) : NEVER;
-    // Queues do not explain a long silence, and a dead leader prolongs the overload.
-    long maxLateMs = isLeaderSilent ? Math.min(slackMs, config.baseTimeoutMs()) : slackMs;
+    // A dead leader prolongs the overload, but a series of silent ones means that proposals queue.
+    long maxSilenceMs = Math.max(1, round - firstFailedRound) * config.baseTimeoutMs();
+    long maxLateMs = isLeaderSilent ? Math.min(slackMs, maxSilenceMs) : slackMs;
     if (hasLeaderFailed
         || (lateSinceMs != NEVER
             && clock.isDue(lateSinceMs + maxLateMs)

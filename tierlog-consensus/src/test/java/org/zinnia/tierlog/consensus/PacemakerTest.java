@@ -34,12 +34,14 @@ class PacemakerTest {
     assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
   }
 
-  @Test
-  void aSilentLeaderGetsAtMostOneTimeoutOfSlack() {
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "4, 4"})
+  void aSilentLeaderGetsOneTimeoutOfSlackForEachFailedRound(int round, int expectedTimeouts) {
     slackMs = 7 * TIMEOUT_MS;
     isLeaderSilent = true;
+    pacemaker.enterRound(round);
 
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(2 * TIMEOUT_MS);
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo((1L + expectedTimeouts) * TIMEOUT_MS);
   }
 
   @Test
