@@ -39,6 +39,11 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * every change.
  */
 public final class Engine {
+  /** A leader that is replaced later than this after its last commit has fallen to an outage. */
+  private static final int DEPOSITION_DELAY_TIMEOUTS = 3;
+
+  private static final int DEPOSITION_MEMORY_TIMEOUTS = 32;
+
   private final EngineConfig config;
   private final ValidatorSet validators;
   private final Chain chain;
@@ -56,6 +61,9 @@ public final class Engine {
 
   /** Limits the signatures and syncs that a candidate can cause by repeating its claim. */
   private final Deadline nextRepeatedAnswer;
+
+  private final Deadline lastLedCommit;
+  private final Deadline lastDeposition;
 
   private QuorumCertificate highest;
   private @Nullable QuorumCertificate highestCommit;
@@ -87,6 +95,8 @@ public final class Engine {
     this.host = host;
     this.clock = clock;
     this.nextRepeatedAnswer = new Deadline(clock);
+    this.lastLedCommit = new Deadline(clock);
+    this.lastDeposition = new Deadline(clock);
     this.peers = new Peers(config, host, clock);
     this.safety = new SafetyRules(config, chain, host, state);
     // Validators pass a boundary within about two round trips of each other.
@@ -128,6 +138,11 @@ public final class Engine {
   /** Returns whether {@code member} is a validator that has not proved to be faulty. */
   public boolean isAccepted(int member) {
     return peers.isAccepted(member);
+  }
+
+  /** Returns whether a quorum has recently found this validator too slow as its leader. */
+  public boolean isRecentlyDeposed() {
+    return !lastDeposition.hasExpired();
   }
 
   public RecoveryStage getRecoveryStage() {
@@ -315,6 +330,9 @@ public final class Engine {
     }
     if (isNewCommit(certificate)) {
       highestCommit = certificate;
+      if (proposer != null) {
+        lastLedCommit.restart((long) DEPOSITION_DELAY_TIMEOUTS * config.baseTimeoutMs());
+      }
       pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
       commitTimer.onCommit(getCommittedHeight());
       recovery.onNewCommit();
@@ -558,6 +576,9 @@ public final class Engine {
     if (view.isAbove(getView()) && isUsable(view)) {
       if (view.round() > getView().round()) {
         overloadSlack.onNewRound();
+        if (!lastLedCommit.hasExpired()) {
+          lastDeposition.restart((long) DEPOSITION_MEMORY_TIMEOUTS * config.baseTimeoutMs());
+        }
       }
       safety.enterView(view);
       pacemaker.enterRound(view.round());

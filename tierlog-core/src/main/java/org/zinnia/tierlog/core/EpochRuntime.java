@@ -28,6 +28,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 final class EpochRuntime {
   private final Epoch epoch;
+  private final int ownLane;
   private final TopLayer topLayer;
   private final RelayExemption exemption;
   private final FlowControl flow;
@@ -41,6 +42,7 @@ final class EpochRuntime {
       StreamCounters counters,
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
+    this.ownLane = epoch.getLane(context.getSelf());
     this.flow = new FlowControl(context, epoch.getParameters(), epoch.getLaneCount());
     this.lanes =
         IntStream.range(0, epoch.getLaneCount())
@@ -50,7 +52,10 @@ final class EpochRuntime {
     this.exemption =
         new RelayExemption(
             epoch.getValidators().getSize(),
-            () -> topLayer.getEngine().getLeader() == context.getSelf() || topLayer.isCatchingUp());
+            () ->
+                topLayer.getEngine().getLeader() == context.getSelf()
+                    || topLayer.isCatchingUp()
+                    || isRecentlyDeposed());
     this.gossip = new TipGossip(context, epoch, lanes);
 
     LaneEnvironment environment =
@@ -88,6 +93,12 @@ final class EpochRuntime {
   /** Returns whether this replica votes in {@code lane}. */
   boolean isValidatorActive(int lane) {
     return laneRuntimes.get(lane).isValidatorActive();
+  }
+
+  /** Returns whether this replica was too slow to lead either tier, and so should shed work. */
+  boolean isRecentlyDeposed() {
+    return topLayer.getEngine().isRecentlyDeposed()
+        || laneRuntimes.get(ownLane).isRecentlyDeposed();
   }
 
   List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
@@ -158,7 +169,7 @@ final class EpochRuntime {
     }
 
     laneRuntimes.forEach(LaneRuntime::poll);
-    if (!topLayer.isCatchingUp()) {
+    if (!topLayer.isCatchingUp() && !isRecentlyDeposed()) {
       gossip.poll();
     }
   }

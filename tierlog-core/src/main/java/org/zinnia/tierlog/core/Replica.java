@@ -350,6 +350,7 @@ public final class Replica {
             .toList(),
         entry.listStalledLanes(),
         entry.getLogCondition(),
+        runtime.isRecentlyDeposed(),
         runtime.getFlowControl().getLoadState(),
         runtime.getTopLayer().getCheckpoint(),
         caughtUpAtMs,

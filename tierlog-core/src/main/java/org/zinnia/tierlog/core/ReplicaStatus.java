@@ -31,6 +31,7 @@ public record ReplicaStatus(
     List<Integer> suspendedLanes,
     List<Integer> stalledLanes,
     LogCondition logCondition,
+    boolean isRecentlyDeposed,
     LoadState load,
     Checkpoint checkpoint,
     long caughtUpAtMs,

@@ -15,6 +15,9 @@ final class EntryMonitor {
    */
   private static final int OVERLOAD_TIMEOUT_FACTOR = 2;
 
+  /** After this many timeouts without a result, a recently deposed candidate will do. */
+  private static final int LAST_RESORT_TIMEOUT_FACTOR = 4;
+
   /** Several blocks, so that the age of the last ping does not count as lag. */
   private static final int MAX_LAG_MS = 500;
 
@@ -24,6 +27,7 @@ final class EntryMonitor {
   private long callStartMs;
   private long lastResultMs;
   private long blockTimeMs;
+  private boolean isRecentlyDeposed;
 
   /** Doubles with each move away from a replica that gave results, until one is punctual. */
   private int backoffFactor = MIN_BACKOFF_FACTOR;
@@ -39,6 +43,7 @@ final class EntryMonitor {
     }
     unansweredPingCount = 0;
     blockTimeMs = Long.MAX_VALUE;
+    isRecentlyDeposed = false;
     callStartMs = nowMs;
     lastResultMs = nowMs;
   }
@@ -49,6 +54,7 @@ final class EntryMonitor {
 
   void onPingAnswered(SubmitTransport.Health health) {
     blockTimeMs = health.blockTimeMs();
+    isRecentlyDeposed = health.isRecentlyDeposed();
     unansweredPingCount = 0;
   }
 
@@ -68,13 +74,19 @@ final class EntryMonitor {
   /** Returns whether some candidate's status could justify a move. */
   boolean isSlow(long nowMs) {
     return getIdleMs(nowMs) >= timeoutMs
-        || (isBackoffOver(nowMs) && queue.getLongestWaitMs(nowMs) >= timeoutMs);
+        || ((isRecentlyDeposed || isBackoffOver(nowMs))
+            && queue.getLongestWaitMs(nowMs) >= timeoutMs);
   }
 
   /** The entry replica's own log state is never used, since it could excuse its censorship. */
   boolean isMoveUseful(SubmitTransport.Health candidate, long nowMs) {
+    if (candidate.isRecentlyDeposed()
+        && getIdleMs(nowMs) < LAST_RESORT_TIMEOUT_FACTOR * timeoutMs) {
+      return isSilent();
+    }
     boolean isLagging = isSlow(nowMs) && candidate.blockTimeMs() - MAX_LAG_MS > blockTimeMs;
     return isSilent()
+        || (isRecentlyDeposed && isSlow(nowMs))
         || switch (candidate.logState()) {
           case NORMAL -> isLagging || getIdleMs(nowMs) >= timeoutMs || isLate(nowMs);
           case OVERLOADED -> isLagging || getIdleMs(nowMs) >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs;

@@ -203,6 +203,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     if (call == null
         || followsOutage
         || (health.logState() == SubmitTransport.LogState.NORMAL
+            && !health.isRecentlyDeposed()
             && ++healthyReturnProbeCount >= requiredCount)) {
       moveToPreferred();
     }

@@ -59,6 +59,10 @@ public final class LaneRuntime {
     return validator != null && validator.getEngine().isActive();
   }
 
+  public boolean isRecentlyDeposed() {
+    return validator != null && validator.getEngine().isRecentlyDeposed();
+  }
+
   /** Puts back a batch that an earlier incarnation stored. */
   public void restoreBatch(StoredBatch stored) {
     receiver.restoreBatch(stored);

@@ -245,6 +245,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(),
         List.of(),
         LogCondition.NORMAL,
+        false,
         new LoadState(4096, 1, true, false),
         Checkpoint.GENESIS,
         0,
