@@ -24,6 +24,12 @@ final class StreamRouter {
   /** A lane's window holds the load of this many target delays. */
   private static final int OUTAGE_TARGET_DELAYS = 2;
 
+  /**
+   * A stream may always add its lane's window divided by this, which covers a quiet member's
+   * bursts.
+   */
+  private static final int MIN_ALLOWANCE_DIVISOR = 64;
+
   private final ReplicaContext context;
   private final Timing timing;
   private final List<Lane> lanes;
@@ -103,11 +109,13 @@ final class StreamRouter {
     boolean followsOutage =
         stream.getUnorderedMs(context.getNowMs())
             > (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs();
+    long laneWindow = flow.getWindow(lane.getIndex());
     long freeCost =
         (flow.isLaneOverloaded(lane.getIndex()) || followsOutage)
             ? 0
-            : Math.max(0, flow.getWindow(lane.getIndex()) - lane.getBacklogCost());
-    for (VerifiedBundle bundle : stream.takeUnsent(freeCost / 2, context.getNowMs())) {
+            : laneWindow - lane.getBacklogCost();
+    long allowance = Math.max(freeCost / 2, laneWindow / MIN_ALLOWANCE_DIVISOR);
+    for (VerifiedBundle bundle : stream.takeUnsent(allowance, context.getNowMs())) {
       sendBundle(List.of(lane.getLeader()), lane, Route.ENTRY, bundle);
       int forwarder = selector.getForwarder(lane);
       if (forwarder != lane.getLeader()) {
