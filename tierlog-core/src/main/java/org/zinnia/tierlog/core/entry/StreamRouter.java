@@ -28,7 +28,7 @@ final class StreamRouter {
    * A stream may always add its lane's window divided by this, which covers a quiet member's
    * bursts.
    */
-  private static final int MIN_ALLOWANCE_DIVISOR = 64;
+  private static final int MIN_ALLOWANCE_DIVISOR = 48;
 
   private final ReplicaContext context;
   private final Timing timing;

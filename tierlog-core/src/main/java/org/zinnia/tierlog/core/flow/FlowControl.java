@@ -27,7 +27,7 @@ public final class FlowControl {
   private static final double GROWTH_SHARE = 0.5;
 
   /** The rate that the lanes together assume before they have measured any. */
-  private static final double INITIAL_TOTAL_COST_PER_MS = 15_000;
+  private static final double INITIAL_TOTAL_COST_PER_MS = 5000;
 
   private static final double MIN_INITIAL_COST_PER_MS = 2500;
 
@@ -115,14 +115,19 @@ public final class FlowControl {
     }
   }
 
-  /** Returns how much the lane may have unordered. */
+  /** Returns what the lane is known to get ordered in a target delay. */
   public long getWindow(int lane) {
+    return Math.min(maxWindow, (long) (getRate(lane) * getTargetDelayMs()));
+  }
+
+  /** Returns how much the lane's leader may leave unordered: the window, and room to grow. */
+  long getMaxUnorderedCost(int lane) {
     // One gain serves all lanes, or those with short delays would displace the others.
     double gain = 1;
     for (DeliveryRate rate : rates) {
       gain += GROWTH_SHARE * rate.getPunctualShare() / rates.size();
     }
-    return Math.min(maxWindow, (long) (gain * getRate(lane) * getTargetDelayMs()));
+    return Math.min(maxWindow, (long) (gain * getWindow(lane)));
   }
 
   /** No lane is held below the mean, so lanes with one bottleneck converge. */

@@ -52,7 +52,8 @@ public final class Pacer {
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
     long voteWindow = (long) (voteRate.getCostPerMs() * flow.getVoteDelayMs());
-    long room = Math.min(flow.getWindow(lane) - unorderedCost, voteWindow - uncertifiedCost);
+    long room =
+        Math.min(flow.getMaxUnorderedCost(lane) - unorderedCost, voteWindow - uncertifiedCost);
     double costPerMs = Math.min(flow.getRate(lane), voteRate.getCostPerMs());
     long pacedMs = Math.min(nowMs - lastBatchMs, (long) (MAX_BATCH_INTERVALS * laneIntervalMs));
 
