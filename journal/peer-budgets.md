@@ -1,6 +1,6 @@
 # A budget for each peer and member
 
-All measurements are single runs on a 32-core machine with a load average of 50 to 200 from other work.
+Unless a result names a dedicated machine, it is a single run on 32 cores with a load average of 30 to 200 from other work.
 
 ## Problem
 
@@ -40,8 +40,49 @@ second to 8 replicas on two cores, beside 130 instructions/s from others.
 | Also 8 small bundles per linger and member | 0.99 s | 0.91 s | 0.13 |
 
 **Wrong guess:** we expected fair queues to be enough. They admit the flood for as long as any capacity is free, and
-every replica then verifies it. A member that also modifies its own replica avoids the price, and is limited only by
-its share of each lane.
+every replica then verifies it.
+
+**Lane leaders limit small bundles too,** because a member can modify its own replica. Three members that passed
+2,000 bundles a second each straight to their replicas had 6,000 a second ordered, and now have 490 (8 real replicas, a linger of 100 ms).
+
+| Option | Verdict, by reasoning |
+|---|---|
+| The entry's limit in each lane | Twelve lanes multiply it to about the rate of the original flood |
+| A twelfth of it in each lane | Faults can move all of a correct member's streams to one lane |
+| One limit on what all lanes order, without duplicates | The member sends the same bundles to every lane |
+| The same, with duplicates | A lying leader repeats a correct member's bundles, and locks it out |
+| The same, but a member above it keeps one client's rate in each lane | Chosen. Validators check the leader against twice that |
+
+**A wasteful peer's role is checked before its batch.** Under two flooders, the verifier of a correct replica took 32% of the
+process's CPU time, mostly for batches that the lane then dropped. It now takes 4 to 5%. The check is not applied to all peers, because the
+reader runs ahead of the protocol thread, and would drop the batch that follows each new roster.
+
+**A committee member relays only what the leader has named.** A signature on each batch would name its author, but costs every
+replica a verification per batch, and fetched batches come from the store without one. Nearly all relays are in the
+committee, and get the header from the leader anyway. A lying leader's own waste is forgiven when its view has ended.
+
+**A leader that misbehaves anywhere is replaced.** On 120 machines, each late peak of a flood preceded the fall of a lying lane leader by one or two
+seconds. We had blamed CPU time, but correct replicas used 1.9 of four cores. An engine ignores a member after its first invalid
+certificate, and did not complain. So the lane ran on until enough validators had each drawn one, and then stalled for a
+timeout. Validators now complain while the leader still commits. Alone, that took the worst second of two simulated
+floods of 60 members from 2.5 and 1.9 s to 1.4 and 1.3 s. We did not let a replica ignore such a member in
+every role: each quorum would then need all correct votes, and a repaired member would count as failed.
+
+## False overload notices
+
+`falsify_overload:even` makes every lane leader send notices and trickle. No stream leaves while half of the lanes claim a queue, and no leader
+was ever replaced. `ThroughputWatch` now holds a leader with a queue to the lane's earlier load. It accumulates the
+deficit, because a threshold on the rate would let a leader just above it build an unlimited backlog.
+In four runs at two and five times the capacity (40 members) it changed no figure.
+
+The worst second's p99 of `simulate load --members 60 --committees 6 --load-mb-s 24`, seeds 1 to 3, on `20bbab6`:
+
+| Lie | `even` | `packed` |
+|---|---|---|
+| `delay_to_deadlines` | 1.7, 1.7, 1.7 s | 1.1, 1.1, 1.1 s |
+| `claim_hubs` | 1.8, 1.7, 1.7 s | 1.1, 0.9, 1.0 s |
+| `falsify_overload`, before the watch (seed 1, an earlier commit) | 13.3 s, ended only by the fault's end | 1.1 s |
+| `falsify_overload` | 3.8 (two liars in a row in each lane), 1.9, 2.5 s | 1.1, 1.1, 1.1 s |
 
 ## The flooding liar
 
@@ -68,3 +109,22 @@ and every instruction was saved.
 
 In the hour, the logs show about 60 changes away from an honest lane leader. We did not separate the flood's part in
 that from the machine's load. Four simulated runs of 120 s at that size had at most one change for each engine.
+
+**On a dedicated 32-core machine,** with 28 replicas, 8 liars and seeds 1 to 3. The figures are of the correct members during the flood.
+
+| Commit, load, flood | p99, s | Worst second, s | Worst second from 10 s on, s |
+|---|---|---|---|
+| `f474319`, 500/s, 30 s | 1.48, 1.51, 1.56 | 2.0, 2.3, 2.2 | 2.0, 1.9, 1.0 |
+| `f474319`, 10,000/s, 30 s | 1.82, 1.42, 1.78 | 2.6, 1.9, 2.4 | 2.6, 1.9, 2.2 |
+| `5466364`, 10,000/s, 40 s | 2.09, 1.53, 2.63 | 2.8, 2.5, 3.2 | 1.9, 2.4, 1.0 |
+| `bd778c0`, alternating with the row above | 1.30, 1.51, 1.21 | 1.7, 2.5, 1.7 | 1.1, 1.1, 1.1 |
+
+The last row has the changes above, and unrelated ones. The host took up to 15% of the CPU time in the last two rows.
+The 7.3 s was the machine's: 28 cold replicas take about 16 cores there. A liar uses only about 15% more than a correct replica.
+
+## Open
+
+- Nothing proves that a leader's load is real. One that fills its batches with its coalition's bundles meets the watch, and so does one
+  that slows down over a minute, as the remembered load decays. Neither liar has been built.
+- In a suspended committee, one member supplies three others without a header. They still charge it for a lying relay's batches.
+- The limit on small bundles is for each member, so a coalition multiplies it.
