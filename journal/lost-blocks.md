@@ -33,6 +33,21 @@ A replay that commits nothing for four timeouts now accepts any higher state. Lo
 every short outage a gap to backfill. A source also renewed its pinned state only after a number of blocks, which a stopped log never
 reaches, so that age is now measured in time.
 
+## A backfill that stalls
+
+Backfill only extended a range from below. After one block was lost everywhere, a replica with a new disk therefore lacked all later
+blocks up to its snapshot: 237 in one run, of which its peers held 236. Replacing every disk would have lost them all.
+
+| Option | Against |
+|---|---|
+| Store the later blocks as detached ones | No index, so no client can read them; 80 bytes of heap each |
+| Derive the stream counters from the snapshot above, with one source | Needs every run in between first, and cannot cross a second hole |
+| Take the counters from more than `f` equal answers (chosen) | One surviving copy is not enough |
+
+Only the last was built. It needed two additions. The accumulator's peaks do not prove the entries below the hole, so the answer has the
+missing blocks' roots. The last blocks below it may have been certified only by a missing one, so the answer names the last of them.
+Outcomes are not copied: that needs a transfer and a verification of its own.
+
 ## The open segment
 
 Each sync now compares the path's inode with the open one. Stopping would have been enough for one replica, but would

@@ -434,6 +434,7 @@ public final class Replica {
       }
       case SyncMessage.Blocks blocks -> backfill.onBlocks(sender, blocks);
       case SyncMessage.HashedBatch batch -> backfill.onBatch(sender, batch);
+      case SyncMessage.SpanStartOffer offer -> backfill.onSpanStartOffer(sender, offer);
       case SyncMessage.BatchesEnd end -> backfill.onBatchesEnd(sender, end);
       case SyncMessage.OrderedBatch _ ->
           throw new IllegalArgumentException("the message reader has not hashed a batch");

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -112,6 +113,16 @@ final class MemoryStore implements ReplicaStore {
   public Salvage getSalvage() {
     return new Salvage() {
       @Override
+      public LogTip readTipAfter(CommittedBlock block) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public SpanStart findSpanStart(Span range) {
+        return null;
+      }
+
+      @Override
       public List<Span> listLostRanges() {
         return List.of();
       }
@@ -145,6 +156,11 @@ final class MemoryStore implements ReplicaStore {
 
   @Override
   public LogTip readTip(long height) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void appendSpanStart(SpanStart start) {
     throw new UnsupportedOperationException();
   }
 

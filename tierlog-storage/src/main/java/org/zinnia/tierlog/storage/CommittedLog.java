@@ -11,14 +11,17 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
+import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
 
 /** The read side of a store: from the cache of recent blocks, the write queue, or the segments. */
 final class CommittedLog implements LogStore {
@@ -81,11 +84,27 @@ final class CommittedLog implements LogStore {
     return readRecord(span.getBase().entry().position(), SnapshotEntry.class).snapshot();
   }
 
-  /** Returns the block of the snapshot that starts {@code span}, or null for the genesis. */
+  SpanStart readSpanStart(SpanIndex span) {
+    return readRecord(span.getBase().entry().position(), SpanStartEntry.class).start();
+  }
+
+  /** Returns the block at the base of {@code span}, or null for the genesis. */
   @Nullable CommittedBlock readBaseBlock(SpanIndex span) {
-    return span.getBase().height() == 0
-        ? null
-        : new CommittedBlock(readBaseSnapshot(span).block(), null, List.of(), List.of(), List.of());
+    if (span.getBase().height() == 0) {
+      return null;
+    }
+    Proposal block =
+        span.getBase().hasState() ? readBaseSnapshot(span).block() : readSpanStart(span).block();
+    return new CommittedBlock(block, null, List.of(), List.of(), List.of());
+  }
+
+  /**
+   * Returns the state after {@code block}, which is null at the genesis, from the indexes alone.
+   */
+  LogTip readTipAfter(@Nullable CommittedBlock block) {
+    long height = block == null ? 0 : block.getHeight();
+    return new LogTip(
+        block, index.getSpanAt(height + 1).readNextSequences(height), readAccumulator(height));
   }
 
   /** No block may be appended to {@code span} during the call. */

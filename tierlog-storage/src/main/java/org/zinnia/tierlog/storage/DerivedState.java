@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -25,6 +26,7 @@ import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
+import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
 import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
 
 /**
@@ -79,6 +81,7 @@ final class DerivedState implements Encodable {
       case BlockEntry(Proposal proposal) -> uncommitted.addProposal(position, proposal);
       case SafetyEntry(SafetyState state) -> safety = state;
       case CommitEntry(CommittedBlock block) -> applyCommit(position, block);
+      case SpanStartEntry(SpanStart start) -> index.insertSpan(position, start);
       case SnapshotEntry(CertifiedSnapshot snapshot) -> {
         if (index.addSnapshot(position, snapshot)) {
           uncommitted.removeSuperseded(snapshot.block());

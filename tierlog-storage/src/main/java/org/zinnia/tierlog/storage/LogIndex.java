@@ -8,16 +8,19 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -128,6 +131,28 @@ final class LogIndex implements Encodable {
     spans =
         concatenate(spans, List.of(new SpanIndex(reporter, SpanBase.create(position, snapshot))));
     return true;
+  }
+
+  /** Changes nothing unless {@code start} is inside a gap: damage may have lost the span above. */
+  void insertSpan(long position, SpanStart start) {
+    long height = start.block().getHeight();
+    SpanIndex lower = getSpanAt(height + 1);
+    if (height <= lower.getEndHeight() || lower.equals(spans.getLast())) {
+      return;
+    }
+    SpanIndex span = new SpanIndex(reporter, SpanBase.create(position, start));
+    start.missingLeaves().forEach(span.getNodes()::appendLeaf);
+    List<SpanIndex> extended = new ArrayList<>(spans);
+    extended.add(spans.indexOf(lower) + 1, span);
+    spans = List.copyOf(extended);
+  }
+
+  /** Returns the roots of the non-empty blocks of {@code range}. */
+  List<Hash> readLeaves(Span range) {
+    MerkleNodes nodes = joinNodes();
+    return LongStream.range(readLeafCount(range.baseHeight()), readLeafCount(range.endHeight()))
+        .mapToObj(index -> nodes.getNode(0, index))
+        .toList();
   }
 
   boolean hasGap() {

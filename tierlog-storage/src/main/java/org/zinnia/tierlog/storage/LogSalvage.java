@@ -3,12 +3,17 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -76,6 +81,45 @@ record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
     return proposal == null || proposal.engine().isTopLayer()
         ? null
         : new StoredBatch(proposal.engine().lane(), ref, proposal.position());
+  }
+
+  @Override
+  public LogTip readTipAfter(CommittedBlock block) {
+    return log.readTipAfter(block);
+  }
+
+  @Override
+  public @Nullable SpanStart findSpanStart(Span range) {
+    NavigableMap<Long, Supplier<@Nullable SpanStart>> startsByHeight = new TreeMap<>();
+    for (Span lost : listLostRanges()) {
+      startsByHeight.put(lost.endHeight(), () -> createSpanStart(lost));
+    }
+    for (SpanIndex span : state.getIndex().getSpans()) {
+      if (!span.getBase().hasState()) {
+        startsByHeight.put(span.getBase().height(), () -> log.readSpanStart(span));
+      }
+    }
+    var lowest = startsByHeight.higherEntry(range.baseHeight());
+    return lowest == null || lowest.getKey() >= range.endHeight() ? null : lowest.getValue().get();
+  }
+
+  /** The base needs its proposal, so it is the next block if the last lost one has no record. */
+  private @Nullable SpanStart createSpanStart(Span lost) {
+    SpanIndex span = state.getIndex().getSpanAt(lost.baseHeight() + 1);
+    CommittedBlock previous =
+        lost.baseHeight() == span.getBase().height()
+            ? log.readBaseBlock(span)
+            : log.findBlock(lost.baseHeight());
+    CommittedBlock base = findNextIntactBlock(lost.endHeight());
+    if (base == null || base.getCheckpoint().logSize() == 0) {
+      return null;
+    }
+    return new SpanStart(
+        previous == null ? null : previous.proposal().getRef(),
+        log.readAccumulator(lost.baseHeight()),
+        state.getIndex().readLeaves(new Span(lost.baseHeight(), base.getHeight())),
+        base.proposal(),
+        readTipAfter(base).nextSequences());
   }
 
   private boolean isLost(long height) {

@@ -49,7 +49,8 @@ final class OutcomeStore implements ExecutionStore {
 
   /** Returns whether execution in this process no longer needs the block at {@code height}. */
   boolean hasExecutedBeyond(long height) {
-    return getOutcomesAt(height).getExecutedHeight() > height;
+    return !index.getSpanAt(height).getBase().hasState()
+        || getOutcomesAt(height).getExecutedHeight() > height;
   }
 
   void checkFileSizes() {
@@ -84,6 +85,11 @@ final class OutcomeStore implements ExecutionStore {
   @Override
   public long getSnapshotHeight(long baseHeight) {
     return getOutcomes(index.getSpanFrom(baseHeight)).getSnapshotHeight();
+  }
+
+  @Override
+  public boolean hasBaseState(long baseHeight) {
+    return index.getSpanFrom(baseHeight).getBase().hasState();
   }
 
   @Override

@@ -2,11 +2,11 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogTip;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Limits;
@@ -20,7 +20,6 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
-import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
@@ -29,6 +28,7 @@ import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
+import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
 
 /** Encodes a record as a kind byte and its fields. */
 final class RecordCodec {
@@ -42,6 +42,7 @@ final class RecordCodec {
   private static final int COMMIT = 5;
   private static final int SAFETY_STATE = 6;
   private static final int SNAPSHOT = 7;
+  private static final int SPAN_START = 8;
 
   private RecordCodec() {}
 
@@ -59,6 +60,7 @@ final class RecordCodec {
       case SnapshotEntry(CertifiedSnapshot snapshot) -> {
         return encodeSnapshot(out.writeByte(SNAPSHOT), snapshot);
       }
+      case SpanStartEntry(SpanStart start) -> out.writeByte(SPAN_START).write(start);
       case BlockEntry(Proposal proposal) -> out.writeByte(BLOCK).write(proposal);
       case CommitEntry(CommittedBlock block) -> encodeCommit(out.writeByte(COMMIT), block);
       case SafetyEntry(SafetyState state) -> out.writeByte(SAFETY_STATE).write(state);
@@ -78,29 +80,16 @@ final class RecordCodec {
       case COMMIT -> new CommitEntry(decodeCommit(in));
       case SAFETY_STATE -> new SafetyEntry(SafetyState.decode(in));
       case SNAPSHOT -> new SnapshotEntry(decodeSnapshot(in));
+      case SPAN_START -> new SpanStartEntry(SpanStart.decode(in));
       default ->
-          throw new DecodeException("record kind is " + kind + ", expected 1 to " + SNAPSHOT);
+          throw new DecodeException("record kind is " + kind + ", expected 1 to " + SPAN_START);
     };
-  }
-
-  static void encodeSequences(Encoder out, Map<StreamId, Long> nextSequences) {
-    out.writeList(
-        nextSequences.entrySet(),
-        (encoder, entry) -> encoder.write(entry.getKey()).writeLong(entry.getValue()));
-  }
-
-  static Map<StreamId, Long> decodeSequences(Decoder in) {
-    Map<StreamId, Long> nextSequences = new TreeMap<>();
-    for (int remaining = in.readInt(); remaining > 0; remaining--) {
-      nextSequences.put(StreamId.decode(in), in.readLong());
-    }
-    return nextSequences;
   }
 
   private static List<Bytes> encodeSnapshot(Encoder out, CertifiedSnapshot snapshot) {
     out.write(snapshot.block()).writeList(snapshot.boundaries());
     out.write(snapshot.logAccumulator()).write(snapshot.outcomeAccumulator());
-    encodeSequences(out, snapshot.nextSequences());
+    LogTip.encodeSequences(out, snapshot.nextSequences());
     List<Bytes> parts = new ArrayList<>();
     parts.add(out.writeInt(snapshot.chunks().size()).toBytes());
     for (Bytes chunk : snapshot.chunks()) {
@@ -116,7 +105,7 @@ final class RecordCodec {
         in.readList(Integer.MAX_VALUE, OrderCertificate::decode),
         MerkleAccumulator.decode(in),
         MerkleAccumulator.decode(in),
-        decodeSequences(in),
+        LogTip.decodeSequences(in),
         in.readList(
             Integer.MAX_VALUE, chunk -> chunk.readBytes(CertifiedSnapshot.MAX_STATE_BYTES)));
   }

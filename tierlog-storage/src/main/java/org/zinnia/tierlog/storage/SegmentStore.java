@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -33,6 +34,7 @@ import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
+import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
 
 /**
  * A replica's store: one log in segment files, its indexes, and what execution produces. The files
@@ -270,7 +272,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     SpanIndex span = state.getIndex().getSpanAt(height + 1);
     CommittedBlock block =
         height == span.getBase().height() ? log.readBaseBlock(span) : readBlock(height);
-    return new LogTip(block, span.readNextSequences(height), readAccumulator(height));
+    return log.readTipAfter(block);
+  }
+
+  @Override
+  public void appendSpanStart(SpanStart start) {
+    appendRecord(new SpanStartEntry(start));
   }
 
   @Override
@@ -399,6 +406,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public long getSnapshotHeight(long baseHeight) {
     return outcomes.getSnapshotHeight(baseHeight);
+  }
+
+  @Override
+  public boolean hasBaseState(long baseHeight) {
+    return outcomes.hasBaseState(baseHeight);
   }
 
   @Override

@@ -4,13 +4,18 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.LogTip;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
-/** The state that a span's indexes and outcomes continue from: the genesis, or a snapshot's. */
+/**
+ * The state that a span's indexes and outcomes continue from: the genesis, a snapshot's, or a
+ * {@link SpanStart}, whose {@code logAccumulator} is that below its missing blocks.
+ */
 record SpanBase(
     long height,
     HeightEntry entry,
@@ -34,13 +39,24 @@ record SpanBase(
         snapshot.nextSequences());
   }
 
+  static SpanBase create(long position, SpanStart start) {
+    long logSize = start.block().getBlock().checkpoint().logSize();
+    long leafCount = start.previousAccumulator().leafCount() + start.missingLeaves().size();
+    return new SpanBase(
+        start.block().getHeight(),
+        new HeightEntry(position, logSize, leafCount),
+        start.previousAccumulator(),
+        MerkleAccumulator.EMPTY,
+        start.nextSequences());
+  }
+
   static SpanBase decode(Decoder in) {
     return new SpanBase(
         in.readLong(),
         HeightEntry.decode(in),
         MerkleAccumulator.decode(in),
         MerkleAccumulator.decode(in),
-        RecordCodec.decodeSequences(in));
+        LogTip.decodeSequences(in));
   }
 
   /** Returns the base height of the span that a file belongs to, which is 0 for any other file. */
@@ -54,6 +70,11 @@ record SpanBase(
     return height == 0 ? kind : height + "-" + kind;
   }
 
+  /** Returns false for a {@link SpanStart}, which has at least one leaf and no outcomes. */
+  boolean hasState() {
+    return outcomeAccumulator.leafCount() == entry.leafCount();
+  }
+
   long getNextSequence(StreamId stream) {
     return nextSequences.getOrDefault(stream, 0L);
   }
@@ -61,6 +82,6 @@ record SpanBase(
   @Override
   public void encode(Encoder out) {
     out.writeLong(height).write(entry).write(logAccumulator).write(outcomeAccumulator);
-    RecordCodec.encodeSequences(out, nextSequences);
+    LogTip.encodeSequences(out, nextSequences);
   }
 }

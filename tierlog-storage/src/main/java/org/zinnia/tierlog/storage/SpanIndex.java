@@ -99,6 +99,7 @@ final class SpanIndex implements Encodable {
           StreamIndex.Head head = getHead(stream);
           return head == null ? latest : streams.findNextSequence(head, height);
         });
+    nextSequences.values().removeIf(sequence -> sequence == 0);
     return nextSequences;
   }
 

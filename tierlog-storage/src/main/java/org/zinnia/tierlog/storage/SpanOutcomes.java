@@ -57,7 +57,7 @@ final class SpanOutcomes {
   private SpanOutcomes(
       DamageReporter reporter, SpanIndex index, int indexBufferBytes, SnapshotHeader header) {
     SpanBase base = index.getBase();
-    long blockCount = header.accumulator().leafCount() - base.entry().leafCount();
+    long blockCount = header.accumulator().leafCount() - base.outcomeAccumulator().leafCount();
     this.disk = reporter.disk();
     this.reporter = reporter;
     this.index = index;

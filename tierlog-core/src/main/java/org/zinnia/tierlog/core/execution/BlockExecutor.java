@@ -117,7 +117,8 @@ public final class BlockExecutor {
    * this span. The stored snapshot makes them durable, and marks the span as executed.
    */
   private void storeIfSpanEnds(ExecutionSnapshot snapshot) {
-    if (log.getSpans().stream().anyMatch(span -> span.baseHeight() == executedHeight)) {
+    if (log.getSpans().stream().anyMatch(span -> span.baseHeight() == executedHeight)
+        && store.hasBaseState(executedHeight)) {
       StateSummary expected =
           ExecutionSnapshot.Header.parse(store.readBaseState(executedHeight)).summary();
       Checks.checkState(

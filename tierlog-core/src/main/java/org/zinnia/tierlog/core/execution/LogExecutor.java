@@ -16,8 +16,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
- * Executes the whole log: its last span, and whenever that has no new block, the lowest span whose
- * outcomes are incomplete. One thread calls {@link #executeNextBlock}.
+ * Executes the whole log: its last span, and whenever that has no new block, a span whose outcomes
+ * are incomplete. One thread calls {@link #executeNextBlock}.
  *
  * <p>Outcomes below a snapshot are recomputed and never downloaded, so a backfilled store is the
  * one that replaying would have produced. Meanwhile a second state machine is in memory.
@@ -107,17 +107,32 @@ public final class LogExecutor implements StateTransfer {
   }
 
   private boolean executeBackfilledBlock(List<Span> spans) {
+    Span span = findUnexecutedSpan(spans);
+    if (span == null) {
+      backfill = null;
+      return false;
+    }
+    if (backfill == null || backfill.getBaseHeight() != span.baseHeight()) {
+      backfill = createExecutor(span, _ -> {});
+    }
+    return backfill.executeNextBlock();
+  }
+
+  /** Prefers a span that has reached the next snapshot, since a gap may never close. */
+  private @Nullable Span findUnexecutedSpan(List<Span> spans) {
+    Span lowest = null;
     for (int index = 0; index + 1 < spans.size(); index++) {
       Span span = spans.get(index);
-      if (store.getSnapshotHeight(span.baseHeight()) < spans.get(index + 1).baseHeight()) {
-        if (backfill == null || backfill.getBaseHeight() != span.baseHeight()) {
-          backfill = createExecutor(span, _ -> {});
+      long nextBaseHeight = spans.get(index + 1).baseHeight();
+      if (store.hasBaseState(span.baseHeight())
+          && store.getSnapshotHeight(span.baseHeight()) < nextBaseHeight) {
+        if (span.endHeight() == nextBaseHeight && store.hasBaseState(nextBaseHeight)) {
+          return span;
         }
-        return backfill.executeNextBlock();
+        lowest = lowest == null ? span : lowest;
       }
     }
-    backfill = null;
-    return false;
+    return lowest;
   }
 
   private BlockExecutor createExecutor(Span span, Consumer<StateSummary> listener) {

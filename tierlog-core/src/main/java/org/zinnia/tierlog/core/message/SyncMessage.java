@@ -68,7 +68,7 @@ public sealed interface SyncMessage extends Encodable {
   /**
    * Answers a {@link BlocksRequest}, with no blocks if the sender lacks them.
    *
-   * @param certificate commits the last block
+   * @param certificate commits the last block; absent if the sender has none for any of them
    */
   record Blocks(long height, List<Proposal> blocks, @Nullable QuorumCertificate certificate)
       implements SyncMessage {
@@ -110,6 +110,14 @@ public sealed interface SyncMessage extends Encodable {
 
   /** Follows the last batch, if any, that answers {@code request}. */
   record BatchesEnd(BatchesRequest request) implements SyncMessage {}
+
+  /** Asks for a start of a span between two heights. A peer that knows none does not answer. */
+  record SpanStartRequest(long baseHeight, long endHeight) implements Request {}
+
+  /** Answers {@code request} with an encoded {@code SpanStart}, which does not prove itself. */
+  record SpanStartOffer(SpanStartRequest request, Bytes encodedStart) implements SyncMessage {
+    public static final int MAX_LENGTH = Limits.MAX_BATCH_BYTES;
+  }
 
   @Override
   default void encode(Encoder encoder) {

@@ -8,6 +8,8 @@ import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
+import org.zinnia.tierlog.core.message.SyncMessage.SpanStartRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
 import org.zinnia.tierlog.protocol.Limits;
@@ -30,6 +32,8 @@ final class SyncMessageCodec {
   private static final int BATCHES_REQUEST = 7;
   private static final int ORDERED_BATCH = 8;
   private static final int BATCHES_END = 9;
+  private static final int SPAN_START_REQUEST = 10;
+  private static final int SPAN_START_OFFER = 11;
 
   private SyncMessageCodec() {}
 
@@ -50,6 +54,9 @@ final class SyncMessageCodec {
               .writeOptional(m.certificate());
       case BatchesRequest m -> writeFields(out.writeByte(BATCHES_REQUEST), m);
       case OrderedBatch m -> out.writeByte(ORDERED_BATCH).write(m.proposal()).writeBytes(m.body());
+      case SpanStartRequest m -> writeFields(out.writeByte(SPAN_START_REQUEST), m);
+      case SpanStartOffer m ->
+          writeFields(out.writeByte(SPAN_START_OFFER), m.request()).writeBytes(m.encodedStart());
       case HashedBatch m -> encode(m.batch(), out);
       case BatchesEnd m -> writeFields(out.writeByte(BATCHES_END), m.request());
     }
@@ -76,8 +83,19 @@ final class SyncMessageCodec {
       case ORDERED_BATCH ->
           new OrderedBatch(Proposal.decode(in, false), in.readBytes(Limits.MAX_BATCH_BYTES));
       case BATCHES_END -> new BatchesEnd(readBatchesRequest(in));
+      case SPAN_START_REQUEST -> readSpanStartRequest(in);
+      case SPAN_START_OFFER ->
+          new SpanStartOffer(readSpanStartRequest(in), in.readBytes(SpanStartOffer.MAX_LENGTH));
       default -> throw new DecodeException("unknown sync message type " + type);
     };
+  }
+
+  private static SpanStartRequest readSpanStartRequest(Decoder in) {
+    return new SpanStartRequest(in.readLong(), in.readLong());
+  }
+
+  private static Encoder writeFields(Encoder out, SpanStartRequest request) {
+    return out.writeLong(request.baseHeight()).writeLong(request.endHeight());
   }
 
   private static Encoder writeFields(Encoder out, StateRequest request) {

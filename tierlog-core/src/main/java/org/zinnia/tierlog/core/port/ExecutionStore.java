@@ -51,6 +51,9 @@ public interface ExecutionStore {
   /** Returns the height of that snapshot, or {@code baseHeight} if there is none. */
   long getSnapshotHeight(long baseHeight);
 
+  /** Returns false for a span from a {@link SpanStart}, which cannot be executed. */
+  boolean hasBaseState(long baseHeight);
+
   /** Returns the chunks of the {@link CertifiedSnapshot} that started a span above the genesis. */
   List<Bytes> readBaseState(long baseHeight);
 }

@@ -36,6 +36,11 @@ public interface ReplicaStore extends LogStore {
    */
   void appendSnapshot(CertifiedSnapshot snapshot);
 
+  /**
+   * Starts a span inside a gap. It has no effect if no gap contains the height of {@code start}.
+   */
+  void appendSpanStart(SpanStart start);
+
   void appendEngineState(EngineState state);
 
   void appendRecoveryMarker(RecoveryMarker marker);

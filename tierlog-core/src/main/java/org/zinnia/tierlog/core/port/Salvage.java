@@ -21,6 +21,15 @@ public interface Salvage {
   /** Returns the lost blocks, in ascending order. */
   List<Span> listLostRanges();
 
+  /** Returns the state after a lost block, whose commit record it does not need. */
+  LogTip readTipAfter(CommittedBlock block);
+
+  /**
+   * Returns the lowest start strictly inside {@code range} that follows blocks lost to damage, or
+   * null.
+   */
+  @Nullable SpanStart findSpanStart(Span range);
+
   /** Returns the detached or lost block at {@code height} if its commit record is intact. */
   @Nullable CommittedBlock findBlock(long height);
 

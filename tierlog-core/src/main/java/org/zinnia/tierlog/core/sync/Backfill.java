@@ -12,14 +12,19 @@ import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.BlocksRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
+import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 
 /**
  * Restores missing blocks: first those that damage has cut off the end of the log, then the store's
  * gaps and lost blocks, lowest first. It downloads what the store lacks from one peer at a time, at
  * the rate of a {@link BackfillPacer}. A source keeps its turn for a limited time, and loses it at
  * once if it is much slower than others.
+ *
+ * <p>If a range stalls at a block that no peer has, the blocks above are still restored: those of a
+ * gap in a span of their own, and lost ones from the top down.
  */
 public final class Backfill {
   private static final int TIMEOUTS_PER_TURN = 4;
@@ -42,6 +47,10 @@ public final class Backfill {
   /** By the height that they have reached. They keep the batches of their incomplete block. */
   private final Map<Long, SpanExtender> stalledExtenders = new HashMap<>();
 
+  /** The lost range whose last block {@link #extender} restores, after a stall at its first. */
+  private @Nullable Span descendingRange;
+
+  private @Nullable SpanStartQuery spanStartQuery;
   private int requestsSinceProgress;
 
   /** The end of the last range that stalled. The search for a range continues above it. */
@@ -89,10 +98,14 @@ public final class Backfill {
         }
       }
     } catch (HistoryUnavailableException _) {
-      // The store has found further damage, or cannot read its archive.
-      extender = null;
-      retryDeadline.restart(getTimeoutMs());
+      abandonRange();
     }
+  }
+
+  /** The store has found further damage, or cannot read its archive. */
+  private void abandonRange() {
+    extender = null;
+    retryDeadline.restart(getTimeoutMs());
   }
 
   private void extendRange(SpanExtender current) {
@@ -118,6 +131,14 @@ public final class Backfill {
   }
 
   public void onBlocks(int sender, Blocks answer) {
+    try {
+      addBlocks(sender, answer);
+    } catch (HistoryUnavailableException _) {
+      abandonRange();
+    }
+  }
+
+  private void addBlocks(int sender, Blocks answer) {
     if (extender == null
         || !new BlocksRequest(answer.height()).equals(sources.getRequestTo(sender))) {
       return;
@@ -125,15 +146,26 @@ public final class Backfill {
     if (!extender.createRequest().equals(sources.getRequestTo(sender))) {
       // The request was that of an earlier extender.
       sources.acceptAnswer();
-    } else if (answer.certificate() == null) {
-      sources.skipSource();
     } else if (extender.addBlocks(answer.blocks(), answer.certificate())) {
       pacer.chargeBytes(
           (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES, context.getNowMs());
       sources.acceptAnswer();
+    } else if (answer.certificate() == null) {
+      sources.skipSource();
     } else {
       sources.rejectSource(
           "the blocks above height " + answer.height() + " are not the committed ones");
+    }
+  }
+
+  public void onSpanStartOffer(int sender, SpanStartOffer offer) {
+    SpanStart start = spanStartQuery == null ? null : spanStartQuery.onOffer(sender, offer);
+    if (start != null) {
+      context.store().appendSpanStart(start);
+      spanStartQuery = null;
+      // Its gap may now end earlier.
+      extender = null;
+      nextSearchMs = Long.MIN_VALUE;
     }
   }
 
@@ -175,8 +207,16 @@ public final class Backfill {
   private void selectRange() {
     if (extender != null && extender.isComplete()) {
       extender = null;
+      if (descendingRange != null) {
+        tryDescend(new Span(descendingRange.baseHeight(), descendingRange.endHeight() - 1));
+      }
     }
     if (extender != null && (isExtendingTip || !isStalled())) {
+      return;
+    }
+    boolean wasDescending = descendingRange != null;
+    descendingRange = null;
+    if (extender != null && !wasDescending && onStall(extender)) {
       return;
     }
     long tipLag = context.store().getSalvage().getTipLag();
@@ -190,18 +230,40 @@ public final class Backfill {
       nextSearchMs = context.getNowMs() + getTimeoutMs();
       return;
     }
-    if (extender != null) {
-      stalledHeight = extender.getTargetHeight();
-      stalledExtenders.put(extender.getHeight(), extender);
-    }
+
     Span next =
         ranges.stream()
             .filter(range -> range.baseHeight() >= stalledHeight)
             .findFirst()
             .orElse(ranges.getFirst());
     SpanExtender stalled = stalledExtenders.remove(next.baseHeight());
-    extender = stalled == null ? new SpanExtender(context, next) : stalled;
+    extender =
+        stalled != null && stalled.getTargetHeight() == next.endHeight()
+            ? stalled
+            : new SpanExtender(context, next);
     requestsSinceProgress = 0;
+  }
+
+  /** Returns whether the stalled range now continues from its last block. */
+  private boolean onStall(SpanExtender stalled) {
+    Span rest = new Span(stalled.getHeight(), stalled.getTargetHeight());
+    stalledHeight = rest.endHeight();
+    stalledExtenders.put(rest.baseHeight(), stalled);
+    if (context.store().getContiguousHeight(rest.baseHeight()) >= rest.endHeight()) {
+      return tryDescend(rest);
+    }
+    spanStartQuery = new SpanStartQuery(context, rest);
+    return false;
+  }
+
+  private boolean tryDescend(Span lostRange) {
+    if (lostRange.endHeight() - lostRange.baseHeight() < 2) {
+      return false;
+    }
+    descendingRange = lostRange;
+    extender = SpanExtender.createForLastBlock(context, lostRange);
+    requestsSinceProgress = 0;
+    return true;
   }
 
   private List<Span> listMissingRanges() {

@@ -11,16 +11,21 @@ import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
+import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
+import org.zinnia.tierlog.core.message.SyncMessage.SpanStartRequest;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
@@ -72,11 +77,13 @@ record HistoryReader(ReplicaStore store, Network network) {
 
   long sendBlocks(int peer, BlockRequest request) {
     Blocks answer = readBlocks(request.blockHeight());
-    boolean isInEpoch =
-        answer.blocks().stream().allMatch(block -> block.getEngine().equals(request.engine()));
+    boolean isUsable =
+        answer.certificate() != null
+            && answer.blocks().stream()
+                .allMatch(block -> block.getEngine().equals(request.engine()));
     network.send(
         peer,
-        isInEpoch
+        isUsable
             ? new BlockResponse(request.engine(), answer.blocks(), answer.certificate())
             : new BlockResponse(request.engine(), List.of(), null));
     return computeCost(answer.blocks());
@@ -97,6 +104,19 @@ record HistoryReader(ReplicaStore store, Network network) {
     Blocks answer = readBlocks(height);
     network.send(peer, new PeerMessage.Sync(answer));
     return computeCost(answer.blocks());
+  }
+
+  long sendSpanStart(int peer, SpanStartRequest request) {
+    SpanStart start =
+        store.getSalvage().findSpanStart(new Span(request.baseHeight(), request.endHeight()));
+    if (start == null) {
+      return RECORD_COST_BYTES;
+    }
+    Bytes encoding = start.toBytes();
+    if (encoding.getLength() <= SpanStartOffer.MAX_LENGTH) {
+      network.send(peer, new PeerMessage.Sync(new SpanStartOffer(request, encoding)));
+    }
+    return encoding.getLength() + (long) start.nextSequences().size() * RECORD_COST_BYTES;
   }
 
   long sendBackfillBatches(int peer, BatchesRequest request) {
@@ -196,10 +216,13 @@ record HistoryReader(ReplicaStore store, Network network) {
     return scannedCount;
   }
 
-  /** Reads blocks of one epoch above {@code baseHeight}, ending with one that has a certificate. */
+  /**
+   * Reads blocks of one epoch above {@code baseHeight}, ending with one that has a certificate if
+   * any has.
+   */
   private Blocks readBlocks(long baseHeight) {
     List<Proposal> blocks = new ArrayList<>();
-    int certifiedCount = 0;
+    int answerCount = 0;
     long byteCount = 0;
     QuorumCertificate certificate = null;
     long lastHeight = store.getContiguousHeight(baseHeight);
@@ -218,14 +241,15 @@ record HistoryReader(ReplicaStore store, Network network) {
               > (certificate == null ? BlockResponse.MAX_BLOCKS : BatchesRequest.MAX_BLOCKS)) {
         break;
       }
-      if (block.certificate() != null) {
+      if (block.certificate() != null || certificate == null) {
         certificate = block.certificate();
-        certifiedCount = blocks.size();
+        answerCount = blocks.size();
       }
       if (block.getCheckpoint().isBoundary()) {
         break;
       }
     }
-    return new Blocks(baseHeight, List.copyOf(blocks.subList(0, certifiedCount)), certificate);
+
+    return new Blocks(baseHeight, List.copyOf(blocks.subList(0, answerCount)), certificate);
   }
 }

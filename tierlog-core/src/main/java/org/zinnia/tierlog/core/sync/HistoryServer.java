@@ -130,6 +130,7 @@ public final class HistoryServer {
           case SyncMessage.StateRequest range -> snapshots.prepareRange(peer, range);
           case SyncMessage.BlocksRequest(long height) ->
               () -> reader.sendBackfillBlocks(peer, height);
+          case SyncMessage.SpanStartRequest start -> () -> reader.sendSpanStart(peer, start);
           case SyncMessage.BatchesRequest batches ->
               () -> reader.sendBackfillBatches(peer, batches);
         });

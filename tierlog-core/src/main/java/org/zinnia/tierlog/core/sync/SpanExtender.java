@@ -26,6 +26,7 @@ import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Checks;
@@ -52,7 +53,11 @@ final class SpanExtender {
   private final ReplicaContext context;
   private final ReplicaStore store;
   private final long targetHeight;
-  private final StreamCounters counters;
+
+  /** Until the span's end has this height, the extender only looks for the block that has it. */
+  private final long startHeight;
+
+  private StreamCounters counters;
 
   /** The span's end, as the state that its next block extends. */
   private EpochStart end;
@@ -68,13 +73,23 @@ final class SpanExtender {
 
   /** Starts on the blocks of {@code range}. */
   SpanExtender(ReplicaContext context, Span range) {
+    this(context, range, range.baseHeight());
+  }
+
+  private SpanExtender(ReplicaContext context, Span range, long startHeight) {
     this.context = context;
+    this.startHeight = startHeight;
     this.store = context.store();
     this.targetHeight = range.endHeight();
     LogTip tip = store.readTip(range.baseHeight());
     this.counters = new StreamCounters(tip.nextSequences());
     this.end =
         EpochStart.createAtTip(context.epochs().getEpochAfter(range.baseHeight()), tip, List.of());
+  }
+
+  /** Restores only the last block of a lost range. The indexes have the state that it extends. */
+  static SpanExtender createForLastBlock(ReplicaContext context, Span lostRange) {
+    return new SpanExtender(context, lostRange, lostRange.endHeight() - 1);
   }
 
   long getTargetHeight() {
@@ -87,7 +102,7 @@ final class SpanExtender {
 
   SyncMessage.Request createRequest() {
     if (pendingBlocks.isEmpty()) {
-      return new SyncMessage.BlocksRequest(getHeight());
+      return new SyncMessage.BlocksRequest(getRequestHeight());
     }
 
     int laneCount = end.epoch().getLaneCount();
@@ -107,8 +122,12 @@ final class SpanExtender {
     }
   }
 
+  private long getRequestHeight() {
+    return Math.max(getHeight(), startHeight - 1);
+  }
+
   boolean isSalvageDue() {
-    return isSalvageDue && !isComplete();
+    return isSalvageDue && getHeight() >= startHeight && !isComplete();
   }
 
   /** Takes what the store still has of the next block, and returns roughly the bytes read. */
@@ -141,19 +160,39 @@ final class SpanExtender {
   /**
    * Takes blocks that answer the last request. Returns false unless they are committed and follow
    * the span's end.
+   *
+   * @param certificate if it is null, a {@link SpanStart} must name the last block
    */
-  boolean addBlocks(List<Proposal> blocks, QuorumCertificate certificate) {
-    ProposalRef parent = end.getRoot();
+  boolean addBlocks(List<Proposal> blocks, @Nullable QuorumCertificate certificate) {
+    if (blocks.isEmpty() || blocks.getFirst().getHeight() != getRequestHeight() + 1) {
+      return false;
+    }
+    boolean isBelowStart = getHeight() < startHeight;
+    ProposalRef parent = isBelowStart ? blocks.getFirst().getParent() : end.getRoot();
     for (Proposal block : blocks) {
       if (!block.getParent().equals(parent)) {
         return false;
       }
       parent = block.getRef();
     }
-    if (blocks.isEmpty()
-        || !certificate.commits(parent)
-        || !end.epoch().getValidators().verifyCertificate(certificate)) {
+    // A boundary is stored with its certificate.
+    boolean hasBoundary =
+        blocks.stream()
+            .anyMatch(
+                block ->
+                    block.getEngine().isTopLayer() && block.getBlock().checkpoint().isBoundary());
+    if ((hasBoundary && certificate == null) || !isCommitted(parent, certificate)) {
       return false;
+    }
+    if (isBelowStart) {
+      LogTip tip =
+          store
+              .getSalvage()
+              .readTipAfter(
+                  new CommittedBlock(blocks.getFirst(), null, List.of(), List.of(), List.of()));
+      counters = new StreamCounters(tip.nextSequences());
+      end = EpochStart.createAtTip(context.epochs().getEpochAfter(startHeight), tip, List.of());
+      return true;
     }
     for (int index = 0;
         index < blocks.size() && blocks.get(index).getHeight() <= targetHeight;
@@ -175,6 +214,18 @@ final class SpanExtender {
     isSalvageDue = true;
     commitCompleteBlocks();
     return true;
+  }
+
+  private boolean isCommitted(ProposalRef block, @Nullable QuorumCertificate certificate) {
+    if (certificate != null) {
+      Epoch epoch =
+          getHeight() < startHeight
+              ? context.epochs().getEpochAfter(getRequestHeight())
+              : end.epoch();
+      return certificate.commits(block) && epoch.getValidators().verifyCertificate(certificate);
+    }
+    SpanStart next = store.getSalvage().findSpanStart(new Span(block.height(), targetHeight + 1));
+    return next != null && block.equals(next.previousBlock());
   }
 
   /** Stores a batch if it is the next one that its lane lacks, and returns whether it was. */

@@ -148,6 +148,10 @@ class MessageReaderTest {
           new PeerMessage.Sync(
               new SyncMessage.BatchesEnd(
                   new SyncMessage.BatchesRequest(4, 1, new ProposalRef(2, Hash.ZERO), 6))),
+          new PeerMessage.Sync(new SyncMessage.SpanStartRequest(4, 9)),
+          new PeerMessage.Sync(
+              new SyncMessage.SpanStartOffer(
+                  new SyncMessage.SpanStartRequest(4, 9), body.getEncoding())),
           new ReplyRequest(4),
           new ReplyDelivery(4, bundle.getBundle().getSignature()));
 

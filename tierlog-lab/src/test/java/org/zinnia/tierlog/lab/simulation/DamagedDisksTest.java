@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,13 +18,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -42,6 +48,9 @@ class DamagedDisksTest {
   private record Share(Set<Long> heights, Set<Long> lostBatchPositions) {}
 
   private final Map<Integer, MemoryDisk> disksByMember = new HashMap<>();
+
+  /** Whether member 0 offers false starts of spans. */
+  private boolean forgesSpanStarts;
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 3));
@@ -202,9 +211,113 @@ class DamagedDisksTest {
                   .runUntil(() -> run.cluster.getCommittedHeight() >= targetHeight, 25_000))
           .as("the log resumes in round %d", round)
           .isTrue();
-      assertThat(stalled.getLog().getSpans()).hasSize(round + 1);
+      assertThat(stalled.getLog().getSpans().getLast().baseHeight())
+          .isGreaterThanOrEqualTo(lostHeight);
       run.getMachine(2).setPaused(false);
     }
+  }
+
+  /** Member 0 also loses later blocks, in one range with those that no replica has. */
+  @ParameterizedTest(name = "isWholeSegment={0}")
+  @ValueSource(booleans = {false, true})
+  void replacingEveryDiskAfterBlocksAreLostEverywhereKeepsTheOthers(boolean isWholeSegment) {
+    forgesSpanStarts = !isWholeSegment;
+    SnapshotCluster run = createCluster(0);
+    List<Machine> machines = run.cluster.getMachines();
+    long lastHeight = run.cluster.getCommittedHeight();
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    Map<Long, List<Object>> original = readProvenBlocks(machines.getFirst(), lastHeight);
+    // The proofs of the 15 leaves before it need nodes that it completes.
+    long lostHeight = List.copyOf(original.keySet()).get(15);
+    Map<Long, List<Object>> expected = new TreeMap<>();
+    for (Machine machine : machines) {
+      MemoryDisk disk = disksByMember.get(machine.getMember());
+      long position = machine.getLog().readBlock(lostHeight).batches().getFirst().position();
+      String segment = "%08x.log".formatted(position >>> 32);
+      if (isWholeSegment || machine.getMember() == 0) {
+        disk.deleteFile(segment);
+      } else {
+        disk.flipByte(segment, position & 0xffff_ffffL);
+      }
+      if (machine.getMember() == 0) {
+        disk.deleteFile("%08x.log".formatted((position >>> 32) + 1));
+      }
+      assertThat(scrubStore(machine)).isTrue();
+      expected.putAll(readProvenBlocks(machine, lastHeight));
+    }
+    assertThat(original).containsAllEntriesOf(expected);
+    if (isWholeSegment) {
+      // A block can be copied only with the proposal of the one before it.
+      long endHeight =
+          machines.stream()
+              .skip(1)
+              .mapToLong(
+                  machine -> getStore(machine).getSalvage().listLostRanges().getLast().endHeight())
+              .min()
+              .orElseThrow();
+      expected.keySet().removeAll(List.of(endHeight + 1, endHeight + 2));
+    } else {
+      assertThat(expected).hasSize(original.size() - 1);
+    }
+
+    run.waitUntil(
+        () -> hasBlocks(run.getMachine(0), expected.keySet()),
+        "member 0 has restored its other blocks");
+    for (Machine machine : machines.reversed()) {
+      machine.wipeDisk();
+      machine.startProcess();
+      run.waitUntilActive(machine);
+      run.waitUntil(
+          () ->
+              hasBlocks(machine, expected.keySet())
+                  && machine.getLog().getContiguousHeight(lastHeight)
+                      == machine.getLog().getCommittedHeight(),
+          machine + " has backfilled");
+      run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    }
+    run.getMachine(0).killProcess();
+    run.getMachine(1).damageDisk(disk -> disk.deleteFile("index-checkpoint"));
+    machines.forEach(Machine::startProcess);
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+
+    for (Machine machine : machines) {
+      assertThat(scrubStore(machine)).isTrue();
+      assertThat(readProvenBlocks(machine, lastHeight)).containsAllEntriesOf(expected);
+      assertThat(machine.getLog().getContiguousHeight(lastHeight))
+          .isEqualTo(machine.getLog().getCommittedHeight());
+    }
+  }
+
+  private static boolean hasBlocks(Machine machine, Set<Long> heights) {
+    List<Span> lostRanges = getStore(machine).getSalvage().listLostRanges();
+    return heights.stream()
+        .allMatch(
+            height ->
+                machine.getLog().getContiguousHeight(height - 1) >= height
+                    && lostRanges.stream()
+                        .noneMatch(
+                            lost -> lost.baseHeight() < height && height <= lost.endHeight()));
+  }
+
+  /** Returns the proof and the instructions of each readable non-empty block, by height. */
+  private static Map<Long, List<Object>> readProvenBlocks(Machine machine, long lastHeight) {
+    LogStore log = machine.getLog();
+    Map<Long, List<Object>> blocks = new TreeMap<>();
+    for (long height = 1; height <= lastHeight; height++) {
+      if (hasBlocks(machine, Set.of(height)) && !log.readBlock(height).runs().isEmpty()) {
+        List<Object> values = new ArrayList<>(List.of(log.proveBlock(height, lastHeight)));
+        new BlockContents(log, log.readBlock(height))
+            .forEachInstruction(
+                (index, stream, sequence, instruction) ->
+                    values.addAll(
+                        List.of(
+                            instruction,
+                            log.findHeightByIndex(index),
+                            log.findHeightBySequence(stream, sequence))));
+        blocks.put(height, values);
+      }
+    }
+    return blocks;
   }
 
   /** Returns the last height that has its commit record or a batch in the segment. */
@@ -247,6 +360,18 @@ class DamagedDisksTest {
       public Disk decorateDisk(Disk disk) {
         disksByMember.put(member, (MemoryDisk) disk);
         return disk;
+      }
+
+      @Override
+      public Network decorateNetwork(Network network) {
+        return (members, message) ->
+            network.multicast(
+                members,
+                forgesSpanStarts
+                        && member == 0
+                        && message instanceof PeerMessage.Sync(SpanStartOffer offer)
+                    ? new PeerMessage.Sync(new SpanStartOffer(offer.request(), Bytes.EMPTY))
+                    : message);
       }
     };
   }

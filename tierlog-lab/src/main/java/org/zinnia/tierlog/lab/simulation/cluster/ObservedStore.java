@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -112,6 +113,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public LogTip readTip(long height) {
     return store.readTip(height);
+  }
+
+  @Override
+  public void appendSpanStart(SpanStart start) {
+    store.appendSpanStart(start);
   }
 
   @Override
