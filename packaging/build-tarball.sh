@@ -50,7 +50,8 @@ training_log=$staging_directory/training.log
 }
 
 echo "tierlog: compressing" >&2
-tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX \
+tar --create --use-compress-program 'gzip --fast' \
+  --sort=name --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX \
   --file "$staging_directory/$tarball" --directory "$staging_directory" "$name"
 mv "$staging_directory/$tarball" "$output_directory"
 (cd "$output_directory" && sha256sum "$tarball" >"$tarball.sha256")

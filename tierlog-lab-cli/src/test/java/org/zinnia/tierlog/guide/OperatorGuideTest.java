@@ -31,13 +31,13 @@ import org.zinnia.tierlog.storage.ArchiveLocation;
  * the longest commit gap of each step, and asserts no time. System properties make it a larger run:
  *
  * <ul>
- *   <li>{@code guide.rehearsal}: the default JVM options, and a process for each repeated command
+ *   <li>{@code guide.rehearsal}: the default JVM options, a tarball of the next build, and a
+ *       process for each repeated command
  *   <li>{@code guide.founders}, {@code guide.rate}: the first members, and payments per second
  * </ul>
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OperatorGuideTest {
-  private static final boolean IS_REHEARSAL = Boolean.getBoolean("guide.rehearsal");
   private static final int FOUNDER_COUNT = Integer.getInteger("guide.founders", 4);
   private static final int RATE_PER_S = Integer.getInteger("guide.rate", 10);
 
@@ -262,7 +262,7 @@ class OperatorGuideTest {
             "SEED",
             "8412.57",
             "TIERLOG_JAVA_OPTIONS",
-            IS_REHEARSAL ? "" : Tarball.FAST_START_OPTIONS + " -Xmx512m");
+            Tarball.IS_REHEARSAL ? "" : Tarball.FAST_START_OPTIONS + " -Xmx512m");
     banks.add(
         new Bank(
             guide,
@@ -270,7 +270,7 @@ class OperatorGuideTest {
             banks.size(),
             hostPrefix + (banks.size() + 1),
             environment,
-            !IS_REHEARSAL));
+            !Tarball.IS_REHEARSAL));
     return banks.getLast();
   }
 

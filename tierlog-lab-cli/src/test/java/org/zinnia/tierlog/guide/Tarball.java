@@ -14,6 +14,9 @@ import org.zinnia.tierlog.server.runtime.BuildInfo;
 final class Tarball {
   static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
 
+  /** A rehearsal measures the package as it is shipped, instead of saving CPU time. */
+  static final boolean IS_REHEARSAL = Boolean.getBoolean("guide.rehearsal");
+
   /** Most of a guide's CPU time is the start of JVMs. */
   static final String FAST_START_OPTIONS =
       "-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseParallelGC -XX:-AlwaysPreTouch -Xms64m -Xmn32m";
@@ -36,7 +39,7 @@ final class Tarball {
       "$JDK/bin/jar" --create --file next/lib/0-next-version.jar -C next-classes .
       """;
 
-  private static final Supplier<Path> HOME = Suppliers.memoize(Tarball::buildAndUnpack);
+  private static final Supplier<Path> HOME = Suppliers.memoize(Tarball::installCurrentBuild);
 
   private Tarball() {}
 
@@ -44,27 +47,40 @@ final class Tarball {
     return HOME.get();
   }
 
-  /** Returns a copy of the installation that has the next protocol version. */
+  /** Returns the next protocol version. Only in a rehearsal has it an ahead-of-time cache. */
   static Path createNextBuild() {
     Path nextHome = getHome().resolveSibling("next");
     runScript(WORK_DIRECTORY, NEXT_BUILD_SCRIPT);
+    if (IS_REHEARSAL) {
+      runScript(WORK_DIRECTORY, "mv next/lib/0-next-version.jar lib && rm -r next");
+      packageAndUnpack("next");
+    }
     return nextHome;
   }
 
   /** Maven has packaged the modules and listed their class path, so nothing is compiled again. */
-  private static Path buildAndUnpack() {
+  private static Path installCurrentBuild() {
     runScript(
         WORK_DIRECTORY.getParent(),
         """
         rm -rf tarball
-        mkdir -p tarball/{lib,current}
+        mkdir -p tarball/lib
         cd tarball
         xargs -d : -a "$ROOT/tierlog-cli/target/runtime-class-path" cp -t lib
         cp "$ROOT/tierlog-cli/target/tierlog-cli-$VERSION.jar" lib
-        tar -xf "$("$ROOT/packaging/build-tarball.sh" "$JDK" tierlog "$PWD/lib" "$PWD")" \\
-          --strip-components 1 -C current
         """);
-    return WORK_DIRECTORY.resolve("current");
+    return packageAndUnpack("current");
+  }
+
+  private static Path packageAndUnpack(String name) {
+    runScript(
+        WORK_DIRECTORY,
+        """
+        tarball=$("$ROOT/packaging/build-tarball.sh" "$JDK" tierlog "$PWD/lib" "$PWD")
+        tar --extract --file "$tarball" --strip-components 1 --one-top-level=%s
+        """
+            .formatted(name));
+    return WORK_DIRECTORY.resolve(name);
   }
 
   private static void runScript(Path directory, String script) {
@@ -82,6 +98,11 @@ final class Tarball {
                 System.getProperty("java.home"),
                 "VERSION",
                 BuildInfo.getVersion()));
+    if (!IS_REHEARSAL) {
+      builder
+          .environment()
+          .put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1 -Dtierlog.training.transfers=100");
+    }
     try {
       Process shell = builder.start();
       String output = shell.inputReader().readAllAsString();

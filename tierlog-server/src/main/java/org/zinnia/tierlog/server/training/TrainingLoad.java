@@ -29,7 +29,9 @@ public final class TrainingLoad {
 
   public static final int MEMBER_COUNT = COMMITTEE_COUNT * Limits.MIN_MEMBERS;
 
-  private static final int TRANSFERS_PER_PHASE = 40_000;
+  /** Tests lower it: a few transfers load the same classes, but record no useful profiles. */
+  private static final int TRANSFERS_PER_PHASE =
+      Integer.getInteger("tierlog.training.transfers", 40_000);
 
   /** A small window makes many bundles, batches and blocks, so that their code is hot too. */
   private static final int MAX_PENDING_TRANSFERS = 4000;
