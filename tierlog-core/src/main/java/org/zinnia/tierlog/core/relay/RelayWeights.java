@@ -67,9 +67,14 @@ final class RelayWeights {
     return delaysMs[(delaysMs.length + 1) / 2];
   }
 
-  /** Halves the weight of a member that has stopped voting, so that it returns to less work. */
-  void onAbsence(int slot) {
-    slots.get(slot).weight = Math.max(RelayRoles.MIN_WEIGHT, slots.get(slot).weight / 2);
+  /**
+   * Halves the weight of a member that stops voting while any relay has a queue. It is probably
+   * saturated, and would be so again as soon as it returned.
+   */
+  void onAbsence(int slot, long nowMs) {
+    if (slots.stream().anyMatch(other -> other.getQueueDelayMs(nowMs) > 0)) {
+      slots.get(slot).weight = Math.max(RelayRoles.MIN_WEIGHT, slots.get(slot).weight / 2);
+    }
   }
 
   /** Adapts the weights of {@code relaySlots}, if a period has passed. */

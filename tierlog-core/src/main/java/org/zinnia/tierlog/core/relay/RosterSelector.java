@@ -110,7 +110,9 @@ final class RosterSelector {
       int[] presentSlots = streamSlots().filter(slot -> !isAbsent(slot)).toArray();
       certifiedHeights.headMap(requiredMs).clear();
       requiredHeight = certifiedHeights.firstEntry().getValue();
-      Arrays.stream(presentSlots).filter(this::isAbsent).forEach(weights::onAbsence);
+      Arrays.stream(presentSlots)
+          .filter(this::isAbsent)
+          .forEach(slot -> weights.onAbsence(slot, nowMs));
     }
     weights.updateWeights(selectRelays(), nowMs);
   }

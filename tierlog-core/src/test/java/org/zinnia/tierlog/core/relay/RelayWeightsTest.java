@@ -58,8 +58,10 @@ class RelayWeightsTest {
   }
 
   @Test
-  void aMemberReturnsFromAnAbsenceWithHalfItsWeightAndRecovers() {
-    weights.onAbsence(0);
+  void onlyAnAbsenceDuringCongestionHalvesAWeightWhichThenRecovers() {
+    weights.onAbsence(0, nowMs);
+    weights.onReport(1, ROUND_TRIP_MS / 4, nowMs);
+    weights.onAbsence(0, nowMs);
     runProposals(5000, _ -> 0);
     assertThat(weights.listWeights().getFirst()).isEqualTo(RelayRoles.MAX_WEIGHT / 2);
     runProposals(30_000, _ -> 0);
