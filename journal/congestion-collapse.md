@@ -48,3 +48,20 @@ subscribers, so it says little about committees of 25.
 
 These changes did not bring back a cluster that was pushed past its capacity while the load lasted.
 [overload.md](overload.md) continues with that.
+
+## A relapse from a larger initial rate
+
+Eight real replicas on 20 Mbit/s links were offered 2,000 instructions/s, with half of them isolated for 40 s. Each row
+has single runs on a busy machine, and the usual rate of the minute after healing.
+
+| Version | Saved per second |
+|---|---|
+| `694f106` | 2,500 |
+| Two lanes that start at 7.5 MB/s each, and not 2.5 (four runs) | 500 to 1,400. In three, one lane replaced its leader about every 1.5 to 4 s |
+| 2.5 MB/s again (three runs) | 2,100 to 2,600 |
+
+We first blamed a cap on a silent leader's slack. One run looped with that cap and the old initial rate, but another did so without the
+cap and with the new rate, so both had to change.
+
+**No gain:** halving a lane's rate from its third round without an ordered batch. On 7 Mbit/s links at 500/s, one run without it saved
+about 270/s, and one with it fell to zero. Links that far below the initial rate remain open.
