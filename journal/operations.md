@@ -43,7 +43,7 @@ figure to trust.
   dependency was a named module with a missing requirement. The list is now fixed.
 - An AOT cache for the commands, trained on one `submit`, cut `tierlog status` from 12.5 s to 9.8 s of CPU and
   from 5.4-7.0 s to 3.8-4.5 s of wall time (three alternating runs). It was dropped: it needs a running cluster
-  during packaging, and gains nothing for replicas.
+  during packaging. Replicas [later got one](power-cut.md).
 
 ## Testing the guide
 
