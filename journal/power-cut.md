@@ -28,6 +28,17 @@ The second and third cuts began on the busiest member's backlog of the one befor
 The last two also have other changes to the entry replicas and the transport. In the simulator (8 members, 20 MB/s) the restored windows took
 the worst second from 3.1 to 1.9 s.
 
+Repeats of the last row, on later commits and other VMs, gave 10.1 and 7.1 s, 8.7 and 6.5 s, and 7.7 and 4.4 s. In the first, the busiest client stayed
+with a distant replica that had listened before its own. Four further cuts there, each on the backlog of the last, gave 12 to 15 s. One to two seconds still pass
+between listening and the full rate, and the backlog then drains at under twice the load.
+
+A tenth of a drain's bytes are duplicates, and many requests time out before a busy peer's first byte. Two remedies gained nothing:
+
+| While the cluster is overloaded | p99 | Without the three busiest |
+|---|---|---|
+| The long request timeout | 9.5 s | 7.2 s |
+| Also four times the repair delay | 10.7 s | 8.1 s |
+
 The cache is 73 MB, and adds half a minute to packaging. It is trained on eight replicas in one process, through a leader's restart. It leaves out
 the signed jar of the Ed25519 provider, whose loading still takes 0.2 s. The compilers use over a core for the first 4 s, with or without it.
 

@@ -34,6 +34,12 @@ reported a lag, and none failed further peers during a replay.
 On 35 four-core machines, ten replicas that had been killed for 12 s then replayed at about 88 MB/s beside a log of 48, with p99 within
 1.4 s. One of the ten, whose VM showed steal time in a later run, reached only 75 MB/s. That is one run.
 
+## Open
+
+A replica with hardly any current peers in its region gets about 17 MB/s for each lane, since one request is outstanding. With five lanes, three such
+replicas gained nothing on the log through repeated power cuts and their drains. A peer's first answer includes the handshake and slow start, and so gets it
+avoided just when its connection is fast. Allowing that answer a target delay, or pipelining requests, was not measured.
+
 ## Rejected on paper
 
 - **Staying with any peer that sends new batches.** A corrupted committee can send a branch without end. An incomplete answer
