@@ -10,12 +10,14 @@ import java.util.function.IntPredicate;
  */
 public final class ProbeRounds {
   private static final int PROBES_PER_ROUND = 3;
+  private static final int PROBES_PER_WIDE_ROUND = 12;
   private static final long MIN_INTERVAL_MS = 200;
   private static final long MAX_INTERVAL_MS = 800;
 
   private final ReplicaRanking ranking;
   private final BitSet probed = new BitSet();
   private long intervalMs;
+  private boolean isWidening;
 
   public ProbeRounds(ReplicaRanking ranking) {
     this.ranking = ranking;
@@ -24,6 +26,11 @@ public final class ProbeRounds {
   /** Returns the time from the latest round to the next. */
   public long getIntervalMs() {
     return Math.max(MIN_INTERVAL_MS, intervalMs);
+  }
+
+  /** Widens the rounds after the first, in case a whole region is down. */
+  void widenRounds() {
+    isWidening = true;
   }
 
   /** An avoided replica does not share a round with a better one, since it might answer first. */
@@ -35,13 +42,17 @@ public final class ProbeRounds {
     }
     List<Integer> remaining = ranked.stream().filter(replica -> !probed.get(replica)).toList();
     boolean isAvoided = ranking.isAvoided(remaining.getFirst(), nowMs);
+    intervalMs = Math.clamp(2 * intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
     List<Integer> candidates =
         remaining.stream()
             .takeWhile(replica -> ranking.isAvoided(replica, nowMs) == isAvoided)
-            .limit(PROBES_PER_ROUND)
+            .limit(
+                (isWidening && intervalMs > MIN_INTERVAL_MS)
+                    ? PROBES_PER_WIDE_ROUND
+                    : PROBES_PER_ROUND)
             .toList();
     candidates.forEach(probed::set);
-    intervalMs = Math.clamp(2 * intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+
     return candidates;
   }
 }

@@ -168,6 +168,9 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       rounds = new ProbeRounds(ranking);
     } else if (nowMs >= nextRoundMs) {
       ProbeRounds current = rounds;
+      if (isUnreachable) {
+        current.widenRounds();
+      }
       for (int replica : current.startRound(this::isEntryReplica, nowMs)) {
         transport.probeReplica(
             replica,
