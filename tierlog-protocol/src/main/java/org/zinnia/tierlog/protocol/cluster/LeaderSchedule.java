@@ -5,8 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -19,17 +20,19 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * gets its next turn only after everyone else. The other candidates are a shuffle. Thread-safe.
  *
  * <p>Round 0 and every odd round go to the region that is nearest to a quorum, while it has members
- * left. The other rounds are uniform, so that a faulty or lost region costs one round in two.
+ * left. The largest other region stands in for it. The other rounds are uniform, so that a faulty
+ * or lost region costs one round in two.
  */
 final class LeaderSchedule {
-  /**
-   * With a third of the leader region dead, this many of its candidates all are in one round of 27.
-   */
-  private static final int REGIONAL_CANDIDATE_COUNT = 3;
+  /** The first candidates of an odd round that come from each of its two regions. */
+  private static final int REGIONAL_CANDIDATE_COUNT = 2;
 
   private final Hash seed;
   private final EngineId engine;
-  private final Predicate<Integer> isInLeaderRegion;
+  private final Configuration configuration;
+
+  /** The leader region and then the largest other one, or none if there is no leader region. */
+  private final List<String> preferredRegions;
 
   /** The members that may lead: those that are not barred, or all if every one is. */
   private final List<Integer> eligibleMembers;
@@ -50,13 +53,8 @@ final class LeaderSchedule {
   LeaderSchedule(Epoch epoch, EngineId engine, List<Integer> members, List<Integer> busyMembers) {
     this.seed = epoch.getSeed();
     this.engine = engine;
-    Configuration configuration = epoch.getConfiguration();
-    this.isInLeaderRegion =
-        member ->
-            configuration
-                .getMember(member)
-                .region()
-                .equals(configuration.parameters().leaderRegion());
+    this.configuration = epoch.getConfiguration();
+    this.preferredRegions = listPreferredRegions(members);
     List<Integer> unbarred =
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleMembers = unbarred.isEmpty() ? members : unbarred;
@@ -109,23 +107,50 @@ final class LeaderSchedule {
                     .thenComparing(recentLeaders::contains)
                     .thenComparing(changedMembers::contains))
             .toList();
-    Stream<Integer> preferred =
-        candidates.stream()
-            .filter(
-                member ->
-                    member == first
-                        || (isInLeaderRegion.test(member)
-                            && !recentLeaders.contains(member)
-                            && !changedMembers.contains(member)))
-            .limit(round % 2 == 1 ? REGIONAL_CANDIDATE_COUNT : 1);
-    return Stream.concat(preferred, candidates.stream()).distinct().toList();
+    if (round % 2 == 0) {
+      return candidates;
+    }
+
+    Set<Integer> reordered = new LinkedHashSet<>(List.of(first));
+    for (String region : preferredRegions) {
+      candidates.stream()
+          .filter(member -> getRegion(member).equals(region))
+          .filter(member -> !recentLeaders.contains(member) && !changedMembers.contains(member))
+          .limit(REGIONAL_CANDIDATE_COUNT)
+          .forEach(reordered::add);
+    }
+    reordered.addAll(candidates);
+    return List.copyOf(reordered);
+  }
+
+  private List<String> listPreferredRegions(List<Integer> members) {
+    String leaderRegion = configuration.parameters().leaderRegion();
+    Stream<String> largestOther =
+        members.stream()
+            .map(this::getRegion)
+            .filter(region -> !region.equals(leaderRegion))
+            .collect(Collectors.groupingBy(region -> region, TreeMap::new, Collectors.counting()))
+            .entrySet()
+            .stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .stream();
+    return leaderRegion.isEmpty()
+        ? List.of()
+        : Stream.concat(Stream.of(leaderRegion), largestOther).toList();
+  }
+
+  private String getRegion(int member) {
+    return configuration.getMember(member).region();
   }
 
   private List<Integer> createRotation(List<Integer> busyMembers) {
     Comparator<Integer> anyRegion =
         Comparator.<Integer, Boolean>comparing(changedMembers::contains)
             .thenComparing(busyMembers::contains);
-    Comparator<Integer> leaderRegion = anyRegion.thenComparing(isInLeaderRegion.negate()::test);
+    Comparator<Integer> leaderRegion =
+        anyRegion.thenComparing(
+            member -> !getRegion(member).equals(configuration.parameters().leaderRegion()));
     List<Integer> leaders =
         new ArrayList<>(List.of(Collections.min(shuffleMembers(0), leaderRegion)));
     Set<Integer> remaining = new LinkedHashSet<>(shuffleMembers(1));

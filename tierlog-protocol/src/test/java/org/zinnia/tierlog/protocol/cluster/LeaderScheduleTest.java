@@ -45,9 +45,10 @@ class LeaderScheduleTest {
   }
 
   @Test
-  void anOddRoundStaysInTheLeaderRegionUnlessThreeCandidatesFail() {
-    assertThat(validators.getCandidates(1).subList(0, 3))
-        .allMatch(member -> epoch.getMember(member).region().equals("west"));
+  void anOddRoundFallsBackWithinTheLeaderRegionAndThenToOneOther() {
+    assertThat(validators.getCandidates(1).subList(0, 4))
+        .map(member -> epoch.getMember(member).region())
+        .containsExactly("west", "west", "east", "east");
   }
 
   private String getLeaderRegion(int round) {
