@@ -25,23 +25,36 @@ public final class Pacer {
    */
   private static final int MIN_ROOM_DIVISOR = 4;
 
+  /** The vote window covers this multiple of the view's shortest wait for a certificate. */
+  private static final int VOTE_ROUND_TRIPS = 3;
+
+  private static final double MAX_VOTE_DELAY_FACTOR = 1.5;
+
+  /** It does so for this many target delays, in which the backlog of a view change drains. */
+  private static final int DRAIN_TARGET_DELAYS = 3;
+
   private final FlowControl flow;
+  private final long drainEndMs;
   private final int lane;
   private final int laneIntervalMs;
   private final DeliveryRate voteRate;
   private final CongestionLimit congestion;
 
-  /** The costs of the batches that have no certificate, by height. */
-  private final NavigableMap<Long, Long> uncertifiedCosts = new TreeMap<>();
+  /** The batches that have no certificate, by height. */
+  private final NavigableMap<Long, ProposedBatch> uncertified = new TreeMap<>();
 
   private long uncertifiedCost;
+  private long minVoteMs = Long.MAX_VALUE;
   private long lastBatchMs;
 
   /** When a batch was last certified, or proposed after all earlier ones had been. */
   private long awaitedSinceMs;
 
+  private record ProposedBatch(long cost, long timeMs) {}
+
   public Pacer(FlowControl flow, int lane, Timing timing, long nowMs) {
     this.flow = flow;
+    this.drainEndMs = nowMs + (long) DRAIN_TARGET_DELAYS * timing.targetDelayMs();
     this.lane = lane;
     this.laneIntervalMs = timing.laneIntervalMs();
     this.voteRate = new DeliveryRate(flow.getRate(lane), /* headroom= */ 1, nowMs);
@@ -51,7 +64,7 @@ public final class Pacer {
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    long voteWindow = (long) (voteRate.getCostPerMs() * flow.getVoteDelayMs());
+    long voteWindow = (long) (voteRate.getCostPerMs() * getVoteDelayMs());
     long room =
         Math.min(flow.getMaxUnorderedCost(lane) - unorderedCost, voteWindow - uncertifiedCost);
     double costPerMs = Math.min(flow.getRate(lane), voteRate.getCostPerMs());
@@ -60,37 +73,50 @@ public final class Pacer {
     long pacedCost =
         (long) (Math.min(PACING_GAIN * costPerMs, congestion.getCostPerMs()) * pacedMs);
     boolean isTooSmall =
-        !uncertifiedCosts.isEmpty() && voteWindow - uncertifiedCost < voteWindow / MIN_ROOM_DIVISOR;
+        !uncertified.isEmpty() && voteWindow - uncertifiedCost < voteWindow / MIN_ROOM_DIVISOR;
     return isTooSmall ? 0 : Math.min(room, pacedCost);
   }
 
   /** Reports a batch, and for how long pushes now wait in the queues of the lane's relays. */
   public void onProposed(long height, long cost, int queueDelayMs, long nowMs) {
     congestion.onProposed(cost, nowMs - lastBatchMs, queueDelayMs, flow.getMinRate(lane));
-    if (uncertifiedCosts.isEmpty()) {
+    if (uncertified.isEmpty()) {
       awaitedSinceMs = nowMs;
-      voteRate.onAcknowledged(0, 0, flow.getVoteDelayMs(), false, nowMs);
+      voteRate.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
     }
     voteRate.onSent(height, true, true);
-    uncertifiedCosts.put(height, cost);
+    uncertified.put(height, new ProposedBatch(cost, nowMs));
     uncertifiedCost += cost;
     lastBatchMs = nowMs;
   }
 
   public void onCertified(long height, long nowMs) {
     long certifiedCost = 0;
-    while (!uncertifiedCosts.isEmpty() && uncertifiedCosts.firstKey() <= height) {
-      certifiedCost += uncertifiedCosts.pollFirstEntry().getValue();
+    while (!uncertified.isEmpty() && uncertified.firstKey() <= height) {
+      ProposedBatch batch = uncertified.pollFirstEntry().getValue();
+      certifiedCost += batch.cost();
+      minVoteMs = Math.min(minVoteMs, nowMs - batch.timeMs());
     }
     if (certifiedCost > 0) {
       uncertifiedCost -= certifiedCost;
       awaitedSinceMs = nowMs;
-      voteRate.onAcknowledged(height, certifiedCost, flow.getVoteDelayMs(), false, nowMs);
+      voteRate.onAcknowledged(height, certifiedCost, getVoteDelayMs(), false, nowMs);
     }
+  }
+
+  /**
+   * A quorum that needs the most distant members gets a longer window, or it could not drain a
+   * backlog. If even the fastest votes were late, the cause is a queue and not distance.
+   */
+  private int getVoteDelayMs() {
+    int baseMs = flow.getVoteDelayMs();
+    return (minVoteMs >= baseMs || lastBatchMs > drainEndMs)
+        ? baseMs
+        : Math.clamp(VOTE_ROUND_TRIPS * minVoteMs, baseMs, (int) (MAX_VOTE_DELAY_FACTOR * baseMs));
   }
 
   /** Returns for how long batches have awaited their votes without any being certified. */
   public long getVoteWaitMs(long nowMs) {
-    return uncertifiedCosts.isEmpty() ? 0 : nowMs - awaitedSinceMs;
+    return uncertified.isEmpty() ? 0 : nowMs - awaitedSinceMs;
   }
 }
