@@ -72,6 +72,16 @@ public final class Relay {
     if (proposer != context.getSelf()) {
       announceRoster(route, route.receivers());
     }
+    RelayRoster roster = route.roster();
+    if (roster != null && roster.viewCertificate() != null && isLarge(batch)) {
+      // A view change leaves a backlog, and no upload to spare for the dead.
+      // A lying leader can call anyone absent, so the receiver's echoes overrule it.
+      receivers.removeIf(
+          member ->
+              roster.roles().absentMembers().get(member)
+                  && !committee.contains(member)
+                  && !upload.pollAlive(member));
+    }
     upload.beforePush(receivers, batch.getBatch().byteCount());
     defer(receivers, delivery);
     if (batch.getBatch().hasContent()) {

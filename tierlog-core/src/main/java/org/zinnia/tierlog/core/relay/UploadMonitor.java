@@ -40,6 +40,7 @@ final class UploadMonitor {
     long probedMs = Long.MIN_VALUE;
     int delayMs;
     long sampleExpiryMs = Long.MIN_VALUE;
+    long echoedMs = Long.MIN_VALUE;
 
     /** Until when the last probe's echo is awaited. */
     long echoDeadlineMs = Long.MIN_VALUE;
@@ -61,12 +62,24 @@ final class UploadMonitor {
     unprobedBytes += (long) byteCount * receivers.size();
     if (unprobedBytes >= PROBE_INTERVAL_BYTES) {
       receivers.stream()
-          .map(member -> paths.computeIfAbsent(member, _ -> new Path(member, timing.roundTripMs())))
+          .map(this::getPath)
           .filter(path -> path.echoDeadlineMs <= context.getNowMs())
           .sorted(Comparator.comparingLong(path -> path.probedMs))
           .limit(wasEchoLate ? MAX_PROBE_COUNT : 1)
           .forEach(this::sendProbe);
     }
+  }
+
+  /**
+   * Keeps probing {@code receiver}, and returns whether it has answered in the last two timeouts.
+   */
+  boolean pollAlive(int receiver) {
+    long nowMs = context.getNowMs();
+    Path path = getPath(receiver);
+    if (path.echoDeadlineMs <= nowMs && path.probedMs <= nowMs - timing.laneTimeoutMs() / 2) {
+      sendProbe(path);
+    }
+    return path.echoedMs > nowMs - 2L * timing.laneTimeoutMs();
   }
 
   void onEcho(int sender, PeerMessage.RelayEcho echo) {
@@ -78,6 +91,7 @@ final class UploadMonitor {
     int roundTripMs = (int) (nowMs - path.probedMs);
     path.echoDeadlineMs = Long.MIN_VALUE;
     path.minRoundTripMs = Math.min(path.minRoundTripMs, roundTripMs);
+    path.echoedMs = nowMs;
     path.delayMs = roundTripMs - path.minRoundTripMs;
     path.sampleExpiryMs = nowMs + timing.requestTimeoutMs() + path.delayMs;
     wasEchoLate = isLate(path.delayMs);
@@ -96,6 +110,10 @@ final class UploadMonitor {
             .toArray();
     int medianMs = delaysMs.length == 0 ? 0 : delaysMs[(delaysMs.length - 1) / 2];
     return isLate(medianMs) ? medianMs : 0;
+  }
+
+  private Path getPath(int receiver) {
+    return paths.computeIfAbsent(receiver, _ -> new Path(receiver, timing.roundTripMs()));
   }
 
   private boolean isLate(int delayMs) {
