@@ -29,7 +29,6 @@ final class Bank implements AutoCloseable {
   private final int member;
   private final Path directory;
   private final Map<String, String> variables;
-  private final boolean interceptsRepeatedBlocks;
   private Process replica;
 
   /** The member with the lowest name gets id 0, so the name follows {@code member}. */
@@ -38,11 +37,9 @@ final class Bank implements AutoCloseable {
       Path parentDirectory,
       int member,
       String host,
-      Map<String, String> environment,
-      boolean interceptsRepeatedBlocks)
+      Map<String, String> environment)
       throws IOException {
     this.guide = guide;
-    this.interceptsRepeatedBlocks = interceptsRepeatedBlocks;
     this.member = member;
     String name = "bank-%03d".formatted(member);
     directory = Files.createDirectory(parentDirectory.resolve(name));
@@ -77,8 +74,8 @@ final class Bank implements AutoCloseable {
 
   /** Runs the block under {@code heading}, expects success, and returns its output. */
   String runBlock(String heading) {
-    boolean isIntercepted = !guide.markUsed(heading) && interceptsRepeatedBlocks;
-    String prelude = isIntercepted ? CommandInterceptor.SHELL_FUNCTION : "";
+    // The first use of each block runs the tarball's launcher.
+    String prelude = guide.markUsed(heading) ? "" : CommandInterceptor.SHELL_FUNCTION;
     try {
       Process shell = createShell(prelude + guide.getBlock(heading)).start();
       String output = CommandInterceptor.readOutput(shell, directory);

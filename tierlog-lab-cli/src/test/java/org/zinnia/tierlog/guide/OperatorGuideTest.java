@@ -31,8 +31,7 @@ import org.zinnia.tierlog.storage.ArchiveLocation;
  * the longest commit gap of each step, and asserts no time. System properties make it a larger run:
  *
  * <ul>
- *   <li>{@code guide.rehearsal}: the default JVM options, a tarball of the next build, and a
- *       process for each repeated command
+ *   <li>{@code guide.rehearsal}: the default JVM options, and a tarball of the next build
  *   <li>{@code guide.founders}, {@code guide.rate}: the first members, and payments per second
  * </ul>
  */
@@ -264,13 +263,7 @@ class OperatorGuideTest {
             "TIERLOG_JAVA_OPTIONS",
             Tarball.IS_REHEARSAL ? "" : Tarball.FAST_START_OPTIONS + " -Xmx512m");
     banks.add(
-        new Bank(
-            guide,
-            directory,
-            banks.size(),
-            hostPrefix + (banks.size() + 1),
-            environment,
-            !Tarball.IS_REHEARSAL));
+        new Bank(guide, directory, banks.size(), hostPrefix + (banks.size() + 1), environment));
     return banks.getLast();
   }
 

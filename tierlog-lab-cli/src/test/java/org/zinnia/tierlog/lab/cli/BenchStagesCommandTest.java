@@ -5,7 +5,8 @@ import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,16 +15,20 @@ import tools.jackson.databind.JsonNode;
 /** Runs real replica processes. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class BenchStagesCommandTest {
-  @TempDir Path lab;
+  @TempDir static Path lab;
 
-  @AfterEach
-  void stopLab() {
+  @BeforeAll
+  static void startLab() {
+    runCommand("lab up --members 4 --dir %s", lab).assertSuccess();
+  }
+
+  @AfterAll
+  static void stopLab() {
     runCommand("lab down --dir %s", lab).assertSuccess();
   }
 
   @Test
   void aRunHasEveryStageInCausalOrderAndEveryReplicaReportsItsUsage() {
-    runCommand("lab up --members 4 --dir %s", lab).assertSuccess();
     runCommand("bench --rate 1000 --duration-s 3 --zipf 0 --lab %s", lab).assertSuccess();
 
     JsonNode stages = runCommand("bench stages --json --lab %s", lab).parseJson().get("stages");
@@ -46,7 +51,6 @@ class BenchStagesCommandTest {
 
   @Test
   void everyOperationIsTimedAndItsAnswersMatchTheReceipts() {
-    runCommand("lab up --members 4 --dir %s", lab).assertSuccess();
 
     JsonNode timings =
         runCommand("bench operations --bulk-mb 1 --calls 1 --json --lab %s", lab).parseJson();
