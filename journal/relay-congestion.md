@@ -36,10 +36,13 @@ On the same VMs, in 5 lanes and offered 380,000/s, the second design held 295,00
 | Change | Fair p99 at twice the capacity | At five times |
 |---|---|---|
 | Commit votes once in a round trip during overload (goodput 13.6 to 15.6 MB/s) | 3.1 s | 4.3 s |
-| Tier 2 does not pipeline during overload, and members keep 128 KiB of unused share | 2.3 s | 6.8 s |
+| Members keep 128 KiB of unused share | 2.3 s | 6.8 s |
 | Streams that get any service stay on their lane | | 2.7 s |
 | A vote window of three quarters above 85% CPU | 1.8 s | 2.6 s |
 | A least window for each stream | 1.9 s | 2.5 s |
+
+Small batches vote sooner but cost more messages. With a lower initial rate, batches of at most 1.1, 1.5 and 2 intervals gave
+14.1, 15.6 and 14.8 MB/s at twice the capacity, and a fair p99 of 2.1, 1.4 and 1.4 s. We kept 1.5.
 
 At five times the capacity nearly every member is at its share, and the tail is that of members at 80 to 100% of it, and of one whose own
 replica is saturated. Saved shares of 64 and 256 KiB gave 2.0 and 2.2 s, and seed 2 gave 1.8 and 1.6 s.

@@ -66,12 +66,9 @@ public record EngineConfig(
     return timing.roundTripMs();
   }
 
-  /**
-   * Further blocks would only delay the late certificate of a leader that needs hubs, or is
-   * overloaded.
-   */
-  int getMaxUncertifiedCount(boolean isOverloaded) {
-    return usesHubs() || (isTopLayer() && isOverloaded) ? 1 : PIPELINE_DEPTH;
+  /** Further proposals would only delay the late certificate of a leader that needs hubs. */
+  int getMaxUncertifiedCount() {
+    return usesHubs() ? 1 : PIPELINE_DEPTH;
   }
 
   /** Returns the shortest time between the proposals of a leader with spare capacity. */

@@ -153,8 +153,7 @@ final class Proposer {
   }
 
   void poll() {
-    if (tip.height() - justify.getProposal().height()
-            < config.getMaxUncertifiedCount(host.isOverloaded())
+    if (tip.height() - justify.getProposal().height() < config.getMaxUncertifiedCount()
         && chain.holds(tip)) {
       tryPropose();
     }

@@ -15,10 +15,10 @@ public final class Pacer {
   private static final double PACING_GAIN = 1.75;
 
   /**
-   * A batch makes up for little more than one interval. Each hop stores a whole batch before it
+   * A batch makes up for at most this many intervals. Each hop stores a whole batch before it
    * forwards it, so large ones delay their own votes.
    */
-  private static final double MAX_BATCH_INTERVALS = 1.1;
+  private static final double MAX_BATCH_INTERVALS = 1.5;
 
   /**
    * Each batch costs a round of messages, so a busy leader waits for this part of its vote window.
