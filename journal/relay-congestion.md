@@ -42,9 +42,10 @@ On the same VMs, in 5 lanes and offered 380,000/s, the second design held 295,00
 | A least window for each stream | 1.9 s | 2.5 s |
 
 Small batches vote sooner but cost more messages. With a lower initial rate, batches of at most 1.1, 1.5 and 2 intervals gave
-14.1, 15.6 and 14.8 MB/s at twice the capacity, and a fair p99 of 2.1, 1.4 and 1.4 s. We kept 1.5.
+14.1, 15.6 and 14.8 MB/s at twice the capacity, and a fair p99 of 2.1, 1.4 and 1.4 s. We kept 1.5, which gave 1.4 s at five times the
+capacity too. The test now asserts 2 s for both, but its goodput is only 4 to 5% above the bound, and has crossed it with unrelated changes.
 
-At five times the capacity nearly every member is at its share, and the tail is that of members at 80 to 100% of it, and of one whose own
+Before that last change, the tail at five times the capacity was that of members at 80 to 100% of it, and of one whose own
 replica is saturated. Saved shares of 64 and 256 KiB gave 2.0 and 2.2 s, and seed 2 gave 1.8 and 1.6 s.
 
 ## What failed

@@ -32,10 +32,12 @@ class FlowControlTest {
     assertThat(result.seconds().getLast().latencies().p99Ms()).isLessThan(5000);
   }
 
-  @Test
-  void twiceTheSustainableLoadCostsNoThroughputAndFairMembersSkipTheBacklog() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void overloadCostsNoThroughputAndFairMembersSkipTheBacklog(int loadFactor) {
     LoadResult result =
-        runLoad(100, 2 * SUSTAINABLE_MEGABYTES_PER_S, CAPACITY_MEGABYTES_PER_S, "none", 10, 0);
+        runLoad(
+            100, loadFactor * SUSTAINABLE_MEGABYTES_PER_S, CAPACITY_MEGABYTES_PER_S, "none", 10, 0);
 
     assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
     assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
