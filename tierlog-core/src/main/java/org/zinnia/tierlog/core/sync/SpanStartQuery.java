@@ -17,9 +17,12 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * Asks all peers where a gap continues above blocks that they lack too. No certificate covers the
- * stream counters at that height, so more than f peers must give the same answer.
+ * stream counters at that height, so more than f peers must give the same answer. They must give it
+ * in one epoch, because the faulty members of two epochs may be more than f together.
  */
 final class SpanStartQuery {
+  private final ReplicaContext context;
+  private final long epochNumber;
   private final int requiredCount;
   private final SpanStartRequest request;
   private final Map<Integer, Hash> digestsByMember = new HashMap<>();
@@ -27,6 +30,8 @@ final class SpanStartQuery {
   /** Sends the request. */
   SpanStartQuery(ReplicaContext context, Span gap) {
     List<Integer> members = context.getLatestEpoch().getConfiguration().listActiveMembers();
+    this.context = context;
+    this.epochNumber = context.getLatestEpoch().getNumber();
     this.requiredCount = Quorums.getFaultTolerance(members.size()) + 1;
     this.request = new SpanStartRequest(gap.baseHeight(), gap.endHeight());
     context
@@ -38,7 +43,9 @@ final class SpanStartQuery {
 
   /** Returns the offered start if enough peers have now given it. */
   @Nullable SpanStart onOffer(int sender, SpanStartOffer offer) {
-    if (!offer.request().equals(request) || digestsByMember.containsKey(sender)) {
+    if (context.getLatestEpoch().getNumber() != epochNumber
+        || !offer.request().equals(request)
+        || digestsByMember.containsKey(sender)) {
       return null;
     }
     Hash digest = Hash.compute(offer.encodedStart());
