@@ -35,6 +35,11 @@ public record EngineConfig(
     return isTopLayer() && getFanOutMs() > proposalIntervalMs / 2;
   }
 
+  /** Returns whether a leader with spare capacity is faster without its hubs. */
+  public boolean areHubsOptional() {
+    return getFanOutMs() <= proposalIntervalMs;
+  }
+
   /**
    * Returns true for a lane, whose leader sends heartbeats when it has no work. Tier 2's leader
    * always commits, and announces each commit at once.

@@ -309,7 +309,7 @@ public final class TopLayer extends TierHost {
 
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    getLink().multicast(members, message);
+    getLink().multicast(members, message, hasSpareCapacity());
   }
 
   private LeaderLink getLink() {
