@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.lab.liar;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -22,6 +24,20 @@ final class InvalidBatchCertifier extends Forker {
 
   InvalidBatchCertifier(LiarContext context, Network next) {
     super(context, next);
+  }
+
+  /** A real batch of a corrupted lane would prove a fork before the invalid one is committed. */
+  @Override
+  public void multicast(Collection<Integer> members, PeerMessage message) {
+    ValidatorSet committee =
+        (message instanceof PeerMessage.BatchDelivery batch && batch.pulled())
+            ? context.findValidators(batch.engine())
+            : null;
+    if (committee != null && context.countMissingSigners(committee) == 0) {
+      multicastExcept(members, context::isHonest, message);
+    } else {
+      super.multicast(members, message);
+    }
   }
 
   @Override
