@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
@@ -79,8 +80,9 @@ class ClientListenerTest {
         assertThat(LogGrpc.newBlockingStub(reader).getBalance(REQUEST)).isEqualTo(RESPONSE);
       }
 
+      List<ClientCall<?, ?>> unreadCalls = new ArrayList<>();
       for (int index = 0; index < 12; index++) {
-        startCallWithoutReading(stalled);
+        unreadCalls.add(startCallWithoutReading(stalled));
       }
 
       waitUntil(
@@ -90,6 +92,9 @@ class ClientListenerTest {
       assertThat(accepted.getFirst().isOpen()).isTrue();
       UnpooledByteBufAllocator allocator = (UnpooledByteBufAllocator) accepted.get(1).alloc();
       waitUntil("its buffers are released", () -> allocator.metric().usedDirectMemory() == 0);
+      // The client releases a failed call's buffers only when they are requested.
+      unreadCalls.forEach(call -> call.request(1));
+      stalled.shutdown().awaitTermination(10, TimeUnit.SECONDS);
     } finally {
       reader.shutdownNow();
       stalled.shutdownNow();
@@ -141,12 +146,13 @@ class ClientListenerTest {
     return next.startCall(call, headers);
   }
 
-  private static void startCallWithoutReading(ManagedChannel channel) {
+  private static ClientCall<?, ?> startCallWithoutReading(ManagedChannel channel) {
     ClientCall<GetBalanceRequest, StateResponse> call =
         channel.newCall(LogGrpc.getGetBalanceMethod(), CallOptions.DEFAULT);
     call.start(new ClientCall.Listener<>() {}, new Metadata());
     call.sendMessage(REQUEST);
     call.halfClose();
+    return call;
   }
 
   /** The flow control window is fixed, or the client would grow it and buffer the responses. */
