@@ -38,6 +38,8 @@ Simulated, 300 members, seeds 1 to 10, over the second before the fault and its 
 | `crash:even` | 2 s | 1.39 to 1.84 s | 1 |
 | `pause:even` | 3 s | 2.27 to 2.87 s, and **3.40 s** with seed 5 | 1 |
 
+`twin:even` took 4.4 s at 300 members with seed 1, and 3.6 and 4.5 s at 120. Throttled leaders took 2.9 to 3.3 s at 120 with four seeds.
+
 ## Wrong guesses and no gain
 
 - **The stream window was not the limit by itself.** The backlog only moved into the leader's queue. In a simulated split of 60
@@ -46,7 +48,7 @@ Simulated, 300 members, seeds 1 to 10, over the second before the fault and its 
 - **A client's backoff defeated the first rule for deposed replicas.** A client moved to a throttled leader that had yet to fall, and
   stayed there for 4.6 s. The rule now ignores the backoff.
 - **Always extending the vote window** raised goodput at twice the capacity from 14.0 to 16.7 MB/s, but fair members' p99 from 2.0 to 2.8 s.
-- A short warm-up overstates these faults: after 4 s instead of 5, the lanes' rates have not settled, and a pause costs about 0.3 s more.
+- A short warm-up overstates these faults: after 4 s instead of 5, the lanes' rates have not settled, and a pause costs 0.1 to 0.3 s more.
 
 Two ways of herding showed up on the way. The first 0.6 s of a split failed a busy member's streams onto the last active lane, so
 timeouts now count only up to the last commit. Under overload, all of one member's new streams chose the one lane with room,
