@@ -39,7 +39,9 @@ final class AotCache {
     List<String> command = new ArrayList<>(javaCommand);
     command.addAll(
         List.of(
+            // One JVM holds all replicas of the training run.
             "-Xmx1g",
+            "-XX:MaxDirectMemorySize=4g",
             "-XX:AOTCacheOutput=" + cacheFile,
             "-Djava.io.tmpdir=" + scratchDirectory,
             TRAINING_CLASS,

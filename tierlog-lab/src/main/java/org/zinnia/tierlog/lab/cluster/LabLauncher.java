@@ -95,7 +95,11 @@ public final class LabLauncher {
         ReplicaRuntime.deleteRuntimes(lab);
       }
       List<String> jvmOptions = new ArrayList<>(sizing.createOptions());
-      jvmOptions.add("-D" + PACKED_PROPERTY + "=" + isPacked(members.size(), sizing));
+      if (isPacked(members.size(), sizing)) {
+        jvmOptions.add("-D" + PACKED_PROPERTY + "=true");
+        // Without the optimising compiler, the training run only has to load the classes.
+        jvmOptions.add("-Dtierlog.training.transfers=500");
+      }
       ReplicaRuntime.installRuntime(lab, jvmOptions, usesAotCache, options.jvmOptions());
     }
     return isPacked(stoppedCount, sizing)
