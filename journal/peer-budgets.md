@@ -122,6 +122,22 @@ that from the machine's load. Four simulated runs of 120 s at that size had at m
 The last row has the changes above, and unrelated ones. The host took up to 15% of the CPU time in the last two rows.
 The 7.3 s was the machine's: 28 cold replicas take about 16 cores there. A liar uses only about 15% more than a correct replica.
 
+## The known attacks, before and after
+
+Each ran against 4 to 8 real replicas in one JVM, once on each version. The tests use later interfaces, and did not run on `95965c7`.
+
+| Attack | `95965c7` | `bef9a65` | Test |
+|---|---|---|---|
+| Five large blocks, and a request for them | All correct replicas stop | The leader is replaced | `OversizedBlocksTest` |
+| Large junk batches for 60 s | 2,804 MiB on disk | 54 MiB | `SourceQuotasTest` |
+| Empty junk batches for 60 s | 168,090 kept in memory | 5,494 | `SourceQuotasTest` |
+| 2,000 old certificates a second | 190 blocks in 60 s | 1,081 | `FollowerTest` |
+| A batch of 43,240 bundles | 1.9 to 3.2 s to verify | Rejected | `MessageReaderTest` |
+| Bundles that fill gaps | 769 MB held | 100 MB | `EntryReplicaTest` |
+| Two members park bundles behind gaps | Another's failover is refused | Accepted | `EntryReplicaTest` |
+| 4,096 idle connections | A new one is closed | Kept | `ClientListenerTest` |
+| 6,000 tiny bundles a second | All are ordered | 490 a second | `FaultyPeerTest`, `BundleRateLimitTest` |
+
 ## Open
 
 - Nothing proves that a leader's load is real. One that fills its batches with its coalition's bundles meets the watch, and so does one
