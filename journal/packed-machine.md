@@ -132,3 +132,55 @@ handshakes, and every variant started. Other work shared those cores.
 
 Idle memory has hardly grown between the commits, while failing handshakes add 6 to 13 MiB to each replica. So the 115 to
 119 GiB of the failed starts look like a consequence. `lab up` now requires 110 MiB for each replica.
+
+### The measured cause
+
+That guess was wrong too. We sampled the kernel's counters during a start of `f474319c`, on a quiet guest:
+
+| After | Threads | Dials | Open connections | Memory in use |
+|---|---|---|---|---|
+| 61 s | 8,060 | 112,000 | 1,000 | 28 GB |
+| 166 s | 19,761 | 1,293,000 | 19,000 | 69 GB |
+| 294 s | 29,459 | 2,563,000 | 168,000 | 108 GB |
+
+The launcher needed **over four minutes just to create the processes**, and the first replicas' timers ran all that time.
+A stalled replica asks eight more witnesses each half timeout, and complains to ever more candidates. Alone, four such
+replicas used 0.12 core each, four times their share. So the started replicas starved the starting ones, each slow answer
+widened the search, and each new peer cost a TLS handshake. Memory was not the cause. Threads nearly were: Linux's
+default `pid_max` is 32,768.
+
+| Design | Result |
+|---|---|
+| Timers at an eighth of real time until the first commits | Ready after 307 s, with one view change, 631,000 dials and 127,000 connections |
+| A sixteenth; two starting JVMs a core; CPU shares by role; longer timeouts | Not run on one machine |
+
+A frozen clock was rejected without a trial: the transport drops a message that waits too long for its connection, and
+nothing would send it again.
+
+## Cold load on a packed cluster
+
+With the first slow start, 300 processes got a linear ramp to 1,000/s in 17 s, from a generator at nice -15. The host stole
+about 6% of the CPU. One run each:
+
+| Design | Result |
+|---|---|
+| Independent timers | 53% unanswered; eight rounds of tier 2 |
+| Lanes propose together by the wall clock, and tier 2 waits until it can order them all; a linger of a quarter interval | 58% unanswered |
+| The same rounds, and clients seal their bundles a third of an interval before them | All saved, p99 24 s; at least ten rounds |
+
+So all three collapsed before they were warm, and these runs say nothing about the alignment, which is not kept. The busiest
+replica got 0.16 core: on a saturated machine a leader has little more than anyone's share. Hence the CPU shares by role.
+
+1,000 processes on 256 cores (`694f106c`, 40 committees, intervals of 480 ms) used an eighth of the CPU when idle, and
+replaced a killed leader in one view change. **A cold ramp tipped them over within 8 s, near 300/s, and they stayed down.**
+Sockets on one host grew from 7,500 to 64,000, a full mesh: each new lane leader sends its roster to every member, and late
+batches are fetched from random ones. Checking rosters and computing their relay plans took 18% of the replicas' CPU.
+
+The timeouts of 1.25 s had allowed for the network, but not for a burst that delays every replica at once. `565ee11c` adds the
+fan-out time to the round trip of such a cluster, commits with an early empty block at any size, and shortens the linger. With
+20 committees and an exponential ramp it held at 6,000 sockets and p99 3.3 s. These changes were not measured apart, nor were the
+connections that replicas now open to the next round's candidates. The price: a *paused* leader there costs about 5 s.
+
+The miss is the kill itself: 1.8 s without a commit on top of a p99 of 2.2 s, and a fifth of the CPU to drain with. The
+feedback through new connections remains, so an overload of such a cluster can probably still last. Not tried: sending a new
+leader's roster through the relay tree only, and fetching only from connected peers.
