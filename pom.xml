@@ -397,7 +397,8 @@
           <argLine>
             --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
             -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=700
-            -XX:+UseParallelGC -Xms1g -XX:+UseTransparentHugePages
+            -XX:+UseParallelGC -Xms1g -Xmn768m -XX:+UseTransparentHugePages
+            -XX:+UseCompactObjectHeaders
           </argLine>
           <!-- Lets -Dtest=NAME be combined with -am. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
