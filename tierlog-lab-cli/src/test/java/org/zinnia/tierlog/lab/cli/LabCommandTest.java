@@ -45,12 +45,15 @@ class LabCommandTest {
   @Test
   void keepsEveryReceiptedInstructionThroughFaultsAndRestarts() throws Exception {
     runSuccessfully("lab up --members 4 --network ../networks/continental.json");
-    JsonNode status = readStatus();
-    assertThat(status.findValuesAsString("state")).hasSize(MEMBER_COUNT).containsOnly("active");
+    assertThat(readStatus().findValuesAsString("state"))
+        .hasSize(MEMBER_COUNT)
+        .containsOnly("active");
     saveInstruction("before the faults");
 
+    // On two cores, the first leader can still time out just after the start.
+    JsonNode leader = readStatus().get("top_layer_leader");
     assertThat(runSuccessfully("lab fault crash leader:top_layer --duration-s 0.5"))
-        .contains("members [" + status.get("top_layer_leader") + "]");
+        .contains("members [" + leader + "]");
     runSuccessfully("lab fault isolate members:1 --duration-s 0.5");
     saveInstruction("after a crash and a partition");
 
