@@ -38,7 +38,10 @@ Other jobs used the same cores in every run.
 | 12 | 68 | 16.9 s |
 
 In the best run, member 2 took 0.5 s from the boundary to `execv`, 6.4 s to start, and 1.2 s more to recover its lane.
-One start by itself cost 8.3 s of CPU time. A class data archive in the tarball should cut that; it was not tried.
+One start by itself cost 8.3 s of CPU time.
+
+That experiment is now a step of `OperatorGuideTest`, and the tarball has an ahead-of-time cache. On 8 cores at a load average of 55 the
+pause was 10.5 s, in one run.
 
 With the readiness check, 600 seeds of `simulate --governance` held every invariant.
 
