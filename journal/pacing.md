@@ -47,6 +47,7 @@ already takes 90 ms of the 100 ms interval, so there is little to gain.
 The variant replaced the timers. Now they stay, and a leader only adds proposals while its CPU load is under 60% and no lane
 has a queue. An overloaded cluster thus behaves as before, and `FlowControlTest` passes unchanged. So does the other test, but
 trivially: only the load simulator models CPU, so the seeded campaign and the liars' simulations never propose early.
+With early proposals forced on, 200 seeds of the campaign held every invariant.
 
 We timed the rounds on 35 four-core VMs with the continental delays, at 120,000/s, with hubs forced on. A round of tier 2 took
 74 ms for 46 ms of network. Building the block took 4, checking it 4 and the sync 3. A hub checked the block *before* its copies
@@ -80,6 +81,10 @@ was not measured apart. The price of it all is CPU that was idle: the median VM 
 **Tried and dropped: a second status in each round.** Voters near the leader vote early, so their statuses are the oldest when the
 next block is cut. On the VMs, 12% of the lane tips were cut short for want of statuses, and 40% in the last run above. One more status
 25 ms after each vote lowered the simulated p99 of the wait for a block from 116 to 97 ms, but changed neither the total nor p50 at 20/s.
+
+**Hubs are optional up to 150 members.** On 120 VMs a round through the hubs took 93 ms, and p50 was still 490 ms. The parameters do not record
+the cores, so the leader decides by its spare capacity, and returns to hubs under load. Simulated p50 at 120 members, one seed, fell from 493 to 467 ms,
+and from 859 to 798 with a third crashed. The worst second's p99 was the same through that crash, and rose from 662 to 712 ms without a fault.
 
 **Not built.**
 
