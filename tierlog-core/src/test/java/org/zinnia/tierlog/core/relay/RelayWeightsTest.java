@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.RelayRoles;
@@ -29,6 +30,25 @@ class RelayWeightsTest {
       runProposals(1000, this::advanceQueue);
       assertThat(Arrays.stream(queueDelaysMs)).allMatch(delayMs -> delayMs < 2 * ROUND_TRIP_MS);
     }
+  }
+
+  @Test
+  void settledWeightsRarelyNeedANewRoster() {
+    runProposals(4000, this::advanceQueue);
+    int changeCount = 0;
+    for (int elapsedMs = 0; elapsedMs < 60_000; elapsedMs += INTERVAL_MS) {
+      List<Integer> previousWeights = weights.listWeights();
+      runProposals(INTERVAL_MS, this::advanceQueue);
+      changeCount += weights.listWeights().equals(previousWeights) ? 0 : 1;
+    }
+    assertThat(changeCount).isLessThanOrEqualTo(18);
+  }
+
+  @Test
+  void aSaturatedMajorityDoesNotOverloadTheOthers() {
+    runProposals(20_000, slot -> slot < 10 ? 0 : 100 * slot);
+    assertThat(computeMeanWeight()).isGreaterThanOrEqualTo(10);
+    assertThat(weights.computeCommonDelayMs(nowMs)).isEqualTo(1200);
   }
 
   @Test

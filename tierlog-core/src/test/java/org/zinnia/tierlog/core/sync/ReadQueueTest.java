@@ -56,7 +56,8 @@ class ReadQueueTest {
   void refusesAReadOverBudgetButNotForEver() {
     List<String> answers = new ArrayList<>();
     for (int nowMs = 0; !answers.contains("served"); nowMs += 5) {
-      assertThat(nowMs).isLessThan(1500);
+      // The timeout, then 35 ms each for the last read and for one of every greedy peer.
+      assertThat(nowMs).isLessThan(1000 + 5 * 35);
       clock.setTime(nowMs, 0);
       // Four greedy peers exceed the total rate.
       queue.addRead(2 + nowMs % 4, () -> answers.isEmpty() ? 6 * MIB : MIB);
@@ -71,8 +72,7 @@ class ReadQueueTest {
       runReads();
     }
 
-    assertThat(clock.getNowMs()).isGreaterThanOrEqualTo(1000);
-    assertThat(answers).startsWith("refused");
+    assertThat(answers.indexOf("served")).as("refusals in the timeout").isEqualTo(1000 / 5);
   }
 
   private void runReads() {
