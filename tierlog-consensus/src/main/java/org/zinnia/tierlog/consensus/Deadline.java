@@ -16,7 +16,7 @@ public final class Deadline {
 
   public void restart(long delayMs) {
     timeMs = clock.getNowMs() + delayMs;
-    clock.isDue(timeMs);
+    clock.schedulePoll(timeMs);
   }
 
   /** Restarts the deadline if it has expired, and returns whether it had. */

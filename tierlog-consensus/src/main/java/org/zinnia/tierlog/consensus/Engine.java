@@ -39,11 +39,6 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * every change.
  */
 public final class Engine {
-  /** A leader that is replaced later than this after its last commit has fallen to an outage. */
-  private static final int DEPOSITION_DELAY_TIMEOUTS = 3;
-
-  private static final int DEPOSITION_MEMORY_TIMEOUTS = 32;
-
   private final EngineConfig config;
   private final ValidatorSet validators;
   private final Chain chain;
@@ -58,12 +53,11 @@ public final class Engine {
   private final PauseDetector pauseDetector;
   private final Recovery recovery;
   private final NoncePool nonces;
+  private final Candidacy candidacy;
+  private final DepositionRecord deposition;
 
   /** Limits the signatures and syncs that a candidate can cause by repeating its claim. */
   private final Deadline nextRepeatedAnswer;
-
-  private final Deadline lastLedCommit;
-  private final Deadline lastDeposition;
 
   private QuorumCertificate highest;
   private @Nullable QuorumCertificate highestCommit;
@@ -71,9 +65,6 @@ public final class Engine {
   private Handover handover;
   private @Nullable ViewClaim claim;
   private @Nullable Proposer proposer;
-
-  /** The round whose complaint certificate this validator assembled itself. */
-  private long assembledRound;
 
   /**
    * Creates a validator from its stored state.
@@ -95,8 +86,6 @@ public final class Engine {
     this.host = host;
     this.clock = clock;
     this.nextRepeatedAnswer = new Deadline(clock);
-    this.lastLedCommit = new Deadline(clock);
-    this.lastDeposition = new Deadline(clock);
     this.peers = new Peers(config, host, clock);
     this.safety = new SafetyRules(config, chain, host, state);
     // Validators pass a boundary within about two round trips of each other.
@@ -109,6 +98,8 @@ public final class Engine {
     this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
+    this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
+    this.deposition = new DepositionRecord(config.baseTimeoutMs(), clock);
     this.highest = state.lock();
     this.voter = createVoter(state.view());
     this.handover = new Handover(config, peers, clock, state.view());
@@ -142,7 +133,7 @@ public final class Engine {
 
   /** Returns whether a quorum has recently found this validator too slow as its leader. */
   public boolean isRecentlyDeposed() {
-    return !lastDeposition.hasExpired();
+    return deposition.isRecentlyDeposed();
   }
 
   public RecoveryStage getRecoveryStage() {
@@ -331,7 +322,7 @@ public final class Engine {
     if (isNewCommit(certificate)) {
       highestCommit = certificate;
       if (proposer != null) {
-        lastLedCommit.restart((long) DEPOSITION_DELAY_TIMEOUTS * config.baseTimeoutMs());
+        deposition.onLedCommit();
       }
       pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
       commitTimer.onCommit(getCommittedHeight());
@@ -424,38 +415,13 @@ public final class Engine {
         && safety.getState().lastVoted().equals(genesis.statement());
   }
 
-  /**
-   * Candidate 0 claims a round until the round has a certified proposal. Another claims only a
-   * round that nobody has claimed, and first waits for the earlier candidates that have complained
-   * and so are alive. A claim is a broadcast, so only the first candidates and the complaints'
-   * assembler may make one.
-   */
   private void tryClaimView() {
-    long round = pacemaker.getRound();
     ComplaintCertificate complaints = safety.getState().complaints();
-    if (highest.getView().round() >= round
-        || complaints == null
-        || complaints.getNextRound() != round) {
+    if (complaints == null) {
       return;
     }
-    int candidate = validators.getCandidates(round).indexOf(config.self());
-    if (candidate < 0) {
-      return;
-    }
-    View view = new View(round, candidate);
-    long rivalCount =
-        validators.getCandidates(round).stream()
-            .limit(candidate)
-            .filter(member -> validators.hasSigned(member, complaints))
-            .count();
-    long waitMs = rivalCount * config.roundTripMs() + (rivalCount > 0 ? config.getFanOutMs() : 0);
-    boolean isDue =
-        candidate == 0
-            || (getView().round() < round
-                && (assembledRound == round || candidate < CandidateSweep.WIDTH)
-                && clock.isDue(
-                    Math.max(pacemaker.getRoundStartMs(), recovery.getResumedMs()) + waitMs));
-    if (isDue && view.isAbove(getView())) {
+    View view = candidacy.findDueView(complaints, getView(), highest.getView());
+    if (view != null) {
       enterView(view);
       claim = new ViewClaim(config, peers, clock, view, complaints);
     }
@@ -500,7 +466,7 @@ public final class Engine {
     onProgress(sender, complaint.progress());
     ComplaintCertificate certificate = pacemaker.onComplaint(sender, complaint);
     if (certificate != null) {
-      assembledRound = recovery.isRecovered() ? certificate.getNextRound() : assembledRound;
+      candidacy.onAssembled(certificate);
       enterRound(certificate);
     }
     peers.send(sender, new Report(getProgress()));
@@ -576,9 +542,7 @@ public final class Engine {
     if (view.isAbove(getView()) && isUsable(view)) {
       if (view.round() > getView().round()) {
         overloadSlack.onNewRound();
-        if (!lastLedCommit.hasExpired()) {
-          lastDeposition.restart((long) DEPOSITION_MEMORY_TIMEOUTS * config.baseTimeoutMs());
-        }
+        deposition.onNewRound();
       }
       safety.enterView(view);
       pacemaker.enterRound(view.round());

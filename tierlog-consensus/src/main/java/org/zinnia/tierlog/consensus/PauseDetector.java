@@ -22,7 +22,7 @@ final class PauseDetector {
       backlogEnd.restart(timeoutMs);
     }
     lastPollMs = clock.getNowMs();
-    clock.isDue(lastPollMs + timeoutMs);
+    clock.schedulePoll(lastPollMs + timeoutMs);
     return !backlogEnd.hasExpired();
   }
 }

@@ -36,10 +36,15 @@ public final class StepClock {
 
   /** Returns whether {@code deadlineMs} has passed. If not, it asks for a poll at that time. */
   public boolean isDue(long deadlineMs) {
-    if (deadlineMs > nowMs) {
-      nextPollMs = Math.min(nextPollMs, deadlineMs);
-    }
+    schedulePoll(deadlineMs);
     return deadlineMs <= nowMs;
+  }
+
+  /** Asks for a poll at {@code timeMs}, if that is in the future. */
+  public void schedulePoll(long timeMs) {
+    if (timeMs > nowMs) {
+      nextPollMs = Math.min(nextPollMs, timeMs);
+    }
   }
 
   /**

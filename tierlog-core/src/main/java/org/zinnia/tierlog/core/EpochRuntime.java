@@ -28,6 +28,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 final class EpochRuntime {
   private final Epoch epoch;
+  private final int self;
   private final int ownLane;
   private final TopLayer topLayer;
   private final RelayExemption exemption;
@@ -42,8 +43,14 @@ final class EpochRuntime {
       StreamCounters counters,
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
-    this.ownLane = epoch.getLane(context.getSelf());
-    this.flow = new FlowControl(context, epoch.getParameters(), epoch.getLaneCount());
+    this.self = context.getSelf();
+    this.ownLane = epoch.getLane(self);
+    this.flow =
+        new FlowControl(
+            context,
+            epoch.getTiming(),
+            epoch.getParameters().laneWindowBytes(),
+            epoch.getLaneCount());
     this.lanes =
         IntStream.range(0, epoch.getLaneCount())
             .mapToObj(lane -> new Lane(context, start, lane))
@@ -53,7 +60,7 @@ final class EpochRuntime {
         new RelayExemption(
             epoch.getValidators().getSize(),
             () ->
-                topLayer.getEngine().getLeader() == context.getSelf()
+                topLayer.getEngine().getLeader() == self
                     || topLayer.isCatchingUp()
                     || isRecentlyDeposed());
     this.gossip = new TipGossip(context, epoch, lanes);
@@ -93,6 +100,11 @@ final class EpochRuntime {
   /** Returns whether this replica votes in {@code lane}. */
   boolean isValidatorActive(int lane) {
     return laneRuntimes.get(lane).isValidatorActive();
+  }
+
+  /** Returns whether this replica leads either tier. */
+  boolean isLeading() {
+    return topLayer.getEngine().getLeader() == self || lanes.get(ownLane).getLeader() == self;
   }
 
   /** Returns whether this replica was too slow to lead either tier, and so should shed work. */

@@ -110,10 +110,10 @@ public final class Replica {
       long wallClockMs) {
     StepClock clock = new StepClock(nowMs, wallClockMs);
     SyncQueue syncQueue = new SyncQueue(store, listener);
-    InboundFilter filter = new InboundFilter(keys.member());
+    this.inboundFilter = new InboundFilter(keys.member());
     Network observedNetwork =
         (peers, message) -> {
-          filter.onSending(peers, message);
+          inboundFilter.onSending(peers, message);
           network.multicast(peers, message);
         };
     Outbox outbox = new Outbox(keys.member(), observedNetwork, clock);
@@ -138,7 +138,6 @@ public final class Replica {
     this.backfill = new Backfill(context, syncOptions);
     this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
-    this.inboundFilter = filter;
     this.nonceRequester = new NonceRequester(context);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
@@ -405,7 +404,7 @@ public final class Replica {
 
   private void pollSync() {
     TopLayer topLayer = runtime.getTopLayer();
-    history.setBusy(isLeading() || runtime.getFlowControl().isOverloaded());
+    history.setBusy(runtime.isLeading() || runtime.getFlowControl().isOverloaded());
     history.poll();
     snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
     if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
@@ -414,12 +413,6 @@ public final class Replica {
     if (!topLayer.isCatchingUp()) {
       backfill.poll();
     }
-  }
-
-  private boolean isLeading() {
-    int self = context.getSelf();
-    return runtime.getTopLayer().getEngine().getLeader() == self
-        || runtime.getLanes().get(getEpoch().getLane(self)).getLeader() == self;
   }
 
   private void onSyncMessage(int sender, SyncMessage message) {

@@ -80,7 +80,8 @@ public final class LaneFixture {
                 .map(committee -> new RosterHistory(context, epoch, committee))
                 .toList(),
             counters,
-            new FlowControl(context, epoch.getParameters(), lanes.size()),
+            new FlowControl(
+                context, epoch.getTiming(), epoch.getParameters().laneWindowBytes(), lanes.size()),
             new RelayExemption(1, () -> false),
             () -> 0,
             () -> false);

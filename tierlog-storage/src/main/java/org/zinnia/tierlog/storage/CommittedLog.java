@@ -95,7 +95,7 @@ final class CommittedLog implements LogStore {
     }
     Proposal block =
         span.getBase().hasState() ? readBaseSnapshot(span).block() : readSpanStart(span).block();
-    return new CommittedBlock(block, null, List.of(), List.of(), List.of());
+    return CommittedBlock.createFromProposal(block);
   }
 
   /**

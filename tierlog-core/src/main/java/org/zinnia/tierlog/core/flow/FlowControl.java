@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.context.ReplicaContext;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
@@ -59,11 +58,11 @@ public final class FlowControl {
   private OptionalInt cpuPercent = OptionalInt.empty();
   private long cpuSampledMs;
 
-  public FlowControl(ReplicaContext context, Parameters parameters, int laneCount) {
+  public FlowControl(ReplicaContext context, Timing timing, int maxWindow, int laneCount) {
     this.context = context;
-    this.timing = Timing.derive(parameters);
+    this.timing = timing;
     int targetDelayMs = timing.targetDelayMs();
-    this.maxWindow = parameters.laneWindowBytes();
+    this.maxWindow = maxWindow;
     this.targetDelay = new TargetDelay(targetDelayMs);
     double initialRate = Math.max(MIN_INITIAL_COST_PER_MS, INITIAL_TOTAL_COST_PER_MS / laneCount);
     this.rates =

@@ -30,7 +30,7 @@ public final class Pacer {
 
   private static final double MAX_VOTE_DELAY_FACTOR = 1.5;
 
-  /** It does so for this many target delays, in which the backlog of a view change drains. */
+  /** The longer vote window lasts this many target delays, while a new view drains its backlog. */
   private static final int DRAIN_TARGET_DELAYS = 3;
 
   private final FlowControl flow;

@@ -78,7 +78,7 @@ final class LaneIntake {
       return;
     }
     if (leader == context.getSelf()) {
-      admit(sender, bundle);
+      admitBundle(sender, bundle);
     } else if (route == Route.ENTRY) {
       context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
     }
@@ -145,7 +145,7 @@ final class LaneIntake {
    * Admits only what continues its stream, so that neither a duplicate nor a gap uses up the
    * window.
    */
-  private void admit(int sender, VerifiedBundle bundle) {
+  private void admitBundle(int sender, VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
     StreamId stream = header.stream();
     long nextSequence = getNextSequence(stream, admittedSequences);

@@ -16,7 +16,7 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * The latest statuses of each replica, as tier 2's leader knows it. Statuses affect speed, never
+ * The latest statuses of each replica, as tier 2's leader knows them. Statuses affect speed, never
  * safety.
  */
 final class StatusTable {
@@ -86,7 +86,7 @@ final class StatusTable {
 
   /** Returns the height that a quorum has executed. */
   long getQuorumExecutedHeight() {
-    return getQuorumValue(collect(latest -> latest.getFirst().executedHeight()));
+    return getQuorumValue(mapStatuses(latest -> latest.getFirst().executedHeight()));
   }
 
   /**
@@ -98,7 +98,7 @@ final class StatusTable {
     chain
         .getPath(0, tip)
         .forEach(batch -> sharedHeights.put(batch.getRef(), batch.getRef().height()));
-    return collect(
+    return mapStatuses(
         latest -> {
           ProposalRef committed = latest.getFirst().lanes().get(lane).committed();
           // A later commit extends the tip, unless the lane has forked; then voters pull the
@@ -148,7 +148,7 @@ final class StatusTable {
     return sorted[sorted.length - validators.getQuorum()];
   }
 
-  private long[] collect(ToLongFunction<Deque<PeerMessage.Status>> function) {
+  private long[] mapStatuses(ToLongFunction<Deque<PeerMessage.Status>> function) {
     return statuses.stream()
         .mapToLong(latest -> latest.isEmpty() ? 0 : function.applyAsLong(latest))
         .toArray();

@@ -23,6 +23,11 @@ public record CommittedBlock(
     List<Proposal> descendants,
     List<StoredBatch> batches,
     List<StoredRun> runs) {
+  /** Returns a block whose certificate, batches and runs are not known. */
+  public static CommittedBlock createFromProposal(Proposal proposal) {
+    return new CommittedBlock(proposal, null, List.of(), List.of(), List.of());
+  }
+
   public long getHeight() {
     return proposal.getHeight();
   }

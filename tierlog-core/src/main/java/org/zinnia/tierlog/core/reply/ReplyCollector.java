@@ -90,7 +90,7 @@ public final class ReplyCollector {
     earlyReplies.forEach(
         (member, replies) -> {
           while (!replies.isEmpty() && replies.getFirst().height() <= committedHeight) {
-            count(member, replies.removeFirst());
+            countReply(member, replies.removeFirst());
           }
         });
     earlyReplies.values().removeIf(Deque::isEmpty);
@@ -98,7 +98,7 @@ public final class ReplyCollector {
 
   public void onReply(int sender, PeerMessage.ReplyDelivery reply) {
     if (reply.height() <= committedHeight) {
-      count(sender, reply);
+      countReply(sender, reply);
     } else if (askedMembers.contains(sender)) {
       Deque<PeerMessage.ReplyDelivery> replies =
           earlyReplies.computeIfAbsent(sender, _ -> new ArrayDeque<>());
@@ -135,7 +135,7 @@ public final class ReplyCollector {
     }
   }
 
-  private void count(int sender, PeerMessage.ReplyDelivery reply) {
+  private void countReply(int sender, PeerMessage.ReplyDelivery reply) {
     ReplyTally tally = tallies.get(reply.height());
     SavedCheckpoint saved =
         tally == null ? null : tally.addReply(new Reply(sender, reply.signature()));

@@ -116,7 +116,7 @@ final class ReadQueue {
     }
     while (!queuesByPeer.isEmpty() && clock.isDue(totalBudget.getAvailableAtMs())) {
       if (running.size() >= maxRunningCount) {
-        clock.isDue(clock.getNowMs() + COMPLETION_POLL_MS);
+        clock.schedulePoll(clock.getNowMs() + COMPLETION_POLL_MS);
         return;
       }
       Read read = takeNextRead();

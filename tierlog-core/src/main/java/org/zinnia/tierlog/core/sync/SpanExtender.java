@@ -81,15 +81,17 @@ final class SpanExtender {
     this.startHeight = startHeight;
     this.store = context.store();
     this.targetHeight = range.endHeight();
-    LogTip tip = store.readTip(range.baseHeight());
-    this.counters = new StreamCounters(tip.nextSequences());
-    this.end =
-        EpochStart.createAtTip(context.epochs().getEpochAfter(range.baseHeight()), tip, List.of());
+    resumeAt(range.baseHeight(), store.readTip(range.baseHeight()));
   }
 
   /** Restores only the last block of a lost range. The indexes have the state that it extends. */
   static SpanExtender createForLastBlock(ReplicaContext context, Span lostRange) {
     return new SpanExtender(context, lostRange, lostRange.endHeight() - 1);
+  }
+
+  private void resumeAt(long height, LogTip tip) {
+    counters = new StreamCounters(tip.nextSequences());
+    end = EpochStart.createAtTip(context.epochs().getEpochAfter(height), tip, List.of());
   }
 
   long getTargetHeight() {
@@ -146,7 +148,7 @@ final class SpanExtender {
     } else if (pendingBlocks.isEmpty()) {
       salvage.findAncestors(getHeight() + 1).stream()
           .filter(block -> block.getHeight() <= targetHeight)
-          .map(block -> new CommittedBlock(block, null, List.of(), List.of(), List.of()))
+          .map(CommittedBlock::createFromProposal)
           .forEach(pendingBlocks::add);
     }
     long byteCount = 0;
@@ -185,15 +187,18 @@ final class SpanExtender {
       return false;
     }
     if (isBelowStart) {
-      LogTip tip =
-          store
-              .getSalvage()
-              .readTipAfter(
-                  new CommittedBlock(blocks.getFirst(), null, List.of(), List.of(), List.of()));
-      counters = new StreamCounters(tip.nextSequences());
-      end = EpochStart.createAtTip(context.epochs().getEpochAfter(startHeight), tip, List.of());
-      return true;
+      CommittedBlock base = CommittedBlock.createFromProposal(blocks.getFirst());
+      resumeAt(startHeight, store.getSalvage().readTipAfter(base));
+    } else {
+      queueBlocks(blocks, certificate);
+      isSalvageDue = true;
+      commitCompleteBlocks();
     }
+    return true;
+  }
+
+  /** Queues verified blocks, up to the target height or a boundary. */
+  private void queueBlocks(List<Proposal> blocks, @Nullable QuorumCertificate certificate) {
     for (int index = 0;
         index < blocks.size() && blocks.get(index).getHeight() <= targetHeight;
         index++) {
@@ -211,9 +216,6 @@ final class SpanExtender {
         break;
       }
     }
-    isSalvageDue = true;
-    commitCompleteBlocks();
-    return true;
   }
 
   private boolean isCommitted(ProposalRef block, @Nullable QuorumCertificate certificate) {

@@ -24,7 +24,8 @@ class EntryReplicaTest {
           fixture.context,
           epoch,
           fixture.lanes,
-          new FlowControl(fixture.context, epoch.getParameters(), 1),
+          new FlowControl(
+              fixture.context, epoch.getTiming(), epoch.getParameters().laneWindowBytes(), 1),
           fixture.counters);
 
   @Test

@@ -22,7 +22,9 @@ class FetcherTest {
       new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
   private final Epoch epoch = fixture.start.epoch();
   private final int timeoutMs = epoch.getTiming().requestTimeoutMs();
-  private final FlowControl flow = new FlowControl(fixture.context, epoch.getParameters(), 2);
+  private final FlowControl flow =
+      new FlowControl(
+          fixture.context, epoch.getTiming(), epoch.getParameters().laneWindowBytes(), 2);
   private final Fetcher fetcher =
       new Fetcher(fixture.context, epoch, flow, epoch.getCommittees().getFirst());
 

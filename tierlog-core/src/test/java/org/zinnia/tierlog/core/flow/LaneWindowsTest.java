@@ -56,7 +56,9 @@ class LaneWindowsTest {
       this.parameters = Parameters.derive(roundTripMs, 2, LANE_COUNT);
       ReplicaContext context = new LaneFixture(CLUSTER, RecoveryMarker.NONE).context;
       this.clock = context.clock();
-      this.flow = new FlowControl(context, parameters, LANE_COUNT);
+      this.flow =
+          new FlowControl(
+              context, Timing.derive(parameters), parameters.laneWindowBytes(), LANE_COUNT);
       this.pacers =
           IntStream.range(0, LANE_COUNT)
               .mapToObj(lane -> new Pacer(flow, lane, Timing.derive(parameters), 0))
@@ -180,7 +182,8 @@ class LaneWindowsTest {
     FlowControl next =
         new FlowControl(
             new LaneFixture(CLUSTER, RecoveryMarker.NONE).context,
-            model.parameters,
+            Timing.derive(model.parameters),
+            model.parameters.laneWindowBytes(),
             LANE_COUNT / 2);
 
     next.inheritRates(model.flow);

@@ -24,7 +24,12 @@ class PacerTest {
   private long measureVoteWindow(int voteMs) {
     LaneFixture fixture = new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
     Pacer pacer =
-        new Pacer(new FlowControl(fixture.context, parameters, 1), 0, Timing.derive(parameters), 0);
+        new Pacer(
+            new FlowControl(
+                fixture.context, Timing.derive(parameters), parameters.laneWindowBytes(), 1),
+            0,
+            Timing.derive(parameters),
+            0);
     pacer.onProposed(1, 10_000, 0, 0);
     pacer.onCertified(1, voteMs);
 

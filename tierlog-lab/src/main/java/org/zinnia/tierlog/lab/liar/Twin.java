@@ -105,9 +105,9 @@ final class Twin extends Behavior implements ReplicaListener {
     StepClock clock = context.getClock();
     second.setTime(clock.getNowMs(), clock.getWallClockMs());
     boolean hasExecuted = executor.executeNextBlock();
-    clock.isDue(Math.max(second.poll(), clock.getNowMs() + 1));
+    clock.schedulePoll(Math.max(second.poll(), clock.getNowMs() + 1));
     if (hasExecuted || isSyncRequested) {
-      clock.isDue(clock.getNowMs() + 1);
+      clock.schedulePoll(clock.getNowMs() + 1);
     }
     if (isSyncRequested) {
       isSyncRequested = false;
