@@ -209,11 +209,19 @@ final class LaneRepair {
     boolean asksLeader =
         isForVote
             && (isRelayBehind
-                || context.getNowMs() - Math.max(missingSinceMs, pushedMs)
-                    >= timing.requestTimeoutMs());
+                || context.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
     Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
     fetcher.sendRequest(
         asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
+  }
+
+  /**
+   * Leaves time for a vote and a commit vote of the most distant members, unless queues are likely.
+   */
+  private int getHubTimeoutMs() {
+    return (flow.isOverloaded() || flow.isLaneOverloaded(lane.getIndex()))
+        ? timing.requestTimeoutMs()
+        : timing.roundTripMs() * 3 / 2;
   }
 
   /** Returns the highest held batch that is likely to be an ancestor of the missing one. */

@@ -33,6 +33,7 @@ final class UploadMonitor {
   private final Map<Integer, Path> paths = new HashMap<>();
   private long unprobedBytes;
   private boolean wasEchoLate;
+  private long lastActivityMs;
 
   private static final class Path {
     final int receiver;
@@ -59,6 +60,7 @@ final class UploadMonitor {
 
   /** Probes the receivers in turn. Called before each is sent a batch of {@code byteCount}. */
   void beforePush(Collection<Integer> receivers, int byteCount) {
+    cancelProbesAfterPause();
     unprobedBytes += (long) byteCount * receivers.size();
     if (unprobedBytes >= PROBE_INTERVAL_BYTES) {
       receivers.stream()
@@ -83,6 +85,7 @@ final class UploadMonitor {
   }
 
   void onEcho(int sender, PeerMessage.RelayEcho echo) {
+    cancelProbesAfterPause();
     long nowMs = context.getNowMs();
     Path path = paths.get(sender);
     if (path == null || path.probedMs != echo.sentMs() || path.echoDeadlineMs <= nowMs) {
@@ -110,6 +113,19 @@ final class UploadMonitor {
             .toArray();
     int medianMs = delaysMs.length == 0 ? 0 : delaysMs[(delaysMs.length - 1) / 2];
     return isLate(medianMs) ? medianMs : 0;
+  }
+
+  /**
+   * After two timeouts without a push or an echo, a probe would measure that pause and not a queue.
+   */
+  private void cancelProbesAfterPause() {
+    long pauseStartMs = lastActivityMs;
+    lastActivityMs = context.getNowMs();
+    if (lastActivityMs - pauseStartMs > 2L * timing.laneTimeoutMs()) {
+      paths.values().stream()
+          .filter(path -> path.probedMs <= pauseStartMs)
+          .forEach(path -> path.echoDeadlineMs = Long.MIN_VALUE);
+    }
   }
 
   private Path getPath(int receiver) {
