@@ -122,6 +122,11 @@ that from the machine's load. Four simulated runs of 120 s at that size had at m
 The last row has the changes above, and unrelated ones. The host took up to 15% of the CPU time in the last two rows.
 The 7.3 s was the machine's: 28 cold replicas take about 16 cores there. A liar uses only about 15% more than a correct replica.
 
+**The hour again, on `bd778c0`:** 8 replicas, 2 liars, 100/s, epochs of 60 s, shared cores. No replica stopped, and `check history` passed. The correct
+members' p99 was 1.28 s, and their worst second 4.8 s. A correct replica's live heap stayed at 19 to 28 MiB, its resident memory below 390 MiB, and
+its disk grew steadily to 390 MiB. One replica's log shows  changes away from a correct leader. `bench` counted 177,
+with alternations that the logs do not have, probably because it also samples liars that lag.
+
 ## The known attacks, before and after
 
 Each ran against 4 to 8 real replicas in one JVM, once on each version. The tests use later interfaces, and did not run on `95965c7`.

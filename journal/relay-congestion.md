@@ -56,3 +56,9 @@ replica is saturated. Saved shares of 64 and 256 KiB gave 2.0 and 2.2 s, and see
 - **A growth gain for each lane** starved the lane with the longest delay. All lanes now share one.
 - We expected the relays to limit the drain after a split. A trace showed that eight of the busiest member's twelve streams had
   moved to the one lane that still ran, where together they got one member's share.
+
+## Paused hubs
+
+With all hubs paused, a quorum needs the most distant members, and its commit came about 10 ms after the lane's timeout. A voter now asks its leader after
+1.5 round trips instead of 2, except under overload. A resumed hub then lost its weight, because the echo that had waited in its
+buffer looked like a queue, so a pause cancels the probes. A relay whose only receiver was paused still loses weight for a while.
