@@ -124,8 +124,8 @@ The 7.3 s was the machine's: 28 cold replicas take about 16 cores there. A liar 
 
 **The hour again, on `bd778c0`:** 8 replicas, 2 liars, 100/s, epochs of 60 s, shared cores. No replica stopped, and `check history` passed. The correct
 members' p99 was 1.28 s, and their worst second 4.8 s. A correct replica's live heap stayed at 19 to 28 MiB, its resident memory below 390 MiB, and
-its disk grew steadily to 390 MiB. One replica's log shows  changes away from a correct leader. `bench` counted 177,
-with alternations that the logs do not have, probably because it also samples liars that lag.
+its disk grew steadily to 390 MiB. `bench` counted 177 changes away from a correct leader. In the two minutes that we compared, the replicas' logs
+had only one of them, probably because `bench` also samples liars that lag. The true total was not counted.
 
 ## The known attacks, before and after
 
