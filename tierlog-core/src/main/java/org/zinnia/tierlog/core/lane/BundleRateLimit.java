@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.flow.Cost;
@@ -39,6 +40,7 @@ final class BundleRateLimit {
 
   private final StepClock clock;
   private final int lingerMs;
+  private final BooleanSupplier isCatchingUp;
 
   // By member: what all lanes have ordered, this leader has admitted, and the view has committed.
   private final Map<Integer, TokenBucket> orderedBudgets = new HashMap<>();
@@ -48,9 +50,11 @@ final class BundleRateLimit {
   private View committedView = View.FIRST;
   private @Nullable View excessiveView;
 
-  BundleRateLimit(StepClock clock, int lingerMs) {
+  /** Nothing counts while {@code isCatchingUp}, since a replay is faster than its log was. */
+  BundleRateLimit(StepClock clock, int lingerMs, BooleanSupplier isCatchingUp) {
     this.clock = clock;
     this.lingerMs = lingerMs;
+    this.isCatchingUp = isCatchingUp;
   }
 
   /**
@@ -67,6 +71,9 @@ final class BundleRateLimit {
 
   /** Reports the bundles of a batch that tier 2 has ordered, in any lane. Duplicates count too. */
   void onOrdered(List<HeldBatch.Slot> bundles) {
+    if (isCatchingUp.getAsBoolean()) {
+      return;
+    }
     for (HeldBatch.Slot bundle : bundles) {
       TokenBucket budget =
           orderedBudgets.computeIfAbsent(
@@ -79,6 +86,9 @@ final class BundleRateLimit {
 
   /** Reports the bundles of a committed batch of this lane, which was proposed in {@code view}. */
   void onCommitted(View view, List<HeldBatch.Slot> bundles) {
+    if (isCatchingUp.getAsBoolean()) {
+      return;
+    }
     if (!view.equals(committedView)) {
       committedView = view;
       committedBudgets.clear();

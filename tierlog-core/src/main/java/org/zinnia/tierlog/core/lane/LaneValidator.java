@@ -73,7 +73,9 @@ final class LaneValidator extends TierHost {
     this.chain = lane.getChain();
     this.receiver = receiver;
     this.relay = relay;
-    this.rateLimit = new BundleRateLimit(context.clock(), parameters.bundleLingerMs());
+    this.rateLimit =
+        new BundleRateLimit(
+            context.clock(), parameters.bundleLingerMs(), environment.isCatchingUp());
     this.intake = new LaneIntake(context, parameters, id, environment.counters(), rateLimit);
     this.watch = new BundleWatch(context, parameters.laneTimeoutMs(), id, environment.counters());
     this.throughput = new ThroughputWatch(context.clock(), environment.flow(), lane.getIndex());

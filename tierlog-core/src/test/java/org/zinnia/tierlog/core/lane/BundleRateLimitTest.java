@@ -26,7 +26,19 @@ class BundleRateLimitTest {
           Bundle.createHeader(new StreamId(MEMBER, 0), 0, List.of(Bytes.EMPTY)), 0, 128);
 
   private final StepClock clock = new StepClock(0, 0);
-  private final BundleRateLimit limit = new BundleRateLimit(clock, LINGER_MS);
+  private boolean isCatchingUp;
+  private final BundleRateLimit limit = new BundleRateLimit(clock, LINGER_MS, () -> isCatchingUp);
+
+  @Test
+  void aReplayNeitherThrottlesAMemberNorBlamesALeader() {
+    isCatchingUp = true;
+    limit.onOrdered(Collections.nCopies(100_000, BUNDLE));
+    limit.onCommitted(View.FIRST, Collections.nCopies(100_000, BUNDLE));
+    isCatchingUp = false;
+
+    assertThat(runLeader(16, 1)).isEqualTo(160 * DURATION_S);
+    assertThat(limit.isExceededIn(View.FIRST)).isFalse();
+  }
 
   @Test
   void aFloodOfEveryLaneGetsAboutOneClientsRateInEachAndNoLeaderIsBlamed() {
