@@ -28,3 +28,25 @@ The tests now use the third row, with 1 GiB. In addition, and not measured one b
 
 The largest remaining part is `cli`, 230 s, whose tests start real replica processes. They stay sequential, so that
 one cluster does not starve another on two cores.
+
+## With the guides run from the tarball
+
+`./tierlog test` from a clean tree, without the model check, pinned to two cores of a guest with a load average of 17 to 60. Other work
+could use the same cores, and each row is one run.
+
+| State | Wall | CPU |
+|---|---|---|
+| The guides on the test class path, with a stub as the next build | 950 s | about 1,300 s |
+| The guides from the tarball, more simulations, and the changes below | 985 s | 1,550 s |
+| That, with concurrent classes in `client` and `gateway` (not kept: `lab` started only 5 s earlier) | 963 s | 1,556 s |
+
+This misses 900 s. Of the CPU time, `lab` takes 510 to 550 s, the two guides about 350 s, and Maven with the static checks 180 s.
+
+- `cli` runs its classes concurrently, and no longer has the operator's guide: 74 s instead of 172 s.
+- A fixed young generation and compact headers cut four simulation classes from 281 to 244 CPU seconds. The growing heap had cost 41 s of page faults.
+- The tests train the tarball's cache with 100 transfers in each phase: 16 s instead of 64 s.
+- Only the first use of each block of the operator's guide starts a JVM.
+- Another collector for Maven gained 6%, and the replica's cache gained client commands no CPU time. Neither was kept.
+
+A fifth of the two cores is still unused. Running the simulations at low priority beside the modules that follow `lab` would use it, but Maven
+finishes a module's tests before it starts a dependent module. That was not tried.
