@@ -119,7 +119,7 @@ changes, and any performance figure.
 The last change also narrows the promise. P4 needs a base timeout of at most 750 ms, which the default
 parameters exceed on the continental network from 68 members on, so it does not cover the target of 300.
 
-## Repeat on the final protocol, `0785b45`
+## Repeat on `0785b45`
 
 This is a model's check: a model that wrote none of the product wrote a new recorder and checker, outside the repository.
 
@@ -251,3 +251,64 @@ excludes. Six replicas continued. The other two replayed up to that block and st
 `Replica.restoreTip` asks for a snapshot only if its own detached blocks are 30 s worth, and one of the two had 68. No answer contradicted the log that a follower had read.
 
 Not checked: membership changes, altered receipts, the gateway's gRPC and ISO 20022 calls, archives, and high load.
+
+## Repeat with lost blocks and reconciliation, `4633b25`
+
+Another model that wrote none of the product reviewed that recorder and checker against the README and the docs, and added these rules.
+
+| Promise | What the checker now requires |
+|---|---|
+| Order | A submit is ordered after everything that any process had saved before it |
+| Cut-off and time | Timestamps never decrease. A transfer expires exactly if its block is late, and one that is absent after its expiry never settles |
+| Statements; status in bulk | They equal the checker's replay |
+| Receipts | A proven outcome equals the replay. No receipt with an altered digit verifies |
+| ISO 20022 | A transaction sent to two gateways is one entry, and each pacs.002 agrees with it |
+| P2 | `tierlog audit` passes on every disk. Its root, and each replica's last, equal those that clients saw |
+| P1 above a lost block | After one block is damaged on every disk and all disks are replaced, later entries still read back |
+
+It detects all of 40 planted violations. Trials ran from `69a3a78` to `cbc700e`, and the whole check once on `4633b25`.
+
+### Six labs
+
+To the four labs above came one with random overlapping faults and 15 s epochs, and one with a lost block. Two at a time shared 24 cores
+with other work. Those were 19 to 36% idle on average, and 8% at the least after a fault.
+
+**Five labs passed, and the one with a lost block failed (finding 6).** The five had 35,438 submits, all with receipts, 870 retries,
+899 conflicts, 862 pages, 2,300 look-ups, 1,454 balances, 886 proven outcomes, 353 statements, 711 altered receipts, 6,201 gateway
+payment answers and 822 pacs.002. No lab gave a wrong answer or stayed halted. P4 held in all six, timed from when the lab reports a fault's end.
+
+| Fault | Longest wait after healing |
+|---|---|
+| `crash all` with three disks restored or wiped | 3.8 s |
+| Two liars beside a wiped disk, which is one fault more than `f`; 11.4 s during it | 3.4 s |
+| `corrupt_disk all` | 3.2 s |
+| Any other, including the nine lies, with at most 3.4 s during one | 2.3 s |
+
+In trials on `69a3a78` and `f6134cb`, with 10 to 12% idle, the first row **missed P4 with 5.2 and 5.6 s**.
+
+| Finding | State |
+|---|---|
+| 5. Replicas stay at a block that all have lost | Fixed. In three labs with such a block all replicas recovered, and the log survived two losses of three disks |
+| 6. Backfill does not copy the intact blocks above such a block | **Partly fixed; open on `4633b25`** |
+
+On `f6134cb`, one lost block left replicas without up to 745 blocks that a peer held. After the [fix](lost-blocks.md), a trial on `cbc700e`
+replaced all 8 disks and read back 9,041 later entries. On `4633b25` the same scenario failed. Two rounds of `corrupt_disk all` made
+replicas rebuild their indexes, and after three wiped disks only one had kept them. A span start needs more than `f`, so the other seven
+stayed without 689 to 809 blocks. The script then wiped every disk in turn although the gaps had not closed, which destroyed the last copy:
+the final read failed, and 124 retries of old instructions got no answer. The docs [state this limit](../docs/catch-up.md#blocks-that-no-peer-has).
+
+The checker was corrected three times. The first two exemptions date from the trials.
+
+| Correction | Reason |
+|---|---|
+| A flooding liar's zero-filled entries on its own streams are not "unsubmitted" | It signs them with its own client key |
+| A retry of an entry in the lost block itself may stay unanswered | No copy remains |
+| A new client's floor applies from its `connect` | A planted false absence was missed in the final run: half of new clients' look-ups start in the millisecond in which `connect` ends. All six records were checked with the stricter rule |
+
+### The guides
+
+On a clean clone of the trials' code, the README's commands other than `test`, the client guide other than its Maven example, and the operator's
+guide other than its `sudo` and upgrade steps worked as written. Config, genesis, descriptor, key, receipt, identifier, trace, history, fault,
+hosts and network files were accepted with CRLF and a byte order mark, and all but the descriptor were also tried with blank rows.
+
+Not checked: membership changes under load, upgrades, the gateway's gRPC API under faults, archives, and high load.
