@@ -152,7 +152,7 @@ default `pid_max` is 32,768.
 | Design | Result |
 |---|---|
 | Timers at an eighth of real time until the first commits | Ready after 307 s, with one view change, 631,000 dials and 127,000 connections |
-| A sixteenth; two starting JVMs a core; CPU shares by role; longer timeouts | Not run on one machine |
+| A sixteenth; two starting JVMs a core; CPU shares by role; longer timeouts | Failed on `4633b259`; see below |
 
 A frozen clock was rejected without a trial: the transport drops a message that waits too long for its connection, and
 nothing would send it again.
@@ -184,3 +184,12 @@ connections that replicas now open to the next round's candidates. The price: a 
 The miss is the kill itself: 1.8 s without a commit on top of a p99 of 2.2 s, and a fifth of the CPU to drain with. The
 feedback through new connections remains, so an overload of such a cluster can probably still last. Not tried: sending a new
 leader's roster through the relay tree only, and fetching only from connected peers.
+
+## On `4633b259`
+
+- **300 processes** no longer collapsed under a cold ramp, with CPU shares by role, longer timeouts and a gentler ramp. But the
+  machine was saturated: p99 was 6.6 s, and 3.8 s at the end. The mean `lane_commit` was 0.9 s and `ordering` 1.7 s. That is worse than
+  the 3.1 s of `bc42dfb`; the two were not run alternately, and the aligned rounds were not tried on a warm cluster.
+- **1,000 processes** entered round 1 of tier 2, and were later all gone, as after `lab up` finds that one has exited. The logs
+  were lost. Suspected, from reading: tier 2's leader now keeps four statuses of each member. At 40 lanes that is about 24 MB,
+  beside 21 MB of other live objects and 1,000 connections, in a heap of 64 MiB.
