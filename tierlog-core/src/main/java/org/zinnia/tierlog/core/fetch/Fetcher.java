@@ -195,9 +195,12 @@ public final class Fetcher {
     return flow.hasRepairCredit() ? timing.requestTimeoutMs() : 2L * timing.targetDelayMs();
   }
 
+  /** Once requests are a timeout apart, even an immediate useless answer wastes that timeout. */
   private void avoidSource() {
+    long minWastedMs = failureCount < MAX_QUICK_RETRIES ? 1 : timing.requestTimeoutMs();
     recordWastedTime(
-        source, Math.clamp(context.getNowMs() - requestedMs, 1, timing.requestTimeoutMs()));
+        source,
+        Math.clamp(context.getNowMs() - requestedMs, minWastedMs, timing.requestTimeoutMs()));
     source = NONE;
   }
 

@@ -40,6 +40,20 @@ class FetcherTest {
   }
 
   @Test
+  void likelyHoldersThatAnswerAtOnceWithNothingDoNotGetEveryRequest() {
+    List<Integer> asked = new ArrayList<>();
+    for (int nowMs = 0; asked.size() < 100; nowMs++) {
+      if (isReadyAt(nowMs)) {
+        sendRequest();
+        asked.add(IntStream.range(0, 8).filter(fetcher::isExpected).findAny().orElseThrow());
+        fetcher.onAnswerEnd(asked.getLast(), false);
+      }
+    }
+
+    assertThat(asked.subList(50, 100)).filteredOn(peer -> peer > 2).hasSizeGreaterThan(20);
+  }
+
+  @Test
   void aLostConnectionEndsTheRequestAtOnce() {
     sendRequest();
     fetcher.onConnectionLost(2);
