@@ -29,6 +29,39 @@ different machines and a different order of faults.
 - **The return became cheap, but catching up became slow.** On `9c33698b` restarted replicas replayed 6 to 12 blocks a second, beside a log of 9,
   and no faster while the cluster was idle. The serving budget is the suspect; that was not traced.
 
+## After the replay and fault onset changes
+
+The worst second's p99 on 120 machines, one run each. The trial's faults lasted 8 s instead of 12.
+
+| Fault | `9c33698b` | Trial, `cbc700e8` | `fdb45707` |
+|---|---|---|---|
+| A third killed | 30 s, after 12 restarts | 2.03 s | 1.8 s, after 12 restarts |
+| A third paused | 4.1 s | 3.01 s | 2.5 s |
+| Every leader throttled | 4.0 s | 3.7 s | 4.03 s |
+| Split; without the three busiest members | 8.6 s; 6.8 s | 6.7 s; 4.8 s | 7.0 s; 5.5 s |
+| Power cut; without them | 19 s; 14 s | | 11.4 s; 8.5 s |
+| `twin` | 6.1 s | | 5.4 s |
+| `censor` | 3.5 s | | 4.6 s |
+| `withhold_data` | 2.7 s | | 6.0 s |
+
+`withhold_data` got worse, while the simulator gives 2.2 s. One run cannot tell a regression from a draw of several lying leaders in a row.
+
+On 300 machines the split deposed 12+1 honest leaders, `delay_proposals` 1+0 and `equivocate` 0+1. The epoch change, the pause and `censor`
+deposed none. All six were within 2 s again after at most 7 s.
+
+## Overload on real machines
+
+On 120 machines without a cap, 420,000/s gave a goodput of about 390,000/s, and small members a p99 of 1.5 s (`cbc700e8`, 10 s).
+With [every disk or every link capped](../docs/fault-results.md#overload), the simulator's result did not carry over. The capped disks
+had 33 leader changes at twice the capacity, and the capped links 3 at twice and 17 at five times. Clients' uploads share the capped
+link with relayed batches, which is the first thing to examine. The capacity under each cap was estimated from its bytes, not measured.
+
+## A halt that took 26,872 seeds
+
+`Fetcher` avoids a peer for 32 times what its useless answer took. After eight failures it also spaces requests by 200 ms. A lying lane leader
+answered in 2 ms, was avoided for 64 ms, and as the likeliest holder received every request. Two of five honest replicas never got its batches,
+one of them tier 2's leader, and neither tier had enough complaints. An answer now counts as wasting the whole interval.
+
 ## Mistakes of method
 
 Two starts were lost. Copying the build took longer than the lead time. Then one generator needed over 30 s to commit an initial

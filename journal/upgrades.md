@@ -41,7 +41,7 @@ In the best run, member 2 took 0.5 s from the boundary to `execv`, 6.4 s to star
 One start by itself cost 8.3 s of CPU time.
 
 That experiment is now a step of `OperatorGuideTest`, and the tarball has an ahead-of-time cache. On 8 cores at a load average of 55 the
-pause was 10.5 s, in one run.
+pause was 10.5 s, in one run. With all 32 cores, still shared, it was 5.0 s on `314ed443`.
 
 With the readiness check, 600 seeds of `simulate --governance` held every invariant.
 
