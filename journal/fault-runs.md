@@ -55,6 +55,8 @@ On 120 machines without a cap, 420,000/s gave a goodput of about 390,000/s, and 
 With [every disk or every link capped](../docs/fault-results.md#overload), the simulator's result did not carry over. The capped disks
 had 33 leader changes at twice the capacity, and the capped links 3 at twice and 17 at five times. Clients' uploads share the capped
 link with relayed batches, which is the first thing to examine. The capacity under each cap was estimated from its bytes, not measured.
+The rates are those of the replicas' logs. `saved_per_s` was as low as 5,000, because it leaves out the backlog of the warm-up. One shard of the
+second disk run wrote no result.
 
 ## A halt that took 26,872 seeds
 
