@@ -266,7 +266,7 @@ Another model that wrote none of the product reviewed that recorder and checker 
 | P2 | `tierlog audit` passes on every disk. Its root, and each replica's last, equal those that clients saw |
 | P1 above a lost block | After one block is damaged on every disk and all disks are replaced, later entries still read back |
 
-It detects all of 40 planted violations. Trials ran from `69a3a78` to `cbc700e`, and the whole check once on `4633b25`.
+It detects all of 40 planted violations. Trials ran from `69a3a78` to `cbc700e`, and the whole check once on `4633b25` and once on `d34e9fd`.
 
 ### Six labs
 
@@ -288,8 +288,8 @@ In trials on `69a3a78` and `f6134cb`, with 10 to 12% idle, the first row **misse
 
 | Finding | State |
 |---|---|
-| 5. Replicas stay at a block that all have lost | Fixed. In three labs with such a block all replicas recovered, and the log survived two losses of three disks |
-| 6. Backfill does not copy the intact blocks above such a block | **Partly fixed; open on `4633b25`** |
+| 5. Replicas stay at a block that all have lost | Fixed. In four labs with such a block all replicas recovered, and the log survived two losses of three disks |
+| 6. Backfill does not copy the intact blocks above such a block | **Partly fixed; still open** |
 
 On `f6134cb`, one lost block left replicas without up to 745 blocks that a peer held. After the [fix](lost-blocks.md), a trial on `cbc700e`
 replaced all 8 disks and read back 9,041 later entries. On `4633b25` the same scenario failed. Two rounds of `corrupt_disk all` made
@@ -304,6 +304,34 @@ The checker was corrected three times. The first two exemptions date from the tr
 | A flooding liar's zero-filled entries on its own streams are not "unsubmitted" | It signs them with its own client key |
 | A retry of an entry in the lost block itself may stay unanswered | No copy remains |
 | A new client's floor applies from its `connect` | A planted false absence was missed in the final run: half of new clients' look-ups start in the millisecond in which `connect` ends. All six records were checked with the stricter rule |
+
+### Repeat on `d34e9fd`
+
+That commit adds one unrelated fix in `Fetcher`. The same six labs ran three at a time, with the cores 25 to 54% idle on average.
+All passed, with 45,156 submits and at most 4.1 s of waiting after healing. **That does not close finding 6:** backfill is unchanged,
+and whether enough replicas keep their indexes depends on which bytes `corrupt_disk` draws. One of the three runs since the partial fix failed.
+
+### 52 machines on `d34e9fd`
+
+One run used 52 two-core VMs in two committees, with 45 s epochs. Regions of 26, 9 and 17 machines had round trips of 66, 80 and 140 ms.
+Each ran `tierlog start` from the production tarball, with its keys, mark and data on a disk that drops unsynced writes at a power loss.
+An eight-core VM, with no added delay and outside every partition, sent 100 transfers/s as all 52 members, and ran the readers and four
+followers. There were no gateways or liars.
+
+**The checker found nothing.** All 24,713 submits got receipts. The 52 dumps were equal, and all 52 audits passed. The record also has
+631 retries, 616 conflicts, 411 new clients, 1,645 look-ups, 1,022 balances and 246 statements. Each of the 121 restarts cut a torn tail.
+
+| Real fault | Longest latency | Longest wait after healing |
+|---|---|---|
+| Even split for 15 s | 16.7 s | 2.5 s |
+| 17 machines cut off for 15 s | 3.4 s | 0.9 s |
+| One-way split for 10 s | 11.3 s | 2.0 s |
+| Power loss of 17 for 12 s | 3.6 s | 1.0 s |
+| 17 paused for 12 s | 3.6 s | 0.7 s |
+| All paused for 6 s | 6.8 s | 1.6 s |
+| Power loss of all for 5 s, twice | 12.2 s; 11.4 s | 3.5 s; 3.0 s |
+
+A power loss of all counts as healed when a quorum listens, which took 4.1 s from the start command both times.
 
 ### The guides
 
