@@ -62,7 +62,17 @@ second disk run wrote no result.
 
 `Fetcher` avoids a peer for 32 times what its useless answer took. After eight failures it also spaces requests by 200 ms. A lying lane leader
 answered in 2 ms, was avoided for 64 ms, and as the likeliest holder received every request. Two of five honest replicas never got its batches,
-one of them tier 2's leader, and neither tier had enough complaints. An answer now counts as wasting the whole interval.
+one of them tier 2's leader, and neither tier had enough complaints. After twelve failures the peer is now drawn at random.
+
+The first fix (`d34e9fdc`) counted such an answer as wasting the whole interval, and `FlowControlTest` failed. Its scenario at five times
+the capacity needs 14.4 MB/s and 2 s. It turned out to hold for only three of four seeds, with or without a fix:
+
+| Seed | No fix | First fix | Random after 8 | Random after 12 |
+|---|---|---|---|---|
+| 1, which the test uses | 15.2 MB/s, 1.4 s | 14.3, 1.7 | 15.2, 1.4 | 15.2, 1.4 |
+| 102 | 16.1, 1.7 | 16.2, 1.5 | 16.5, 1.6 | 15.6, 1.7 |
+| 103 | 15.0, 1.5 | 14.8, 1.6 | 14.4, 1.5 | 15.0, 1.5 |
+| 104 | 13.9, 2.5 | 13.8, 2.3 | 12.9, 2.0 | 14.1, 2.6 |
 
 ## Mistakes of method
 

@@ -30,6 +30,12 @@ public final class Fetcher {
   /** After this many requests in a row have brought nothing, they are a request timeout apart. */
   private static final int MAX_QUICK_RETRIES = 8;
 
+  /**
+   * After this many, likely holders lose their priority. One that answers at once with nothing is
+   * avoided for less than a request timeout, and would get every request.
+   */
+  private static final int MAX_LIKELY_HOLDER_RETRIES = 12;
+
   /** After this many, a replay also asks other regions, since its own may all be behind. */
   private static final int MAX_NEARBY_RETRIES = 4;
 
@@ -102,7 +108,7 @@ public final class Fetcher {
     requestedMs = context.getNowMs();
     source =
         Stream.of(
-                likelyHolders,
+                failureCount < MAX_LIKELY_HOLDER_RETRIES ? likelyHolders : List.<Integer>of(),
                 List.of(
                     lastHelpfulPeer,
                     drawPeer(pool, leader),
@@ -195,12 +201,9 @@ public final class Fetcher {
     return flow.hasRepairCredit() ? timing.requestTimeoutMs() : 2L * timing.targetDelayMs();
   }
 
-  /** Once requests are a timeout apart, even an immediate useless answer wastes that timeout. */
   private void avoidSource() {
-    long minWastedMs = failureCount < MAX_QUICK_RETRIES ? 1 : timing.requestTimeoutMs();
     recordWastedTime(
-        source,
-        Math.clamp(context.getNowMs() - requestedMs, minWastedMs, timing.requestTimeoutMs()));
+        source, Math.clamp(context.getNowMs() - requestedMs, 1, timing.requestTimeoutMs()));
     source = NONE;
   }
 
