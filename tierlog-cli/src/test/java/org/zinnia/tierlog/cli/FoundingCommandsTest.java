@@ -170,6 +170,7 @@ class FoundingCommandsTest {
         .assertInvalidInput("does not match");
   }
 
+  /** The recording covers the whole JVM, so the files of concurrent tests are excluded. */
   private List<Path> listSyncedPaths(Supplier<CommandResult> command) throws IOException {
     Path recordingFile = directory.resolve("syncs.jfr");
     try (Recording recording = new Recording()) {
@@ -181,6 +182,7 @@ class FoundingCommandsTest {
     return RecordingFile.readAllEvents(recordingFile).stream()
         .sorted(Comparator.comparing(RecordedEvent::getStartTime))
         .map(event -> Path.of(event.getString("path")).normalize())
+        .filter(path -> path.startsWith(directory))
         .toList();
   }
 
