@@ -193,3 +193,6 @@ leader's roster through the relay tree only, and fetching only from connected pe
 - **1,000 processes** entered round 1 of tier 2, and were later all gone, as after `lab up` finds that one has exited. The logs
   were lost. Suspected, from reading: tier 2's leader now keeps four statuses of each member. At 40 lanes that is about 24 MB,
   beside 21 MB of other live objects and 1,000 connections, in a heap of 64 MiB.
+- **Heaps of 160 MiB** (not kept) avoided the exit, but not the feedback. After 367 s there were four blocks, at least three
+  rounds of view changes, 378,000 connections and 4 GB of available memory. An untested guess: the clocks speed up on commits,
+  which begin at a quorum, while a third of the JVMs have yet to start. They should perhaps stay slow until all listen.
