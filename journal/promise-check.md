@@ -311,6 +311,8 @@ That commit adds one unrelated fix in `Fetcher`. The same six labs ran three at 
 All passed, with 45,156 submits and at most 4.1 s of waiting after healing. **That does not close finding 6:** backfill is unchanged,
 and whether enough replicas keep their indexes depends on which bytes `corrupt_disk` draws. One of the three runs since the partial fix failed.
 
+`8ce2354` replaced that fix. Its author reran the six labs with the unchanged scripts and checker, and all passed.
+
 ### 52 machines on `d34e9fd`
 
 One run used 52 two-core VMs in two committees, with 45 s epochs. Regions of 26, 9 and 17 machines had round trips of 66, 80 and 140 ms.
