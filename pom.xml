@@ -6,7 +6,7 @@
 
   <groupId>org.zinnia.tierlog</groupId>
   <artifactId>tierlog-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A Byzantine fault tolerant ordered log.</description>
 
@@ -289,6 +289,13 @@
     <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <!-- For @ExpectedToFail, which marks the test of a known issue and fails once it passes. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

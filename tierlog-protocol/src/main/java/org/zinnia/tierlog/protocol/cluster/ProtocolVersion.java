@@ -18,7 +18,7 @@ public final class ProtocolVersion {
   public static final int TRANSFER_EXPIRY = 2;
 
   /** The highest version that this build runs, and that of a cluster that it founds. */
-  public static final int LATEST = 2;
+  public static final int LATEST = 3;
 
   private ProtocolVersion() {}
 }
