@@ -60,8 +60,24 @@ public final class ApiException extends RuntimeException {
     }
   }
 
+  /** Runs {@code step}, which submits or follows a submission, so its failure is no refusal. */
+  static void runAfterSubmission(Runnable step) {
+    try {
+      step.run();
+    } catch (ApiException | CompletionException | IllegalArgumentException e) {
+      throw fromFailure(e).toIndeterminate();
+    }
+  }
+
   public Kind getKind() {
     return kind;
+  }
+
+  /** Replaces the kinds that tell the caller that nothing was submitted. */
+  ApiException toIndeterminate() {
+    return kind == Kind.INVALID || kind == Kind.OVERLOADED
+        ? new ApiException(Kind.UNAVAILABLE, getMessage() + "; repeat the same request")
+        : this;
   }
 
   private static ApiException fromAsyncFailure(Exception wrapper) {

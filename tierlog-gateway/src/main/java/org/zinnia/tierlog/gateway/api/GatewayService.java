@@ -34,6 +34,8 @@ public final class GatewayService {
 
   private static final int MAX_KEYS_PER_REQUEST = 100_000;
 
+  private static final Duration WRITER_RETRY_DELAY = Duration.ofMillis(100);
+
   /** Each reads the log from its start to the present. */
   private static final int MAX_STATEMENTS = 4;
 
@@ -60,7 +62,8 @@ public final class GatewayService {
     this.member = identity.member();
     this.client = client;
     this.election = election;
-    this.router = new WriterRouter(election, identity, metrics);
+    this.router =
+        new WriterRouter(election, client::getFloor, identity, metrics, WRITER_RETRY_DELAY);
     this.probe = probe;
     this.files =
         participants == null

@@ -3,71 +3,94 @@ package org.zinnia.tierlog.gateway.api;
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
 import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
-import org.zinnia.tierlog.gateway.writer.WriterElection;
-import org.zinnia.tierlog.gateway.writer.WriterElection.Term;
+import org.zinnia.tierlog.gateway.writer.TermSource;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
-/** Calls the member's writer, and repeats a call on its successor. It blocks. Thread-safe. */
-final class WriterRouter {
-  private static final long RETRY_DELAY_MS = 100;
-
-  private final WriterElection election;
+/**
+ * Calls the member's writer, and repeats a call on its successor. A writer may have lost its
+ * streams unnoticed, so no answer comes from its key table alone. It blocks. Thread-safe.
+ */
+public final class WriterRouter {
+  private final TermSource terms;
+  private final LongSupplier floor;
   private final MemberIdentity identity;
   private final GatewayMetrics metrics;
+  private final Duration retryDelay;
 
-  WriterRouter(WriterElection election, MemberIdentity identity, GatewayMetrics metrics) {
+  /** {@code floor} returns a size that the log has reached. */
+  public WriterRouter(
+      TermSource terms,
+      LongSupplier floor,
+      MemberIdentity identity,
+      GatewayMetrics metrics,
+      Duration retryDelay) {
+    this.terms = terms;
+    this.floor = floor;
     this.identity = identity;
-    this.election = election;
     this.metrics = metrics;
+    this.retryDelay = retryDelay;
   }
 
-  List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
-    checkExpiries(payments);
-    List<SubmitResult> results =
-        callWriter(
-            term -> awaitResult(term.store().submitPayments(payments), deadlineNs), deadlineNs);
+  /** Fails as {@code INVALID} or {@code OVERLOADED} only if it has submitted nothing. */
+  public List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
+    Submission submission = new Submission(payments, deadlineNs);
+    List<SubmitResult> results = submission.fetchResults();
+    if (submission.hasAmbiguousReplay) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "the writer failed, so a payment was saved by this request or by another; repeat the same request");
+    }
     metrics.recordResults(results);
     return results;
   }
 
-  /** Like {@link #submitPayments}, but waits while the writer is overloaded. */
+  /**
+   * Like {@link #submitPayments}, but waits while the writer is overloaded, and may report a
+   * payment that it has saved as replayed.
+   */
   List<SubmitResult> submitUntilAccepted(List<Payment> payments, long deadlineNs) {
-    while (true) {
-      try {
-        return submitPayments(payments, deadlineNs);
-      } catch (ApiException e) {
-        if (e.getKind() != ApiException.Kind.OVERLOADED) {
-          throw e;
-        }
-        waitBeforeRetry(deadlineNs);
-      }
-    }
+    Submission submission = new Submission(payments, deadlineNs);
+    submission.isRefusable = false;
+    List<SubmitResult> results = submission.fetchResults();
+    metrics.recordResults(results);
+    return results;
   }
 
   /** Omits a key only if no gateway had saved it before this call. */
-  Map<String, SavedPayment> findPayments(List<String> keys, long deadlineNs) {
+  public Map<String, SavedPayment> findPayments(List<String> keys, long deadlineNs) {
     return callWriter(
-        term -> {
+        store -> {
           Map<String, SavedPayment> payments = new HashMap<>();
+          boolean isOwnershipProven = false;
           for (List<String> part : Lists.partition(keys, PaymentStore.MAX_PAYMENTS_PER_CALL)) {
-            payments.putAll(awaitResult(term.store().findPayments(part), deadlineNs));
+            Map<String, SavedPayment> found = awaitCall(store.findPayments(part), deadlineNs);
+            if (!isOwnershipProven && !found.keySet().containsAll(part)) {
+              awaitCall(store.proveOwnership(), deadlineNs);
+              isOwnershipProven = true;
+              found = awaitCall(store.findPayments(part), deadlineNs);
+            }
+            payments.putAll(found);
           }
-          if (!payments.keySet().containsAll(keys)
-              && !awaitResult(election.confirmTerm(term), deadlineNs)) {
-            throw new ApiException(ApiException.Kind.UNAVAILABLE, "the writer has been replaced");
+          if (!isOwnershipProven && !payments.isEmpty()) {
+            awaitCall(store.checkOwnership(), deadlineNs);
           }
           return payments;
         },
@@ -86,27 +109,110 @@ final class WriterRouter {
         version);
   }
 
-  private <T> T callWriter(Function<Term, T> call, long deadlineNs) {
-    for (boolean isRetry = false; ; isRetry = true) {
+  private <T> T callWriter(Function<PaymentStore, T> call, long deadlineNs) {
+    while (true) {
       try {
-        return call.apply(awaitResult(election.getTerm(), deadlineNs));
+        return call.apply(awaitResult(terms.getTerm(), deadlineNs).store());
       } catch (ApiException e) {
-        // A refusal promises that nothing was submitted, which only the first attempt can know.
-        boolean isTransient =
-            e.getKind() == ApiException.Kind.UNAVAILABLE
-                || (isRetry && e.getKind() == ApiException.Kind.OVERLOADED);
-        if (!isTransient || election.getTermination().isDone()) {
+        if (e.getKind() != ApiException.Kind.UNAVAILABLE || terms.getTermination().isDone()) {
           throw e;
         }
-        waitBeforeRetry(deadlineNs);
+        awaitResult(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, retryDelay.toMillis(), TimeUnit.MILLISECONDS),
+            deadlineNs);
       }
     }
   }
 
-  private static void waitBeforeRetry(long deadlineNs) {
-    awaitResult(
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, RETRY_DELAY_MS, TimeUnit.MILLISECONDS),
-        deadlineNs);
+  /**
+   * Cancels {@code call} after a timeout, so that it holds no memory that no request is charged
+   * for.
+   */
+  private static <T> T awaitCall(CompletableFuture<T> call, long deadlineNs) {
+    try {
+      return awaitResult(call, deadlineNs);
+    } finally {
+      call.cancel(false);
+    }
+  }
+
+  /** The attempts of one request. */
+  private final class Submission {
+    private final List<Payment> payments;
+    private final long deadlineNs;
+
+    /** No payment that this request saves has a lower index. */
+    private final long minIndex = floor.getAsLong();
+
+    /** The latest result, by position in {@link #payments}. */
+    private final Map<Integer, SubmitResult> results = new TreeMap<>();
+
+    private List<Integer> unsavedPositions;
+    private boolean isRefusable = true;
+    private boolean hasFailedAttempt;
+
+    /** Whether a failed attempt may have saved a payment that a later one found as replayed. */
+    private boolean hasAmbiguousReplay;
+
+    Submission(List<Payment> payments, long deadlineNs) {
+      this.payments = payments;
+      this.deadlineNs = deadlineNs;
+      this.unsavedPositions = IntStream.range(0, payments.size()).boxed().toList();
+    }
+
+    /**
+     * A receipt proves a saved payment. Any other result counts only after a proof of ownership.
+     */
+    List<SubmitResult> fetchResults() {
+      checkExpiries(payments);
+      return callWriter(
+          store -> {
+            submitUnsaved(store);
+            if (!unsavedPositions.isEmpty()) {
+              awaitUnlessRefused(store.proveOwnership());
+              submitUnsaved(store);
+            }
+            return List.copyOf(results.values());
+          },
+          deadlineNs);
+    }
+
+    private void submitUnsaved(PaymentStore store) {
+      List<SubmitResult> answers;
+      try {
+        answers =
+            awaitUnlessRefused(
+                store.submitPayments(unsavedPositions.stream().map(payments::get).toList()));
+      } catch (ApiException e) {
+        hasFailedAttempt = true;
+        throw e;
+      } finally {
+        isRefusable = false;
+      }
+      List<Integer> positions = unsavedPositions;
+      unsavedPositions = new ArrayList<>();
+      for (int i = 0; i < positions.size(); i++) {
+        SubmitResult answer = answers.get(i);
+        SubmitResult previous = results.put(positions.get(i), answer);
+        hasAmbiguousReplay |=
+            hasFailedAttempt
+                && answer.status() == SubmitResult.Status.REPLAYED
+                && answer.index() >= minIndex
+                && !answer.equals(previous);
+        if (answer.status() != SubmitResult.Status.SAVED) {
+          unsavedPositions.add(positions.get(i));
+        }
+      }
+    }
+
+    /** Only the writer's refusal of the first attempt shows that nothing was submitted. */
+    private <T> T awaitUnlessRefused(CompletableFuture<T> call) {
+      try {
+        return awaitCall(call, deadlineNs);
+      } catch (ApiException e) {
+        throw isRefusable && e.getKind() == ApiException.Kind.OVERLOADED ? e : e.toIndeterminate();
+      }
+    }
   }
 }

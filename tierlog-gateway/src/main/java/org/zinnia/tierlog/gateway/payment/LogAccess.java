@@ -20,7 +20,10 @@ public interface LogAccess {
   /** Makes later reads reflect everything that was saved before this call. */
   CompletableFuture<Void> refreshFloor();
 
-  /** Returns, for each stream, a sequence that may be below the next one but is never above it. */
+  /**
+   * Returns, for each stream, a sequence that is never above the next one, and follows everything
+   * that was saved before the last {@link #refreshFloor}.
+   */
   CompletableFuture<List<Long>> getNextSequences(List<Integer> streams);
 
   /** Returns the entry of an identifier that is known to be ordered. */

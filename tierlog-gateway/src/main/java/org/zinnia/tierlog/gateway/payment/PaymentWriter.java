@@ -175,8 +175,21 @@ public final class PaymentWriter {
   public void runMaintenance() {
     table.removeExpiredRows(getCutoffMs());
     // Replicas that do not answer show nothing, so a failure of the read is ignored.
-    var _ =
-        log.getNextSequences(streams.getStreams()).thenAcceptAsync(this::checkOwnership, executor);
+    var _ = proveOwnership();
+  }
+
+  /**
+   * Succeeds only if no other process had saved a payment on the streams before this call, so that
+   * a later look-up misses none. It waits for one commit. The caller may be any thread.
+   */
+  public CompletableFuture<Void> proveOwnership() {
+    return log.refreshFloor().thenCompose(_ -> checkOwnership());
+  }
+
+  /** Like {@link #proveOwnership}, but as of a replica's latest block, without waiting. */
+  public CompletableFuture<Void> checkOwnership() {
+    return log.getNextSequences(streams.getStreams())
+        .thenAcceptAsync(this::compareSequences, executor);
   }
 
   /** Accepts nothing more, saves what is pending and then releases the streams. */
@@ -306,10 +319,14 @@ public final class PaymentWriter {
     lookUps.addRows(rows, Map.of(state.stream, state.verifiedSequence));
   }
 
-  private void checkOwnership(List<Long> nextSequences) {
-    for (int i = 0; i < streamStates.size() && !isStopping; i++) {
+  /** A successor's payments start a window above its claim, and so above all that is in flight. */
+  private void compareSequences(List<Long> nextSequences) {
+    checkRunning();
+    for (int i = 0; i < streamStates.size(); i++) {
       if (nextSequences.get(i) > streamStates.get(i).getNextSequence()) {
-        fail(new FencedException(streamStates.get(i).stream));
+        FencedException failure = new FencedException(streamStates.get(i).stream);
+        fail(failure);
+        throw failure;
       }
     }
   }

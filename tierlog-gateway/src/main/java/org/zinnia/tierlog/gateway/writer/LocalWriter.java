@@ -27,10 +27,14 @@ final class LocalWriter implements PaymentStore, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("gateway-writer").factory());
   private final PaymentWriter writer;
+  private final CoalescedRead<Void> ownershipProofs;
+  private final CoalescedRead<Void> ownershipChecks;
 
   /** Blocks until earlier writers are fenced and the key table is complete. */
   LocalWriter(KeyIndex keys, CompletableFuture<?> tableUpdate, Duration linger) {
     writer = keys.startWriter(tableUpdate, thread);
+    ownershipProofs = new CoalescedRead<>(writer::proveOwnership);
+    ownershipChecks = new CoalescedRead<>(writer::checkOwnership);
     var _ =
         thread.scheduleWithFixedDelay(
             () -> runOrFail(writer::sendPayments), 0, linger.toMillis(), TimeUnit.MILLISECONDS);
@@ -61,6 +65,16 @@ final class LocalWriter implements PaymentStore, AutoCloseable {
   @Override
   public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
     return CompletableFuture.completedFuture(keys).thenComposeAsync(this::collectPayments, thread);
+  }
+
+  @Override
+  public CompletableFuture<Void> proveOwnership() {
+    return ownershipProofs.requestRead();
+  }
+
+  @Override
+  public CompletableFuture<Void> checkOwnership() {
+    return ownershipChecks.requestRead();
   }
 
   /** Saves the pending payments and releases the streams, unless the writer has failed. */

@@ -16,4 +16,10 @@ public interface PaymentStore {
 
   /** Returns the payments of those {@code keys} that the writer knows, once they are saved. */
   CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys);
+
+  /** See {@link org.zinnia.tierlog.gateway.payment.PaymentWriter#proveOwnership}. */
+  CompletableFuture<Void> proveOwnership();
+
+  /** See {@link org.zinnia.tierlog.gateway.payment.PaymentWriter#checkOwnership}. */
+  CompletableFuture<Void> checkOwnership();
 }

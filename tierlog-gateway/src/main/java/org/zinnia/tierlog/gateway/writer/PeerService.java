@@ -67,6 +67,24 @@ final class PeerService extends WriterGrpc.WriterImplBase {
             .thenApply(rows -> encodeList(rows.entrySet(), PeerMessages::encodeRow)));
   }
 
+  @Override
+  public void proveOwnership(BytesValue request, StreamObserver<BytesValue> responses) {
+    sendResponse(
+        responses,
+        getWriter()
+            .thenCompose(PaymentStore::proveOwnership)
+            .thenApply(_ -> BytesValue.getDefaultInstance()));
+  }
+
+  @Override
+  public void checkOwnership(BytesValue request, StreamObserver<BytesValue> responses) {
+    sendResponse(
+        responses,
+        getWriter()
+            .thenCompose(PaymentStore::checkOwnership)
+            .thenApply(_ -> BytesValue.getDefaultInstance()));
+  }
+
   private CompletableFuture<PaymentStore> getWriter() {
     return Objects.requireNonNullElseGet(writer, PeerService::createRefusal);
   }

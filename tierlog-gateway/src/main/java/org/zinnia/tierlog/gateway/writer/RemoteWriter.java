@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,9 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
   }
 
   CompletableFuture<BytesValue> sendPing() {
-    return adaptFuture(stub.withDeadlineAfter(PING_TIMEOUT).ping(BytesValue.getDefaultInstance()));
+    return adaptFuture(
+        stub.withDeadlineAfter(PING_TIMEOUT).ping(BytesValue.getDefaultInstance()),
+        response -> response);
   }
 
   /** Completes with whether the writer reaches the log. Any other failure of the ping fails it. */
@@ -72,17 +75,28 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
 
   @Override
   public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
-    return adaptFuture(stub.submitPayments(encodeList(payments, PeerMessages::encodePayment)))
-        .thenApply(response -> decodeList(response, PeerMessages::decodeResult));
+    return adaptFuture(
+        stub.submitPayments(encodeList(payments, PeerMessages::encodePayment)),
+        response -> decodeList(response, PeerMessages::decodeResult));
   }
 
   @Override
   public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
-    return adaptFuture(stub.findPayments(encodeList(keys, Encoder::writeString)))
-        .thenApply(
-            response ->
-                decodeList(response, PeerMessages::decodeRow).stream()
-                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    return adaptFuture(
+        stub.findPayments(encodeList(keys, Encoder::writeString)),
+        response ->
+            decodeList(response, PeerMessages::decodeRow).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
+  @Override
+  public CompletableFuture<Void> proveOwnership() {
+    return adaptFuture(stub.proveOwnership(BytesValue.getDefaultInstance()), _ -> null);
+  }
+
+  @Override
+  public CompletableFuture<Void> checkOwnership() {
+    return adaptFuture(stub.checkOwnership(BytesValue.getDefaultInstance()), _ -> null);
   }
 
   /** Fails the calls in progress. */
@@ -91,24 +105,35 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
     channel.shutdownNow();
   }
 
-  private static CompletableFuture<BytesValue> adaptFuture(ListenableFuture<BytesValue> call) {
-    CompletableFuture<BytesValue> result = new CompletableFuture<>();
+  /** Cancelling the result cancels {@code call}. */
+  private static <T extends @Nullable Object> CompletableFuture<T> adaptFuture(
+      ListenableFuture<BytesValue> call, Function<BytesValue, T> decoder) {
+    CompletableFuture<BytesValue> response = new CompletableFuture<>();
     Futures.addCallback(
         call,
         new FutureCallback<>() {
           @Override
-          public void onSuccess(@Nullable BytesValue response) {
-            result.complete(response);
+          public void onSuccess(@Nullable BytesValue message) {
+            response.complete(message);
           }
 
           @Override
           public void onFailure(Throwable failure) {
-            boolean isOverloaded =
-                Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED;
-            result.completeExceptionally(isOverloaded ? new WriterOverloadedException() : failure);
+            response.completeExceptionally(
+                isRefusal(Status.fromThrowable(failure))
+                    ? new WriterOverloadedException()
+                    : failure);
           }
         },
         Runnable::run);
+    CompletableFuture<T> result = response.thenApply(decoder);
+    var _ = result.whenComplete((_, _) -> call.cancel(true));
     return result;
+  }
+
+  /** gRPC uses the same code for failures of a transport, which can follow a submission. */
+  private static boolean isRefusal(Status status) {
+    return status.getCode() == Status.Code.RESOURCE_EXHAUSTED
+        && WriterOverloadedException.MESSAGE.equals(status.getDescription());
   }
 }

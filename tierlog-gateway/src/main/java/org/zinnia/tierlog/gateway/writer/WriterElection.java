@@ -26,9 +26,10 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 /**
  * Decides whether this gateway is the writer or a standby. The last {@link Announcement} names the
  * writer. Each gateway that cannot reach it submits its own at the next sequence, and the log
- * orders one of them. Thread-safe.
+ * orders one of them. A term only routes requests: the fence decides who owns the streams.
+ * Thread-safe.
  */
-public final class WriterElection implements AutoCloseable {
+public final class WriterElection implements TermSource, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(WriterElection.class.getName());
   private static final Duration PING_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
@@ -87,7 +88,7 @@ public final class WriterElection implements AutoCloseable {
     thread.start();
   }
 
-  /** Completes when this gateway is the writer, or has reached a writer that accepts payments. */
+  @Override
   public CompletableFuture<Term> getTerm() {
     return currentTerm;
   }
@@ -96,14 +97,7 @@ public final class WriterElection implements AutoCloseable {
     return !streamRelease.isDone();
   }
 
-  /** Returns whether no later writer was announced before this call. It waits for one commit. */
-  public CompletableFuture<Boolean> confirmTerm(Term term) {
-    return log.refreshFloor()
-        .thenCompose(_ -> fetchTermCount())
-        .thenApply(termCount -> termCount <= term.number() + 1);
-  }
-
-  /** Completes on {@link #resignWriter}, and fails if the key table is unusable. */
+  @Override
   public CompletableFuture<Void> getTermination() {
     return termination;
   }

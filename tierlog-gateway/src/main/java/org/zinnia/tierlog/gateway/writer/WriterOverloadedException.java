@@ -4,7 +4,9 @@ package org.zinnia.tierlog.gateway.writer;
 public final class WriterOverloadedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  WriterOverloadedException() {
-    super("too many payments are pending", null, false, false);
+  static final String MESSAGE = "too many payments are pending";
+
+  public WriterOverloadedException() {
+    super(MESSAGE, null, false, false);
   }
 }

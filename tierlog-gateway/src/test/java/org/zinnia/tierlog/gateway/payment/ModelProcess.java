@@ -32,6 +32,7 @@ final class ModelProcess implements LogAccess {
   /** Runs during the start, between signing a bundle and ordering it. */
   Runnable onStartBundleSigned = () -> {};
 
+  private int floor;
   private final ModelLog log;
   private final Random random;
   private final List<Submission> submissions = new ArrayList<>();
@@ -99,6 +100,7 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public CompletableFuture<Void> refreshFloor() {
+    floor = log.entries.size();
     return CompletableFuture.completedFuture(null);
   }
 
@@ -107,7 +109,15 @@ final class ModelProcess implements LogAccess {
   public CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {
     int lag = hasExactSequences || random.nextBoolean() ? 0 : random.nextInt(8);
     return CompletableFuture.completedFuture(
-        streams.stream().map(stream -> Math.max(0L, log.getStream(stream).size() - lag)).toList());
+        streams.stream().map(stream -> getLaggingSequence(log.getStream(stream), lag)).toList());
+  }
+
+  private long getLaggingSequence(List<LogEntry> stream, int lag) {
+    int sequence = Math.max(0, stream.size() - lag);
+    while (sequence < stream.size() && stream.get(sequence).index() < floor) {
+      sequence++;
+    }
+    return sequence;
   }
 
   @Override

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.api.Admission;
+import org.zinnia.tierlog.gateway.api.ApiException;
+import org.zinnia.tierlog.gateway.api.WriterRouter;
 import org.zinnia.tierlog.gateway.writer.LogProbe;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
@@ -108,6 +111,47 @@ class WriterElectionTest {
     first.waitForTerm(2);
   }
 
+  /**
+   * Bug 5: the writer of the latest term denied a key that a process of an earlier term had saved.
+   */
+  @Test
+  void deniesNoKeyAfterAFenceThatNoAnnouncementShows() throws Exception {
+    ModelGateway gateway = new ModelGateway();
+    gateway.waitForTerm(0);
+    WriterRouter router =
+        new WriterRouter(
+            gateway.election,
+            () -> 0,
+            createIdentity(),
+            new Admission().getMetrics(),
+            Duration.ofMillis(10));
+    assertThat(
+            router.findPayments(List.of("a"), System.nanoTime() + Duration.ofMinutes(1).toNanos()))
+        .isEmpty();
+    synchronized (log) {
+      ModelProcess delayed = new ModelProcess(log, new MemoryKeyTable(), new Random(1));
+      delayed.start(StreamSet.createWritable(ModelLog.MEMBER), Duration.ofHours(1));
+      assertThat(delayed.trySubmit(List.of(Payments.createPayment("a", 1)))).isPresent();
+      delayed.drainSubmissions();
+    }
+
+    try {
+      assertThat(
+              router.findPayments(
+                  List.of("a"), System.nanoTime() + Duration.ofSeconds(1).toNanos()))
+          .containsKey("a");
+    } catch (ApiException e) {
+      assertThat(e.getKind()).isEqualTo(ApiException.Kind.TIMEOUT);
+    }
+  }
+
+  private MemberIdentity createIdentity() {
+    return new MemberIdentity(
+        context.getEpochs(),
+        ModelLog.MEMBER,
+        CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(ModelLog.MEMBER)));
+  }
+
   private int getTermCount() {
     synchronized (log) {
       return log.getStream(StreamSet.ELECTION_STREAM).size();
@@ -144,10 +188,7 @@ class WriterElectionTest {
           new WriterElection(
               access,
               probe,
-              new MemberIdentity(
-                  context.getEpochs(),
-                  member,
-                  CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(member))),
+              createIdentity(),
               new KeyIndex(access, member, table, Payments.CIPHER, Duration.ofHours(1)),
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
               runningGateways.size());

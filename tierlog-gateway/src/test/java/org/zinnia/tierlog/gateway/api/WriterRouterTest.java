@@ -1,0 +1,156 @@
+package org.zinnia.tierlog.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SavedPayment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
+import org.zinnia.tierlog.gateway.writer.MemberIdentity;
+import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.gateway.writer.TermSource;
+import org.zinnia.tierlog.gateway.writer.WriterElection;
+import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+@Timeout(60)
+class WriterRouterTest {
+  private static final Crypto CRYPTO = Crypto.createNative();
+  private static final long FLOOR = 10;
+  private static final Payment PAYMENT =
+      new Payment("a", new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY));
+
+  private final ScriptedWriter writer = new ScriptedWriter();
+  private WriterRouter router;
+
+  @BeforeEach
+  void createRouter() throws Exception {
+    try (FakeCluster cluster = new FakeCluster()) {
+      MemberIdentity identity =
+          new MemberIdentity(
+              new EpochChain(Epoch.createFirst(cluster.getGenesis(), CRYPTO)),
+              0,
+              CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(0)));
+      router =
+          new WriterRouter(
+              writer, () -> FLOOR, identity, new Admission().getMetrics(), Duration.ZERO);
+    }
+  }
+
+  @Test
+  void reportsARefusalOfTheFirstAttempt() {
+    writer.addFailure(new WriterOverloadedException());
+
+    assertSubmissionFails(ApiException.Kind.OVERLOADED);
+  }
+
+  /** Bug 15: a stopping standby passed on the refusal of a second attempt. */
+  @Test
+  void reportsNoRefusalAfterAnAttemptWithoutAResult() {
+    writer.addFailure(new IOException("connection reset"));
+    writer.addFailure(new WriterOverloadedException());
+
+    assertSubmissionFails(ApiException.Kind.UNAVAILABLE);
+  }
+
+  /** Bug 15: a writer fails its pending payments with any exception that has stopped it. */
+  @Test
+  void reportsNoInvalidRequestForAFailureOfTheWriter() {
+    writer.addFailure(new IllegalArgumentException("invalid host"));
+
+    assertSubmissionFails(ApiException.Kind.UNAVAILABLE);
+  }
+
+  /** Bug 27: the only request for a key was told that an earlier request had saved it. */
+  @Test
+  void reportsNoReplayOfAPaymentThatItsOwnAttemptMayHaveSaved() {
+    writer.addFailure(new IOException("connection reset"));
+    writer.addResult(Status.REPLAYED, FLOOR);
+    writer.addResult(Status.REPLAYED, FLOOR);
+
+    assertSubmissionFails(ApiException.Kind.UNAVAILABLE);
+  }
+
+  @Test
+  void reportsAReplayOfAPaymentThatPrecedesTheRequest() {
+    writer.addFailure(new IOException("connection reset"));
+    writer.addResult(Status.REPLAYED, FLOOR - 1);
+    writer.addResult(Status.REPLAYED, FLOOR - 1);
+
+    assertThat(submitPayment().status()).isEqualTo(Status.REPLAYED);
+  }
+
+  private SubmitResult submitPayment() {
+    return router
+        .submitPayments(List.of(PAYMENT), System.nanoTime() + Duration.ofMinutes(1).toNanos())
+        .getFirst();
+  }
+
+  private void assertSubmissionFails(ApiException.Kind expectedKind) {
+    assertThatThrownBy(this::submitPayment)
+        .isInstanceOfSatisfying(
+            ApiException.class, failure -> assertThat(failure.getKind()).isEqualTo(expectedKind));
+  }
+
+  /** Answers submissions from a queue. The gateway stops when the queue is empty. */
+  private static final class ScriptedWriter implements TermSource, PaymentStore {
+    private final ArrayDeque<CompletableFuture<List<SubmitResult>>> answers = new ArrayDeque<>();
+
+    void addFailure(Exception failure) {
+      answers.add(CompletableFuture.failedFuture(failure));
+    }
+
+    void addResult(Status status, long index) {
+      answers.add(
+          CompletableFuture.completedFuture(
+              List.of(new SubmitResult("a", status, new InstructionId(0, 256, 2), index))));
+    }
+
+    @Override
+    public CompletableFuture<WriterElection.Term> getTerm() {
+      return CompletableFuture.completedFuture(new WriterElection.Term(0, this));
+    }
+
+    @Override
+    public CompletableFuture<Void> getTermination() {
+      return answers.isEmpty() ? CompletableFuture.allOf() : new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
+      return answers.remove();
+    }
+
+    @Override
+    public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> proveOwnership() {
+      return CompletableFuture.allOf();
+    }
+
+    @Override
+    public CompletableFuture<Void> checkOwnership() {
+      return CompletableFuture.allOf();
+    }
+  }
+}
