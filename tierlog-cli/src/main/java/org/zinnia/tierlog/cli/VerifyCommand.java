@@ -20,7 +20,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
-import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
+import org.zinnia.tierlog.gateway.iso20022.StoredMessage;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
@@ -154,7 +154,7 @@ final class VerifyCommand implements Callable<Integer> {
         GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
     if (payment != null && payment.isEncrypted()) {
       try (InputStream input = Files.newInputStream(file)) {
-        return PaymentFile.containsTransaction(input, decryptMessage(payment));
+        return StoredMessage.isPartOfFile(decryptMessage(payment), input);
       }
     }
     Bytes message = InstructionFiles.readFile(file);

@@ -21,7 +21,9 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -31,9 +33,13 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -90,8 +96,7 @@ public final class FakeCluster implements AutoCloseable {
       replicas.add(new FakeReplica(log));
       registries
           .get(id)
-          .addService(
-              ServerInterceptors.intercept(replicas.getLast(), createTokenCheck(epoch, id)));
+          .addService(ServerInterceptors.intercept(replicas.getLast(), createTokenCheck(log, id)));
     }
   }
 
@@ -129,6 +134,39 @@ public final class FakeCluster implements AutoCloseable {
       replica.retryAfterMs = 20;
       replica.remainingRefusals.set(isRefusing ? Integer.MAX_VALUE : 0);
     }
+  }
+
+  /** Orders a governance record after which {@code secret} is the member's only client key. */
+  public void replaceClientKey(int member, Bytes secret) {
+    Epoch epoch = log.getLatest().epoch;
+    Configuration current = epoch.getConfiguration();
+    Member old = current.getMember(member);
+    Member changed =
+        new Member(
+            old.name(),
+            old.region(),
+            old.peerAddress(),
+            old.clientAddress(),
+            old.voteKey(),
+            getKeys(member).possessionProof(),
+            old.replyKey(),
+            old.tlsCertificate(),
+            List.of(CRYPTO.ed25519().createSigner(secret).getPublicKey()),
+            1,
+            0);
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            current.number() + 1,
+            1_000_000,
+            List.of(new MemberChange(member, changed)),
+            List.of(),
+            current.committeeCount(),
+            current.parameters());
+    Map<Integer, Bytes> signatures = new HashMap<>();
+    for (int id = 0; id < MEMBER_COUNT; id++) {
+      signatures.put(id, getKeys(id).vote().sign(proposal.createMessage(epoch.getClusterId())));
+    }
+    log.endEpoch(GovernanceRecord.assemble(epoch, proposal, signatures));
   }
 
   void stopReplica(int member) throws InterruptedException {
@@ -180,7 +218,7 @@ public final class FakeCluster implements AutoCloseable {
         .start();
   }
 
-  private static ServerInterceptor createTokenCheck(Epoch epoch, int member) {
+  private static ServerInterceptor createTokenCheck(FakeLog log, int member) {
     return new ServerInterceptor() {
       @Override
       public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -189,7 +227,7 @@ public final class FakeCluster implements AutoCloseable {
             .getFullMethodName()
             .equals(LogGrpc.getGetBoundariesMethod().getFullMethodName())) {
           Decoder.decodeAll(Bytes.wrap(headers.get(ClientToken.METADATA_KEY)), ClientToken::decode)
-              .verify(epoch, member, System.currentTimeMillis());
+              .verify(log.getLatest().epoch, member, System.currentTimeMillis());
         }
         return next.startCall(call, headers);
       }

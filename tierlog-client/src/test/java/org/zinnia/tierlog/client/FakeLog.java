@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -127,7 +128,12 @@ public final class FakeLog {
   }
 
   synchronized void endEpoch() {
-    commitCheckpoint(FakeCluster.createHash("seed " + epoch.getNumber()), List.of());
+    endEpoch(null);
+  }
+
+  synchronized void endEpoch(GovernanceRecord record) {
+    Hash seed = FakeCluster.createHash("seed " + epoch.getNumber());
+    commitCheckpoint(new NextEpoch(seed, List.of(), record), List.of());
     commitCheckpoint(null, List.of());
   }
 
@@ -135,12 +141,12 @@ public final class FakeLog {
     return blocks.isEmpty() ? 0 : blocks.getLast().getLast().run().getEndIndex();
   }
 
-  private void commitCheckpoint(Hash nextEpochSeed, List<Nonce> nonces) {
+  private void commitCheckpoint(NextEpoch nextEpoch, List<Nonce> nonces) {
     Snapshot snapshot =
         new Snapshot(
-            epoch, List.copyOf(blocks), snapshots.size() + 1, getLogSize(), nextEpochSeed, nonces);
+            epoch, List.copyOf(blocks), snapshots.size() + 1, getLogSize(), nextEpoch, nonces);
     snapshots.add(snapshot);
-    if (nextEpochSeed != null) {
+    if (nextEpoch != null) {
       boundaries.add(snapshot.order);
       epoch = epoch.createNext(snapshot.order.checkpoint());
     }
@@ -186,7 +192,7 @@ public final class FakeLog {
         List<List<OrderedRun>> blocks,
         long height,
         long logSize,
-        Hash nextEpochSeed,
+        NextEpoch nextEpoch,
         List<Nonce> nonces) {
       this.epoch = epoch;
       this.blocks = blocks;
@@ -209,7 +215,7 @@ public final class FakeLog {
               logTree.computeRoot(),
               height,
               summary.computeDigest(),
-              nextEpochSeed == null ? null : new NextEpoch(nextEpochSeed));
+              nextEpoch);
       this.proposal =
           new Proposal(
               View.FIRST,

@@ -10,16 +10,25 @@ import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Member 0's gateway on free loopback ports, in front of a cluster whose transfers all settle. */
 final class GatewayFixture implements AutoCloseable {
   private static final Crypto CRYPTO = Crypto.createNative();
-  private static final Participants PARTICIPANTS =
-      new Participants("EUR", Map.of("AAAADEFF", "0:0", "BBBBFRPPXXX", "1:0", "123456", "1:0"));
+  static final Participants PARTICIPANTS =
+      new Participants(
+          "EUR",
+          Map.of("AAAADEFF", "0:0", "BBBBFRPPXXX", "1:0", "123456", "1:0", "CHSIC:200000", "1:0"));
 
   final FakeCluster cluster = new FakeCluster();
   final ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
@@ -37,8 +46,32 @@ final class GatewayFixture implements AutoCloseable {
 
   private Gateway startGateway(int member, Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException {
+    return startGateway(
+        member,
+        directory,
+        requestTimeout,
+        tls,
+        PARTICIPANTS,
+        List.of(FakeCluster.getClientSecret(member)));
+  }
+
+  /** {@code secrets} are the client key's and then any previous ones. */
+  Gateway startGateway(int member, Path directory, Participants participants, Bytes... secrets)
+      throws IOException {
+    return startGateway(
+        member, directory, Duration.ofMinutes(1), null, participants, List.of(secrets));
+  }
+
+  private Gateway startGateway(
+      int member,
+      Path directory,
+      Duration requestTimeout,
+      TlsFiles tls,
+      Participants participants,
+      List<Bytes> secrets)
+      throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    Bytes secret = FakeCluster.getClientSecret(member);
+    Bytes secret = secrets.getFirst();
     return new Gateway(
         new GatewaySettings(
             member,
@@ -50,10 +83,44 @@ final class GatewayFixture implements AutoCloseable {
             address,
             address,
             tls,
-            PARTICIPANTS),
+            participants),
         context,
         context.newClient(member, CRYPTO.ed25519().createSigner(secret)),
-        List.of(secret));
+        secrets);
+  }
+
+  TierlogClient connectClient(int member) {
+    return context
+        .newClient(member, CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(member)))
+        .setStreams(0, 0)
+        .connect()
+        .join();
+  }
+
+  /** Orders member 0's encrypted payment to member 1 without any check, and returns its index. */
+  long orderMessage(int stream, String key, long amount, String message) {
+    Transfer transfer =
+        new Transfer(new AccountId(0, 0), new AccountId(1, 0), amount, Bytes.encodeUtf8(message));
+    Bytes attachment =
+        new Encoder()
+            .writeFixedBytes(Bytes.encodeUtf8("TLG1M"))
+            .writeLong(System.currentTimeMillis())
+            .writeString(key)
+            .writeFixedBytes(
+                new AttachmentCipher(List.of())
+                    .encryptAttachment(
+                        transfer, context.getEpochs().getLatestEpoch().getConfiguration()))
+            .toBytes();
+    try (TierlogClient client = connectClient(0)) {
+      long sequence = client.getNextSequences(List.of(stream)).join().getFirst();
+      return client
+          .submitBundle(
+              new RetryToken(new InstructionId(0, stream, sequence), 0),
+              List.of(transfer.withAttachment(attachment).toBytes()))
+          .getFirst()
+          .join()
+          .getIndex();
+    }
   }
 
   @Override

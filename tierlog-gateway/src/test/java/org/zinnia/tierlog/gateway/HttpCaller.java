@@ -33,7 +33,11 @@ record HttpCaller(Gateway gateway) {
   }
 
   HttpResponse<String> postXml(byte[] body) {
-    return sendPost(createRequest("/v1/iso20022"), "application/xml", body).join();
+    return postXml(body, "", "application/xml");
+  }
+
+  HttpResponse<String> postXml(byte[] body, String query, String contentType) {
+    return sendPost(createRequest("/v1/iso20022" + query), contentType, body).join();
   }
 
   private static CompletableFuture<HttpResponse<String>> sendPost(

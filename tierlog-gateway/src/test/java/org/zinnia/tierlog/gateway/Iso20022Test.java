@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.gateway.IsoFiles.NAMESPACE;
+import static org.zinnia.tierlog.gateway.IsoFiles.assertRejected;
+import static org.zinnia.tierlog.gateway.IsoFiles.createFile;
+import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
+import static org.zinnia.tierlog.gateway.IsoFiles.createTransaction;
+import static org.zinnia.tierlog.gateway.IsoFiles.parseStatuses;
+import static org.zinnia.tierlog.gateway.IsoFiles.readField;
 
-import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,12 +25,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
 class Iso20022Test {
   private static final String UETR = "8a562c67-ca16-48ba-b074-65581be6f011";
-  private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08";
 
   private static GatewayFixture fixture;
   private static HttpCaller caller;
@@ -43,18 +45,17 @@ class Iso20022Test {
   }
 
   @Test
-  void usesTheUetrThenTheTransactionIdThenThePositionAsTheKey() {
+  void usesTheUetrThenTheTransactionIdAsTheKey() {
     var statuses =
         postFile(
             createFile(
                 "keys/1",
                 createTransaction("<TxId>unused</TxId><UETR>" + UETR + "</UETR>"),
-                createTransaction("<TxId>tx/2</TxId>"),
-                createTransaction("")));
+                createTransaction("<TxId>tx/2</TxId>")));
 
     assertThat(statuses).extracting(PaymentTransaction110::getTxSts).containsOnly("ACSC");
     assertThat(
-            Stream.of(UETR, "tx/2", "keys/1%233")
+            Stream.of(UETR, "tx/2")
                 .map(
                     key ->
                         HttpCaller.parseJson(caller.sendGet("/v1/payments/" + key))
@@ -100,7 +101,8 @@ class Iso20022Test {
           """
           12.50     | 12.505                                              | AM12 | 2 decimals
           12.50     | 0.00                                                | AM12 | above 0
-          12.50     | 1E+999999999                                        | AM12 | 18 digits
+          12.50     | 1E+999999999                                        | FF01 | IntrBkSttlmAmt
+          12.50     | 10000000000000000                                   | AM12 | 18 digits
           12.50     | 12,50                                               | FF01 | IntrBkSttlmAmt
           EUR       | USD                                                 | AM03 | expected EUR
           BBBBFRPP  | ZZZZFRPP                                            | RC01 | ZZZZFRPP
@@ -110,19 +112,19 @@ class Iso20022Test {
           <ChrgBr>  | <IntrBkSttlmDt>01/02/2999</IntrBkSttlmDt><ChrgBr>   | FF01 | IntrBkSttlmDt
           <ChrgBr>  | <IntrBkSttlmAmt Ccy="EUR">9</IntrBkSttlmAmt><ChrgBr> | FF01 | repeated
           <ChrgBr>  | <SttlmTmReq><RjctTm>17:00:00</RjctTm></SttlmTmReq><ChrgBr> | DT01 | offset
-          </PmtId>  | <TxId>é</TxId></PmtId>                              | FF01 | idempotency key
+          </TxId>   | é</TxId>                                            | FF01 | idempotency key
           """)
   void rejectsABadTransactionByPositionAndSettlesTheOthers(
       String original, String replacement, String code, String information) {
-    String valid = createTransaction("");
+    String key = "bad" + replacement.hashCode();
 
     var statuses =
         postFile(
             createFile(
-                "bad" + replacement.hashCode(),
-                valid,
-                valid.replace(original, replacement),
-                valid));
+                key,
+                createKeyedTransaction(key + "/1", ""),
+                createKeyedTransaction(key + "/2", "").replace(original, replacement),
+                createKeyedTransaction(key + "/3", "")));
 
     assertThat(statuses)
         .extracting(status -> status.getStsId() + status.getTxSts())
@@ -189,63 +191,22 @@ class Iso20022Test {
   @Test
   void distinguishesARetryFromAConflictAfterRebuildingTheKeyTable(@TempDir Path directory)
       throws Exception {
-    String file = createFile("rebuild", createTransaction(""));
+    String file = createFile("rebuild", createKeyedTransaction("rebuild", ""));
     try (GatewayFixture own =
         new GatewayFixture(directory.resolve("first"), Duration.ofMinutes(1), null)) {
-      var statuses = postFile(own.gateway, file);
+      var statuses = IsoFiles.postFile(own.gateway, file);
       own.gateway.close();
       try (Gateway rebuilt = own.startGateway(0, directory.resolve("second"))) {
-        assertThat(postFile(rebuilt, file)).isEqualTo(statuses);
+        assertThat(IsoFiles.postFile(rebuilt, file)).isEqualTo(statuses);
         assertRejected(
-            postFile(rebuilt, file.replace("Dupont", "Durand")).getFirst(), "AM05", "index");
+            IsoFiles.postFile(rebuilt, file.replace("Dupont", "Durand")).getFirst(),
+            "AM05",
+            "index");
       }
     }
   }
 
-  private static String readField(Gateway gateway, String path, String name) {
-    JsonNode page = HttpCaller.parseJson(new HttpCaller(gateway).sendGet(path));
-    return new String(Base64.getDecoder().decode(page.findValue(name).stringValue()), UTF_8);
-  }
-
-  private static void assertRejected(
-      PaymentTransaction110 status, String code, String information) {
-    assertThat(status.getTxSts()).isEqualTo("RJCT");
-    assertThat(status.getStsRsnInf().getFirst().getAddtlInf().getFirst()).contains(information);
-    assertThat(status.getStsRsnInf().getFirst().getRsn().getCd()).isEqualTo(code);
-  }
-
   private static List<PaymentTransaction110> postFile(String file) {
-    return postFile(fixture.gateway, file);
-  }
-
-  private static List<PaymentTransaction110> postFile(Gateway gateway, String file) {
-    return parseStatuses(new HttpCaller(gateway).postXml(file.getBytes(UTF_8)));
-  }
-
-  private static List<PaymentTransaction110> parseStatuses(HttpResponse<String> response) {
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-    return MxPacs00200110.parse(response.body()).getFIToFIPmtStsRpt().getTxInfAndSts();
-  }
-
-  private static String createFile(String messageId, String... transactions) {
-    return """
-        <Document xmlns="%s"><FIToFICstmrCdtTrf>
-        <GrpHdr><MsgId>%s</MsgId><CreDtTm>2026-03-02T09:30:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs>
-        <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
-        %s</FIToFICstmrCdtTrf></Document>
-        """
-        .formatted(NAMESPACE, messageId, transactions.length, String.join("", transactions));
-  }
-
-  private static String createTransaction(String identifiers) {
-    return """
-        <CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId>%s</PmtId>
-        <IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>
-        <Dbtr><Nm>Müller &amp; Söhne</Nm></Dbtr>
-        <DbtrAgt><FinInstnId><BICFI>AAAADEFFXXX</BICFI></FinInstnId></DbtrAgt>
-        <CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt>
-        <Cdtr><Nm>Dupont</Nm></Cdtr></CdtTrfTxInf>
-        """
-        .formatted(identifiers);
+    return IsoFiles.postFile(fixture.gateway, file);
   }
 }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.api;
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,10 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
+import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -52,27 +56,45 @@ public final class FileSettlement {
     this.timeout = timeout;
   }
 
-  /** Submits nothing unless all of {@code input} is a pacs.008. The timeout starts at its end. */
-  public void settleFile(InputStream input, long expiresAtMs, Consumer<StatusReport> sink) {
+  /**
+   * Submits nothing unless all of {@code input} is a pacs.008. The timeout starts again at its end.
+   *
+   * @param charset the one that the request names, if any
+   */
+  public void settleFile(
+      InputStream input, @Nullable Charset charset, long expiresAtMs, Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
+      long logTimeMs =
+          awaitResult(client.refreshFloor(), System.nanoTime() + timeout.toNanos()).timestampMs();
       PaymentFile file =
-          PaymentFile.read(input, participants, member, cipher, expiresAtMs, lease::acquireMore);
+          PaymentFile.read(
+              input,
+              charset,
+              new PaymentFile.Context(participants, member, cipher, logTimeMs, expiresAtMs),
+              lease::acquireMore);
       router.checkExpiries(file.listPayments());
       long deadlineNs = System.nanoTime() + timeout.toNanos();
-      Map<String, SubmitResult> results = findConflicts(file.listRejectedKeys(), deadlineNs);
+      Map<String, SubmitResult> results = new HashMap<>();
       splitBatches(file.listPayments()).stream()
           .gather(
               Gatherers.mapConcurrent(
                   MAX_BATCHES_IN_FLIGHT, batch -> router.submitUntilAccepted(batch, deadlineNs)))
           .flatMap(List::stream)
           .forEach(result -> results.put(result.idempotencyKey(), result));
-      sink.accept(new StatusReport(file, results, fetchOutcomes(results.values(), deadlineNs)));
+      List<String> rejectedKeys =
+          file.transactions().stream()
+              .map(FileTransaction::key)
+              .filter(key -> key != null && !results.containsKey(key))
+              .toList();
+      results.putAll(findConflicts(rejectedKeys, deadlineNs));
+      Map<Integer, LogResult> logResults =
+          new RetryResolver(client, cipher, deadlineNs).resolveResults(file, results);
+      sink.accept(
+          new StatusReport(file, logResults, fetchOutcomes(logResults.values(), deadlineNs)));
     }
   }
 
-  /**
-   * A plain rejection would hide that a gateway with another participants file has paid the key.
-   */
+  /** A gateway of another version, or with another participants file, may have paid a key. */
   private Map<String, SubmitResult> findConflicts(List<String> keys, long deadlineNs) {
     Map<String, SubmitResult> conflicts = new HashMap<>();
     router
@@ -86,12 +108,13 @@ public final class FileSettlement {
     return conflicts;
   }
 
-  private Map<Long, Outcome> fetchOutcomes(Collection<SubmitResult> results, long deadlineNs) {
-    List<Long> indexes =
-        results.stream()
-            .filter(result -> result.status() != SubmitResult.Status.CONFLICT)
-            .map(SubmitResult::index)
-            .toList();
+  private Map<Long, Outcome> fetchOutcomes(Collection<LogResult> results, long deadlineNs) {
+    List<Long> indexes = new ArrayList<>();
+    for (LogResult result : results) {
+      if (result instanceof StatusReport.Ordered(long index)) {
+        indexes.add(index);
+      }
+    }
     Map<Long, Outcome> outcomes = new HashMap<>();
     List<Outcome> values = awaitResult(client.getOutcomes(indexes), deadlineNs);
     for (int i = 0; i < indexes.size(); i++) {

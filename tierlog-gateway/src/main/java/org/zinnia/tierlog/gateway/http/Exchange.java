@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
@@ -58,6 +61,20 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     }
     checkBodySize(request.getLength(), maxDeclaredBytes);
     return requestBody;
+  }
+
+  /** Returns the {@code charset} parameter of the request's {@code Content-Type}, if any. */
+  @Nullable Charset getCharset() {
+    Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    HttpField.getValueParameters(request.getHeaders().get(HttpHeader.CONTENT_TYPE), parameters);
+    String name = parameters.get("charset");
+    Charset charset = name == null ? null : Charset.forName(name, null);
+    if (name != null && charset == null) {
+      throw new Problem(
+          HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
+          "Content-Type has the unknown charset " + name + ", expected one such as UTF-8");
+    }
+    return charset;
   }
 
   /**

@@ -138,7 +138,9 @@ record HttpApi(
     String expiresAt = exchange.getQueryText(EXPIRES_AT);
     long expiresAtMs =
         expiresAt == null ? Transfer.NO_EXPIRY : Times.parseTimeMs(EXPIRES_AT, expiresAt);
-    service.getFileSettlement().settleFile(body, expiresAtMs, this::sendReport);
+    service
+        .getFileSettlement()
+        .settleFile(body, exchange.getCharset(), expiresAtMs, this::sendReport);
   }
 
   private void sendReport(StatusReport report) {

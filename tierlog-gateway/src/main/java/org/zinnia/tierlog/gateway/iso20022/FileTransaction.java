@@ -1,40 +1,50 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
  * One transaction of a pacs.008. Exactly one of {@code payment} and {@code rejection} is present.
  *
  * @param position counts from 1
- * @param key null if it is invalid, or an earlier transaction of the file has it
+ * @param identification only those identifiers that a pacs.002 can hold
+ * @param key under which this or an earlier version of the gateway would pay it; null if invalid
  */
 public record FileTransaction(
     int position,
     PaymentIdentification7 identification,
     @Nullable String key,
+    ContentDigest digest,
+    Hash agentsDigest,
     @Nullable Payment payment,
     @Nullable Rejection rejection) {
   FileTransaction withRejection(Rejection cause) {
-    return new FileTransaction(position, identification, null, null, cause);
+    return new FileTransaction(position, identification, key, digest, agentsDigest, null, cause);
+  }
+
+  FileTransaction withPayment(Payment other) {
+    return new FileTransaction(position, identification, key, digest, agentsDigest, other, null);
+  }
+
+  /**
+   * Returns whether this is a retry of {@code saved}, whose attachment is its decrypted message.
+   * The expiry may differ, and so may either the accounts or the group header's names for them.
+   */
+  public boolean isRetryOf(Transfer saved) {
+    ParsedTransaction stored = StoredMessage.parseFirstTransaction(saved.attachment());
+    return digest.matchesStored(stored.transaction().digest())
+        && (agentsDigest.equals(stored.digestAgents())
+            || (payment != null
+                && payment.transfer().payer().equals(saved.payer())
+                && payment.transfer().payee().equals(saved.payee())));
   }
 
   /** Returns the size of the parts whose length the caller chose. */
   int countBytes() {
-    int textBytes =
-        Stream.of(
-                identification.getInstrId(),
-                identification.getEndToEndId(),
-                identification.getTxId(),
-                identification.getUETR(),
-                identification.getClrSysRef(),
-                rejection == null ? null : rejection.getMessage())
-            .filter(Objects::nonNull)
-            .mapToInt(String::length)
-            .sum();
-    return textBytes + (payment == null ? 0 : payment.transfer().attachment().getLength());
+    return (rejection == null ? 0 : String.valueOf(rejection.getMessage()).length())
+        + (payment == null ? 0 : payment.transfer().attachment().getLength());
   }
 }

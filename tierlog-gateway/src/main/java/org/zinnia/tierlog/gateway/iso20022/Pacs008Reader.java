@@ -1,42 +1,53 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
-import static javax.xml.stream.XMLStreamConstants.CDATA;
-import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.io.CountingInputStream;
-import com.google.common.xml.XmlEscapers;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
- * Streams a pacs.008 as its group header and its transactions. Each is returned in <em>canonical
- * form</em>: without prefixes, comments, the message's namespace or whitespace around values. Not
- * thread-safe.
+ * Streams a pacs.008 as its group header, its transactions and its supplementary data, each as
+ * {@link ElementCopier} writes it. Not thread-safe.
  */
 final class Pacs008Reader {
   static final String MESSAGE_NAME = "pacs.008.001.08";
   static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:" + MESSAGE_NAME;
 
+  /** Holds one element of any namespace. */
+  static final String ENVELOPE_NAME = "Envlp";
+
+  /** Bounds the group header, and the message's supplementary data: each payment repeats both. */
+  static final int MAX_SHARED_CHARS = 32 << 10;
+
   /** Bounds the parser's memory: the input for one transaction, with its layout and comments. */
-  private static final int MAX_ELEMENT_BYTES = 512 << 10;
+  static final int MAX_ELEMENT_BYTES = 512 << 10;
+
+  private static final String ANY_VERSION_PREFIX = "urn:iso:std:iso:20022:tech:xsd:pacs.008.";
 
   private final CountingInputStream input;
+  private final int maxElementBytes;
   private final XMLStreamReader reader;
-  private final StringBuilder xml = new StringBuilder();
-
-  /** The text since the last tag, which the parser may deliver in several parts. */
-  private final StringBuilder text = new StringBuilder();
-
+  private final ElementCopier copier;
+  private final @Nullable Charset conflictingCharset;
+  private final List<String> supplementaryData = new ArrayList<>();
+  private String namespace = "";
   private long elementOffset;
 
-  Pacs008Reader(InputStream source) throws XMLStreamException {
+  /** {@code charset} is the one that the transport names, if any. */
+  Pacs008Reader(InputStream source, @Nullable Charset charset, int maxElementBytes)
+      throws XMLStreamException {
+    this.maxElementBytes = maxElementBytes;
     input = new CountingInputStream(source);
     reader =
         IsoXml.createReader(
@@ -47,19 +58,48 @@ final class Pacs008Reader {
                 return super.read(buffer, offset, length);
               }
             });
+    copier = new ElementCopier(reader, 2 * maxElementBytes);
+    // The parser adds the byte order to UTF-16 and UTF-32.
+    conflictingCharset =
+        Charset.forName(reader.getEncoding()).equals(charset)
+                || (charset != null
+                    && reader.getEncoding().replaceFirst("[BL]E$", "").equals(charset.name()))
+            ? null
+            : charset;
+  }
+
+  static IllegalArgumentException describeFailure(XMLStreamException cause) {
+    return new IllegalArgumentException(
+        "invalid pacs.008: " + String.valueOf(cause.getMessage()).replaceAll("\\s+", " "), cause);
+  }
+
+  /** Returns the namespace of the current element, or "" for that of the message. */
+  static String getForeignNamespace(XMLStreamReader reader) {
+    return NAMESPACE.equals(reader.getNamespaceURI()) ? "" : reader.getNamespaceURI();
+  }
+
+  /** Returns whether {@code namespace} is that of any version of pacs.008. */
+  static boolean isPacs008Namespace(String namespace) {
+    return namespace.startsWith(ANY_VERSION_PREFIX);
   }
 
   /** Skips any envelope, such as one with a business application header. */
-  String readGroupHeader() throws XMLStreamException {
+  String readGroupHeader(boolean acceptsAnyVersion) throws XMLStreamException {
     checkStructure(skipToDocument(), "there is no element Document");
+    namespace = reader.getNamespaceURI();
     checkStructure(
-        NAMESPACE.equals(reader.getNamespaceURI()),
-        "the namespace of Document is \"" + reader.getNamespaceURI() + "\", expected " + NAMESPACE);
+        acceptsAnyVersion ? isPacs008Namespace(namespace) : hasSupportedVersion(),
+        "the namespace of Document is \"" + namespace + "\", expected " + NAMESPACE);
     reader.nextTag();
     checkStartElement("FIToFICstmrCdtTrf");
+    copier.enterScope();
     reader.nextTag();
     checkStartElement("GrpHdr");
     return readElement();
+  }
+
+  boolean hasSupportedVersion() {
+    return namespace.equals(NAMESPACE);
   }
 
   /** Returns null after the last transaction, once the rest of the input has been checked. */
@@ -67,9 +107,15 @@ final class Pacs008Reader {
     if (!reader.hasNext()) {
       return null;
     }
-    if (reader.nextTag() == START_ELEMENT) {
+    if (reader.nextTag() == START_ELEMENT && !reader.getLocalName().equals("SplmtryData")) {
       checkStartElement("CdtTrfTxInf");
       return readElement();
+    }
+    for (int charCount = 0; reader.isStartElement(); reader.nextTag()) {
+      checkStartElement("SplmtryData");
+      supplementaryData.add(readElement());
+      charCount += supplementaryData.getLast().length();
+      Checks.checkRange("characters of the message's SplmtryData", charCount, 0, MAX_SHARED_CHARS);
     }
     checkStructure(
         reader.nextTag() == END_ELEMENT && !skipToDocument(),
@@ -77,10 +123,21 @@ final class Pacs008Reader {
     return null;
   }
 
+  /** Returns the elements after the last transaction, once {@link #readTransaction} is done. */
+  List<String> getSupplementaryData() {
+    return supplementaryData;
+  }
+
   private boolean skipToDocument() throws XMLStreamException {
     while (reader.hasNext()) {
-      if (reader.next() == START_ELEMENT && reader.getLocalName().equals("Document")) {
-        return true;
+      int event = reader.next();
+      if (event == END_ELEMENT) {
+        copier.leaveScope();
+      } else if (event == START_ELEMENT) {
+        copier.enterScope();
+        if (reader.getLocalName().equals("Document")) {
+          return true;
+        }
       }
     }
     return false;
@@ -88,60 +145,21 @@ final class Pacs008Reader {
 
   private String readElement() throws XMLStreamException {
     elementOffset = input.getCount();
-    xml.setLength(0);
-    appendElement("");
-    return xml.toString();
-  }
-
-  private void appendElement(String parentNamespace) throws XMLStreamException {
-    String name = reader.getLocalName();
-    // Supplementary data keeps its own namespace.
-    String namespace = NAMESPACE.equals(reader.getNamespaceURI()) ? "" : reader.getNamespaceURI();
-    xml.append('<').append(name);
-    if (!namespace.equals(parentNamespace)) {
-      appendAttribute("xmlns", namespace);
+    String xml = copier.copyElement(namespace);
+    if (conflictingCharset != null && !CharMatcher.ascii().matchesAllOf(xml)) {
+      throw new IllegalArgumentException(
+          "Content-Type has the charset %s, but the XML has the encoding %s and is not ASCII"
+              .formatted(conflictingCharset, reader.getEncoding()));
     }
-    for (int i = 0; i < reader.getAttributeCount(); i++) {
-      if (reader.getAttributeNamespace(i).isEmpty()) {
-        appendAttribute(reader.getAttributeLocalName(i), reader.getAttributeValue(i));
-      }
-    }
-    xml.append('>');
-    for (int event = reader.next(); event != END_ELEMENT; event = reader.next()) {
-      if (event == START_ELEMENT) {
-        appendText();
-        appendElement(namespace);
-      } else if ((event == CHARACTERS || event == CDATA)
-          && !(text.isEmpty() && reader.isWhiteSpace())) {
-        text.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
-      }
-    }
-    appendText();
-    xml.append("</").append(name).append('>');
-  }
-
-  /** Moves {@code text} to {@code xml}. */
-  private void appendText() {
-    if (!text.isEmpty()) {
-      xml.append(XmlEscapers.xmlContentEscaper().escape(text.toString().strip()));
-      text.setLength(0);
-    }
-  }
-
-  private void appendAttribute(String name, String value) {
-    xml.append(' ')
-        .append(name)
-        .append("=\"")
-        .append(XmlEscapers.xmlAttributeEscaper().escape(value.strip()))
-        .append('"');
+    return xml;
   }
 
   private void checkInputSize() {
     Checks.checkArgument(
-        input.getCount() - elementOffset <= MAX_ELEMENT_BYTES,
+        input.getCount() - elementOffset <= maxElementBytes,
         "the element near byte %d exceeds %d bytes",
         elementOffset,
-        MAX_ELEMENT_BYTES);
+        maxElementBytes);
     Checks.checkArgument(
         input.getCount() <= PaymentFile.MAX_FILE_BYTES,
         "the body exceeds %d bytes",
@@ -149,10 +167,11 @@ final class Pacs008Reader {
   }
 
   private void checkStartElement(String name) throws XMLStreamException {
-    if (!reader.isStartElement() || !reader.getLocalName().equals(name)) {
+    if (!reader.isStartElement()
+        || !reader.getLocalName().equals(name)
+        || !(reader.getNamespaceURI().isEmpty() || reader.getNamespaceURI().equals(namespace))) {
       throw new XMLStreamException(
-          "found " + reader.getLocalName() + ", expected the start of " + name,
-          reader.getLocation());
+          "found " + reader.getName() + ", expected the start of " + name, reader.getLocation());
     }
   }
 

@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import com.google.common.base.Ascii;
 import java.util.Collections;
 import java.util.Currency;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,13 +15,14 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
  * How ISO 20022 messages map to the ledger.
  *
  * @param currency the ISO 4217 code of the ledger's one currency
- * @param accounts each bank's settlement account, by BIC or clearing system member id
+ * @param accounts each bank's settlement account, by BIC or member id, such as {@code CHSIC:200000}
  */
 public record Participants(String currency, Map<String, String> accounts) {
   public static final JsonFormat<Participants> FORMAT =
       new JsonFormat<>("participants file", Participants.class, 1, 16 << 20);
 
-  private static final Pattern HEAD_OFFICE_BIC = Pattern.compile("[A-Z0-9]{8}XXX");
+  private static final Pattern HEAD_OFFICE_BIC =
+      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}XXX");
 
   public Participants {
     Checks.checkArgument(
@@ -50,8 +51,8 @@ public record Participants(String currency, Map<String, String> accounts) {
     return Currency.getInstance(currency).getDefaultFractionDigits();
   }
 
-  private static String normalizeAgent(String agent) {
-    String upperCase = agent.toUpperCase(Locale.ROOT);
+  static String normalizeAgent(String agent) {
+    String upperCase = Ascii.toUpperCase(agent);
     return HEAD_OFFICE_BIC.matcher(upperCase).matches() ? upperCase.substring(0, 8) : upperCase;
   }
 }

@@ -1,9 +1,7 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
-import com.google.common.base.Strings;
-import com.google.common.primitives.Longs;
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,17 +14,16 @@ import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A whole pacs.008, with each valid transaction compressed and encrypted. */
 public record PaymentFile(String messageId, List<FileTransaction> transactions) {
   public static final long MAX_FILE_BYTES = 1 << 30;
   public static final int MAX_MEMORY_BYTES = 384 << 20;
-
-  private static final int MAX_TRANSACTIONS = 200_000;
 
   /** Charged for each transaction besides its message: identifiers, result and status. */
   private static final int TRANSACTION_OVERHEAD_BYTES = 1024;
@@ -43,135 +40,123 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
           Thread.ofPlatform().name("gateway-mapping-", 0).daemon().factory());
 
   /**
-   * Reads all of {@code input}, and calls {@code chargeBytes} for the memory that the result holds.
+   * What decides a file's payments, besides the file.
    *
-   * @throws IllegalArgumentException unless only single transactions are invalid
+   * @param member the one that pays
+   * @param logTimeMs a timestamp that the log has reached, so no payment can settle before it
+   * @param expiresAtMs the request's expiry
    */
-  public static PaymentFile read(
-      InputStream input,
+  public record Context(
       Participants participants,
       int member,
       MessageCipher cipher,
-      long expiresAtMs,
-      IntConsumer chargeBytes) {
-    try {
-      Pacs008Reader reader = new Pacs008Reader(input);
-      TransactionMapper mapper =
-          new TransactionMapper(
-              participants, member, cipher, expiresAtMs, reader.readGroupHeader());
-      Long declaredCount = Longs.tryParse(Strings.nullToEmpty(mapper.getHeader().getNbOfTxs()));
-      if (declaredCount == null) {
-        throw new IllegalArgumentException("GrpHdr: element NbOfTxs is missing or not a number");
-      }
-      Checks.checkRange("NbOfTxs", declaredCount, 1, MAX_TRANSACTIONS);
-      List<FileTransaction> transactions = new ChunkedMapping(mapper, chargeBytes).mapAll(reader);
-      Checks.checkArgument(
-          transactions.size() == declaredCount,
-          "NbOfTxs is %d, but the message has %d transactions",
-          declaredCount,
-          transactions.size());
-      return new PaymentFile(mapper.getHeader().getMsgId(), transactions);
-    } catch (XMLStreamException e) {
-      throw describeFailure(e);
-    }
-  }
+      long logTimeMs,
+      long expiresAtMs) {}
 
-  /** Returns whether the pacs.008 in {@code input} has the transaction of a payment's message. */
-  public static boolean containsTransaction(InputStream input, Bytes message) {
+  /**
+   * Reads all of {@code input}, and calls {@code chargeBytes} for the memory that it needs.
+   *
+   * @param charset the one that the request names, if any
+   * @throws IllegalArgumentException unless only single transactions are invalid
+   */
+  public static PaymentFile read(
+      InputStream input, @Nullable Charset charset, Context context, IntConsumer chargeBytes) {
     try {
-      Pacs008Reader messageReader = new Pacs008Reader(new ByteArrayInputStream(message.toArray()));
-      messageReader.readGroupHeader();
-      String expected = messageReader.readTransaction();
-      Pacs008Reader reader = new Pacs008Reader(input);
-      reader.readGroupHeader();
-      for (String xml = reader.readTransaction(); xml != null; xml = reader.readTransaction()) {
-        if (xml.equals(expected)) {
-          return true;
-        }
-      }
-      return false;
+      Pacs008Reader reader = new Pacs008Reader(input, charset, Pacs008Reader.MAX_ELEMENT_BYTES);
+      TransactionMapper mapper = new TransactionMapper(context, reader.readGroupHeader(false));
+      return new PaymentFile(
+          mapper.getMessageId(), new ChunkedMapping(mapper, chargeBytes).mapAll(reader));
     } catch (XMLStreamException e) {
-      throw describeFailure(e);
+      throw Pacs008Reader.describeFailure(e);
     }
-  }
-
-  private static IllegalArgumentException describeFailure(XMLStreamException cause) {
-    return new IllegalArgumentException(
-        "invalid pacs.008: " + String.valueOf(cause.getMessage()).replaceAll("\\s+", " "), cause);
   }
 
   public List<Payment> listPayments() {
     return transactions.stream().map(FileTransaction::payment).filter(Objects::nonNull).toList();
   }
 
-  /** Returns the keys of the invalid transactions, under which an earlier file may have paid. */
-  public List<String> listRejectedKeys() {
-    return transactions.stream()
-        .filter(transaction -> transaction.payment() == null)
-        .map(FileTransaction::key)
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
   /** Maps transactions on other threads while the caller's thread reads further ones. */
   private static final class ChunkedMapping {
+    private record MappedTransaction(FileTransaction transaction, Node amount) {}
+
+    private record Chunk(int charCount, CompletableFuture<List<MappedTransaction>> results) {}
+
     private final TransactionMapper mapper;
+    private final GroupTotals totals;
     private final IntConsumer chargeBytes;
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private final List<FileTransaction> transactions = new ArrayList<>();
     private final Map<String, Integer> positionsByKey = new HashMap<>();
+    private int readCount;
+    private int chargedChunkChars;
     private long memoryBytes;
 
     ChunkedMapping(TransactionMapper mapper, IntConsumer chargeBytes) {
       this.mapper = mapper;
+      this.totals = new GroupTotals(mapper.getHeader());
       this.chargeBytes = chargeBytes;
     }
 
     List<FileTransaction> mapAll(Pacs008Reader reader) throws XMLStreamException {
-      ArrayDeque<CompletableFuture<List<FileTransaction>>> chunks = new ArrayDeque<>();
-      int readCount = 0;
-      for (List<String> chunk = readChunk(reader); !chunk.isEmpty(); chunk = readChunk(reader)) {
-        chunks.add(startChunk(readCount + 1, chunk));
-        readCount += chunk.size();
-        Checks.checkRange("number of transactions", readCount, 1, MAX_TRANSACTIONS);
+      while (startChunk(reader)) {
         if (chunks.size() == MAX_CHUNKS_IN_PROGRESS) {
-          chunks.remove().join().forEach(this::addTransaction);
+          chunks.remove().results().join().forEach(this::addTransaction);
         }
       }
-      chunks.forEach(chunk -> chunk.join().forEach(this::addTransaction));
+      chunks.forEach(chunk -> chunk.results().join().forEach(this::addTransaction));
+      totals.checkCount();
+      totals.checkSums();
+      if (!reader.getSupplementaryData().isEmpty()) {
+        addSupplementaryData(reader.getSupplementaryData());
+      }
       return transactions;
     }
 
-    private static List<String> readChunk(Pacs008Reader reader) throws XMLStreamException {
-      List<String> chunk = new ArrayList<>();
-      for (int charCount = 0; charCount < CHUNK_CHARS; charCount += chunk.getLast().length()) {
+    /** Returns false if no transaction is left. */
+    private boolean startChunk(Pacs008Reader reader) throws XMLStreamException {
+      List<String> elements = new ArrayList<>();
+      int charCount = 0;
+      while (charCount < CHUNK_CHARS) {
         String xml = reader.readTransaction();
         if (xml == null) {
           break;
         }
-        chunk.add(xml);
+        elements.add(xml);
+        charCount += xml.length() + mapper.countSharedChars();
       }
-      return chunk;
+      if (elements.isEmpty()) {
+        return false;
+      }
+      int chunkChars = charCount + chunks.stream().mapToInt(Chunk::charCount).sum();
+      if (chunkChars > chargedChunkChars) {
+        chargeMemory(Character.BYTES * (chunkChars - chargedChunkChars));
+        chargedChunkChars = chunkChars;
+      }
+      int firstPosition = readCount + 1;
+      readCount += elements.size();
+      chunks.add(
+          new Chunk(
+              charCount,
+              CompletableFuture.supplyAsync(
+                  () ->
+                      IntStream.range(0, elements.size())
+                          .mapToObj(i -> mapTransaction(firstPosition + i, elements.get(i)))
+                          .toList(),
+                  MAPPING_THREADS)));
+      return true;
     }
 
-    private CompletableFuture<List<FileTransaction>> startChunk(
-        int firstPosition, List<String> chunk) {
-      return CompletableFuture.supplyAsync(
-          () ->
-              IntStream.range(0, chunk.size())
-                  .mapToObj(i -> mapper.mapTransaction(firstPosition + i, chunk.get(i)))
-                  .toList(),
-          MAPPING_THREADS);
+    private MappedTransaction mapTransaction(int position, String xml) {
+      ParsedTransaction parsed =
+          new ParsedTransaction(mapper.getHeader(), ParsedElement.parseXml(xml));
+      return new MappedTransaction(
+          mapper.mapTransaction(position, xml, parsed), parsed.getAmount().copyValue());
     }
 
-    private void addTransaction(FileTransaction transaction) {
-      int byteCount = TRANSACTION_OVERHEAD_BYTES + transaction.countBytes();
-      memoryBytes += byteCount;
-      Checks.checkArgument(
-          memoryBytes <= MAX_MEMORY_BYTES,
-          "the message needs over %d bytes of memory at transaction %d; split it",
-          MAX_MEMORY_BYTES,
-          transaction.position());
-      chargeBytes.accept(byteCount);
+    private void addTransaction(MappedTransaction mapped) {
+      FileTransaction transaction = mapped.transaction();
+      totals.addAmount(mapped.amount());
+      chargeMemory(TRANSACTION_OVERHEAD_BYTES + transaction.countBytes());
       Payment payment = transaction.payment();
       Integer firstPosition =
           payment == null
@@ -184,6 +169,27 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
                   new Rejection(
                       Rejection.Reason.DUPLICATE,
                       "it repeats the key of transaction " + firstPosition)));
+    }
+
+    private void addSupplementaryData(List<String> elements) {
+      elements.forEach(element -> ParsedElement.parseXml(element).checkValid());
+      String xml = String.join("", elements);
+      transactions.replaceAll(
+          transaction -> {
+            FileTransaction extended = mapper.addSupplementaryData(transaction, xml);
+            chargeMemory(Math.max(0, extended.countBytes() - transaction.countBytes()));
+            return extended;
+          });
+    }
+
+    private void chargeMemory(int byteCount) {
+      memoryBytes += byteCount;
+      Checks.checkArgument(
+          memoryBytes <= MAX_MEMORY_BYTES,
+          "the message needs over %d bytes of memory at transaction %d; split it",
+          MAX_MEMORY_BYTES,
+          transactions.size());
+      chargeBytes.accept(byteCount);
     }
   }
 }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.iso20022;
 /** Why one transaction is not settled. */
 final class Rejection extends Exception {
   private static final long serialVersionUID = 1;
+  private static final int MAX_TEXT_LENGTH = 315;
 
   /** Values of ISO 20022's {@code ExternalStatusReason1Code}. */
   enum Reason {
@@ -28,8 +29,14 @@ final class Rejection extends Exception {
   private final Reason reason;
 
   Rejection(Reason reason, String message) {
-    super(message, null, false, false);
+    super(truncateText(message), null, false, false);
     this.reason = reason;
+  }
+
+  /** Bounds a text that quotes the caller's input. */
+  static String truncateText(String text) {
+    int[] codePoints = text.codePoints().limit(MAX_TEXT_LENGTH).toArray();
+    return new String(codePoints, 0, codePoints.length);
   }
 
   Reason getReason() {

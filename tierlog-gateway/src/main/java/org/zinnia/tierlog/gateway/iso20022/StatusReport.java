@@ -14,12 +14,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
-import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** The pacs.002 that answers a {@link PaymentFile}, with each transaction's final status. */
@@ -30,19 +32,32 @@ public final class StatusReport {
   private static final String REJECTED = "RJCT";
   private static final String PARTLY_SETTLED = "PART";
   private static final int MAX_INFORMATION_LENGTH = 105;
+  private static final int MAX_IDENTIFIER_LENGTH = 35;
 
   private final FIToFIPaymentStatusReportV10 report = new FIToFIPaymentStatusReportV10();
+
+  /** What the log holds for one transaction. */
+  public sealed interface LogResult {}
+
+  /** The transaction itself is at {@code index}. */
+  public record Ordered(long index) implements LogResult {}
+
+  /** Another payment with the transaction's key is at {@code index}. */
+  public record Conflict(long index) implements LogResult {}
 
   /**
    * Creates the report.
    *
-   * @param results by key: of every payment, and a conflict for each rejected key that is in use
-   * @param outcomes by index, of every result but the conflicts
+   * @param results by position; absent only for a rejected transaction whose key is unused
+   * @param outcomes by index, of every {@link Ordered} result
    */
   public StatusReport(
-      PaymentFile file, Map<String, SubmitResult> results, Map<Long, Outcome> outcomes) {
+      PaymentFile file, Map<Integer, LogResult> results, Map<Long, Outcome> outcomes) {
+    Map<Long, Integer> positionsByIndex = new HashMap<>();
     for (FileTransaction transaction : file.transactions()) {
-      report.addTxInfAndSts(createStatus(transaction, results.get(transaction.key()), outcomes));
+      report.addTxInfAndSts(
+          createStatus(
+              transaction, results.get(transaction.position()), outcomes, positionsByIndex));
     }
     int totalCount = file.transactions().size();
     long settledCount =
@@ -55,7 +70,7 @@ public final class StatusReport {
             .setCreDtTm(OffsetDateTime.now(ZoneOffset.UTC).withNano(0)));
     report.addOrgnlGrpInfAndSts(
         new OriginalGroupHeader17()
-            .setOrgnlMsgId(file.messageId())
+            .setOrgnlMsgId(splitText(file.messageId(), MAX_IDENTIFIER_LENGTH).getFirst())
             .setOrgnlMsgNmId(Pacs008Reader.MESSAGE_NAME)
             .setOrgnlNbOfTxs(Integer.toString(totalCount))
             .setGrpSts(
@@ -72,8 +87,16 @@ public final class StatusReport {
     output.write("</Document>\n".getBytes(UTF_8));
   }
 
+  static boolean isValidIdentifier(String text) {
+    return !text.isEmpty() && text.codePointCount(0, text.length()) <= MAX_IDENTIFIER_LENGTH;
+  }
+
+  /** {@code positionsByIndex} collects the transactions that have reported an outcome. */
   private static PaymentTransaction110 createStatus(
-      FileTransaction transaction, @Nullable SubmitResult result, Map<Long, Outcome> outcomes) {
+      FileTransaction transaction,
+      @Nullable LogResult result,
+      Map<Long, Outcome> outcomes,
+      Map<Long, Integer> positionsByIndex) {
     PaymentIdentification7 original = transaction.identification();
     PaymentTransaction110 status =
         new PaymentTransaction110()
@@ -82,14 +105,23 @@ public final class StatusReport {
             .setOrgnlEndToEndId(original.getEndToEndId())
             .setOrgnlTxId(original.getTxId())
             .setOrgnlUETR(original.getUETR());
-    Rejection rejection = transaction.rejection();
-    if (result != null && (rejection != null || result.status() == SubmitResult.Status.CONFLICT)) {
-      addReason(
-          status, Reason.DUPLICATE, "the key belongs to the payment at index " + result.index());
-    } else if (result != null) {
-      status.setClrSysRef(Long.toString(result.index()));
-      addOutcome(status, Objects.requireNonNull(outcomes.get(result.index())));
+    if (result instanceof Ordered(long index)) {
+      Integer firstPosition = positionsByIndex.putIfAbsent(index, transaction.position());
+      if (firstPosition == null) {
+        status.setClrSysRef(Long.toString(index));
+        addOutcome(status, Objects.requireNonNull(outcomes.get(index)));
+      } else {
+        addReason(
+            status,
+            Reason.DUPLICATE,
+            "it repeats transaction " + firstPosition + ", the payment at index " + index);
+      }
+      return status;
     }
+    if (result instanceof Conflict(long index)) {
+      addReason(status, Reason.DUPLICATE, "the key belongs to the payment at index " + index);
+    }
+    Rejection rejection = transaction.rejection();
     if (rejection != null) {
       addReason(status, rejection.getReason(), String.valueOf(rejection.getMessage()));
     }
@@ -112,13 +144,20 @@ public final class StatusReport {
   }
 
   private static void addReason(PaymentTransaction110 status, Reason reason, String message) {
-    int[] codePoints = message.codePoints().limit(MAX_INFORMATION_LENGTH).toArray();
-    status
-        .setTxSts(REJECTED)
-        .addStsRsnInf(
-            new StatusReasonInformation12()
-                .setRsn(new StatusReason6Choice().setCd(reason.code))
-                .addAddtlInf(new String(codePoints, 0, codePoints.length)));
+    StatusReasonInformation12 information =
+        new StatusReasonInformation12().setRsn(new StatusReason6Choice().setCd(reason.code));
+    splitText(message, MAX_INFORMATION_LENGTH).forEach(information::addAddtlInf);
+    status.setTxSts(REJECTED).addStsRsnInf(information);
+  }
+
+  /** The schema counts a length in code points. */
+  private static List<String> splitText(String text, int maxLength) {
+    int[] codePoints = text.codePoints().toArray();
+    return IntStream.iterate(0, offset -> offset < codePoints.length, offset -> offset + maxLength)
+        .mapToObj(
+            offset ->
+                new String(codePoints, offset, Math.min(maxLength, codePoints.length - offset)))
+        .toList();
   }
 
   private static NumberOfTransactionsPerStatus5 createCount(String status, long count) {

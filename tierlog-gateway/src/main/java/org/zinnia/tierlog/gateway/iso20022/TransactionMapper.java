@@ -1,27 +1,17 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
-import com.google.common.base.Strings;
-import com.prowidesoftware.swift.model.mx.dic.ActiveCurrencyAndAmount;
-import com.prowidesoftware.swift.model.mx.dic.BranchAndFinancialInstitutionIdentification6;
-import com.prowidesoftware.swift.model.mx.dic.ClearingSystemMemberIdentification2;
-import com.prowidesoftware.swift.model.mx.dic.CreditTransferTransaction39;
-import com.prowidesoftware.swift.model.mx.dic.FinancialInstitutionIdentification18;
-import com.prowidesoftware.swift.model.mx.dic.GroupHeader93;
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
 import java.math.BigDecimal;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.util.List;
+import java.time.Instant;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
 import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
-import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -29,55 +19,23 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 final class TransactionMapper {
   private static final Pattern GROUP_TOTALS =
       Pattern.compile("<(CtrlSum|TtlIntrBkSttlmAmt)\\b[^>]*>[^<]*</\\1>");
-
-  /** The model would read a time without an offset in the host's time zone. */
-  private static final Pattern REJECT_TIME_WITH_OFFSET = Pattern.compile("<RjctTm>[0-9:.]+[Z+-]");
-
-  /** A date that has begun in no time zone is in the future. */
-  private static final ZoneOffset EARLIEST_ZONE = ZoneOffset.ofHours(14);
-
-  /** The model keeps the last of repeated elements, which must not decide a payment. */
-  private static final List<String> SINGLE_ELEMENTS =
-      List.of(
-          "PmtId",
-          "TxId",
-          "UETR",
-          "IntrBkSttlmAmt",
-          "IntrBkSttlmDt",
-          "SttlmTmReq",
-          "RjctTm",
-          "InstgAgt",
-          "InstdAgt",
-          "IntrmyAgt1",
-          "DbtrAgt",
-          "CdtrAgt");
-
+  private static final Pattern UETR =
+      Pattern.compile("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
+  private static final String MESSAGE_SUFFIX = "</FIToFICstmrCdtTrf></Document>";
   private static final int MAX_AMOUNT_DIGITS = 18;
 
-  private final Participants participants;
-  private final int member;
-  private final MessageCipher cipher;
-  private final long fileExpiresAtMs;
-  private final GroupHeader93 header;
+  private final PaymentFile.Context context;
+  private final ParsedElement header;
   private final String messagePrefix;
-  private final LocalDate latestDate = LocalDate.now(EARLIEST_ZONE);
 
   /** Throws {@link IllegalArgumentException} if {@code headerXml} is invalid. */
-  TransactionMapper(
-      Participants participants,
-      int member,
-      MessageCipher cipher,
-      long fileExpiresAtMs,
-      String headerXml) {
-    this.participants = participants;
-    this.member = member;
-    this.cipher = cipher;
-    this.fileExpiresAtMs = fileExpiresAtMs;
-    IsoXml.Parsed<GroupHeader93> parsed = IsoXml.parseElement(headerXml, GroupHeader93.class);
-    header = parsed.value();
-    Checks.checkArgument(parsed.error().isEmpty(), "GrpHdr: %s", parsed.error().orElse(""));
-    Checks.checkArgument(
-        !Strings.isNullOrEmpty(header.getMsgId()), "GrpHdr: element MsgId is missing");
+  TransactionMapper(PaymentFile.Context context, String headerXml) {
+    this.context = context;
+    Checks.checkRange(
+        "characters of GrpHdr", headerXml.length(), 0, Pacs008Reader.MAX_SHARED_CHARS);
+    header = ParsedElement.parseXml(headerXml);
+    header.checkValid();
+    Checks.checkArgument(!getMessageId().isEmpty(), "GrpHdr: element MsgId is empty");
     messagePrefix =
         "<Document xmlns=\""
             + Pacs008Reader.NAMESPACE
@@ -88,176 +46,122 @@ final class TransactionMapper {
                 .replaceFirst("<NbOfTxs>[^<]*", "<NbOfTxs>1");
   }
 
-  GroupHeader93 getHeader() {
+  ParsedElement getHeader() {
     return header;
   }
 
-  /** The payment's message is a pacs.008 with the file's group header and this one transaction. */
-  FileTransaction mapTransaction(int position, String xml) {
-    IsoXml.Parsed<CreditTransferTransaction39> parsed =
-        IsoXml.parseElement(xml, CreditTransferTransaction39.class);
-    CreditTransferTransaction39 transaction = parsed.value();
-    PaymentIdentification7 identification =
-        Objects.requireNonNullElseGet(transaction.getPmtId(), PaymentIdentification7::new);
-    String key = null;
-    try {
-      key = selectKey(identification, position);
-      checkStructure(xml, parsed);
-      checkDate(transaction);
-      Bytes message = Bytes.encodeUtf8(messagePrefix + xml + "</FIToFICstmrCdtTrf></Document>");
-      Transfer transfer =
-          new Transfer(
-              findPayer(transaction),
-              findPayee(transaction),
-              convertAmount(transaction.getIntrBkSttlmAmt()),
-              message,
-              computeExpiryMs(xml, transaction));
-      return new FileTransaction(
-          position, identification, key, cipher.encryptPayment(key, transfer), null);
-    } catch (Rejection e) {
-      return new FileTransaction(position, identification, key, null, e);
-    } catch (IllegalArgumentException e) {
-      return new FileTransaction(
-          position,
-          identification,
-          key,
-          null,
-          new Rejection(Reason.INVALID_FORMAT, String.valueOf(e.getMessage())));
-    }
+  String getMessageId() {
+    return header.root().getChild("MsgId").getText();
   }
 
-  private String selectKey(PaymentIdentification7 identification, int position) {
-    String key;
-    if (!Strings.isNullOrEmpty(identification.getUETR())) {
-      key = identification.getUETR().toLowerCase(Locale.ROOT);
-    } else if (!Strings.isNullOrEmpty(identification.getTxId())) {
-      key = identification.getTxId();
-    } else {
-      key = header.getMsgId() + "#" + position;
+  /** Returns how many characters each message has besides its transaction. */
+  int countSharedChars() {
+    return messagePrefix.length() + MESSAGE_SUFFIX.length();
+  }
+
+  /** The payment's message is a pacs.008 with the file's group header and this one transaction. */
+  FileTransaction mapTransaction(int position, String xml, ParsedTransaction parsed) {
+    String uetr = parsed.getIdentifier("UETR").toLowerCase(Locale.ROOT);
+    String identifier = uetr.isEmpty() ? parsed.getIdentifier("TxId") : uetr;
+    String key = null;
+    Payment payment = null;
+    Rejection rejection = null;
+    try {
+      // Version 0.2.0 paid a transaction without an identifier under its position.
+      key = checkKey(identifier.isEmpty() ? getMessageId() + "#" + position : identifier);
+      String error = parsed.transaction().error();
+      if (error != null) {
+        throw new Rejection(Reason.INVALID_FORMAT, error);
+      }
+      Checks.checkArgument(
+          !identifier.isEmpty(), "PmtId needs UETR or TxId, by which a retry is recognised");
+      payment = createPayment(key, xml, parsed);
+    } catch (Rejection e) {
+      rejection = e;
+    } catch (IllegalArgumentException e) {
+      rejection = new Rejection(Reason.INVALID_FORMAT, String.valueOf(e.getMessage()));
     }
+    return new FileTransaction(
+        position,
+        new PaymentIdentification7()
+            .setInstrId(findReportableId(parsed, "InstrId"))
+            .setEndToEndId(findReportableId(parsed, "EndToEndId"))
+            .setTxId(findReportableId(parsed, "TxId"))
+            .setUETR(UETR.matcher(uetr).matches() ? uetr : null),
+        key,
+        parsed.transaction().digest(),
+        parsed.digestAgents(),
+        payment,
+        rejection);
+  }
+
+  /** Adds the elements that follow the file's last transaction to a payment's message. */
+  FileTransaction addSupplementaryData(FileTransaction transaction, String xml) {
+    Payment payment = transaction.payment();
+    if (payment == null) {
+      return transaction;
+    }
+    return transaction.withPayment(
+        context
+            .cipher()
+            .encryptAgain(
+                payment,
+                message ->
+                    new Encoder()
+                        .writeFixedBytes(
+                            message.slice(0, message.getLength() - MESSAGE_SUFFIX.length()))
+                        .writeFixedBytes(Bytes.encodeUtf8(xml + MESSAGE_SUFFIX))
+                        .toBytes()));
+  }
+
+  private static String checkKey(String key) {
     Payment.checkKey(key);
     return key;
   }
 
-  private static void checkStructure(String xml, IsoXml.Parsed<CreditTransferTransaction39> parsed)
-      throws Rejection {
-    if (parsed.error().isPresent()) {
-      throw new Rejection(Reason.INVALID_FORMAT, parsed.error().get());
-    }
-    CreditTransferTransaction39 transaction = parsed.value();
-    checkPresent("PmtId", transaction.getPmtId());
-    checkPresent("IntrBkSttlmAmt", transaction.getIntrBkSttlmAmt());
-    checkPresent("Dbtr", transaction.getDbtr());
-    checkPresent("DbtrAgt", transaction.getDbtrAgt());
-    checkPresent("CdtrAgt", transaction.getCdtrAgt());
-    checkPresent("Cdtr", transaction.getCdtr());
-    for (String name : SINGLE_ELEMENTS) {
-      String endTag = "</" + name + ">";
-      int offset = xml.indexOf(endTag);
-      if (offset >= 0 && xml.indexOf(endTag, offset + 1) >= 0) {
-        throw new Rejection(Reason.INVALID_FORMAT, "element " + name + " is repeated");
-      }
-    }
+  private static @Nullable String findReportableId(ParsedTransaction parsed, String name) {
+    String identifier = parsed.getIdentifier(name);
+    return StatusReport.isValidIdentifier(identifier) ? identifier : null;
   }
 
-  private static void checkPresent(String name, @Nullable Object element) throws Rejection {
-    if (element == null) {
-      throw new Rejection(Reason.INVALID_FORMAT, "element " + name + " is missing");
-    }
-  }
-
-  private void checkDate(CreditTransferTransaction39 transaction) throws Rejection {
-    LocalDate date =
-        selectFirst(transaction.getIntrBkSttlmDt(), header.getIntrBkSttlmDt(), latestDate);
-    if (date.isAfter(latestDate)) {
-      throw new Rejection(
-          Reason.INVALID_DATE,
-          "IntrBkSttlmDt " + date + " is in the future, and the ledger settles at once");
-    }
-  }
-
-  private long computeExpiryMs(String xml, CreditTransferTransaction39 transaction)
-      throws Rejection {
-    if (transaction.getSttlmTmReq() == null || transaction.getSttlmTmReq().getRjctTm() == null) {
-      return fileExpiresAtMs;
-    }
-    LocalDate date =
-        transaction.getIntrBkSttlmDt() != null
-            ? transaction.getIntrBkSttlmDt()
-            : header.getIntrBkSttlmDt();
-    if (date == null || !REJECT_TIME_WITH_OFFSET.matcher(xml).find()) {
-      throw new Rejection(
-          Reason.INVALID_DATE, "RjctTm needs its offset from UTC, and an IntrBkSttlmDt");
-    }
-    return Math.min(
-        fileExpiresAtMs,
-        date.atTime(transaction.getSttlmTmReq().getRjctTm()).toInstant().toEpochMilli());
-  }
-
-  private AccountId findPayer(CreditTransferTransaction39 transaction) throws Rejection {
-    AccountId payer =
-        findAccount(
-            selectFirst(transaction.getInstgAgt(), header.getInstgAgt(), transaction.getDbtrAgt()));
-    if (payer.member() != member) {
+  private Payment createPayment(String key, String xml, ParsedTransaction parsed) throws Rejection {
+    SettlementTimes times = parsed.getTimes();
+    times.checkStarted(Instant.ofEpochMilli(context.logTimeMs()));
+    AccountId payer = parsed.getPayer().resolveAccount(context.participants());
+    if (payer.member() != context.member()) {
       throw new Rejection(
           Reason.FORBIDDEN,
-          "the paying agent has account " + payer + ", expected one of member " + member);
+          "the paying agent has account " + payer + ", expected one of member " + context.member());
     }
-    return payer;
+    AccountId payee = parsed.getPayee().resolveAccount(context.participants());
+    Transfer transfer =
+        new Transfer(
+            payer,
+            payee,
+            convertAmount(parsed.getAmount()),
+            Bytes.encodeUtf8(messagePrefix + xml + MESSAGE_SUFFIX),
+            Math.min(context.expiresAtMs(), times.computeExpiryMs()));
+    return context.cipher().encryptPayment(key, transfer);
   }
 
-  private AccountId findPayee(CreditTransferTransaction39 transaction) throws Rejection {
-    return findAccount(
-        selectFirst(
-            transaction.getInstdAgt(),
-            header.getInstdAgt(),
-            Objects.requireNonNullElse(transaction.getIntrmyAgt1(), transaction.getCdtrAgt())));
-  }
-
-  private AccountId findAccount(BranchAndFinancialInstitutionIdentification6 agent)
-      throws Rejection {
-    Optional<FinancialInstitutionIdentification18> institution =
-        Optional.ofNullable(agent.getFinInstnId());
-    String name =
-        institution
-            .map(FinancialInstitutionIdentification18::getBICFI)
-            .or(
-                () ->
-                    institution
-                        .map(FinancialInstitutionIdentification18::getClrSysMmbId)
-                        .map(ClearingSystemMemberIdentification2::getMmbId))
-            .orElseThrow(
-                () -> new Rejection(Reason.UNKNOWN_BANK, "an agent has neither BICFI nor MmbId"));
-    return participants
-        .findAccount(name)
-        .orElseThrow(
-            () ->
-                new Rejection(
-                    Reason.UNKNOWN_BANK, "agent " + name + " is not in the participants file"));
-  }
-
-  private long convertAmount(ActiveCurrencyAndAmount amount) throws Rejection {
-    if (!participants.currency().equalsIgnoreCase(amount.getCcy())) {
+  private long convertAmount(Node amount) throws Rejection {
+    Participants participants = context.participants();
+    if (!participants.currency().equalsIgnoreCase(amount.getCurrency())) {
       throw new Rejection(
           Reason.WRONG_CURRENCY,
-          "Ccy is " + amount.getCcy() + ", expected " + participants.currency());
+          "Ccy is " + amount.getCurrency() + ", expected " + participants.currency());
     }
-    BigDecimal value = Objects.requireNonNullElse(amount.getValue(), BigDecimal.ZERO);
+    BigDecimal value = amount.parseDecimal();
     int fractionDigits = participants.getFractionDigits();
-    if (value.signum() <= 0
-        || value.precision() > MAX_AMOUNT_DIGITS
-        || value.scale() < 0
+    if (value == null
+        || value.signum() <= 0
         || value.precision() - value.scale() + fractionDigits > MAX_AMOUNT_DIGITS
         || value.stripTrailingZeros().scale() > fractionDigits) {
       throw new Rejection(
           Reason.INVALID_AMOUNT,
           "IntrBkSttlmAmt is %s, expected above 0, with up to %d digits and %d decimals"
-              .formatted(value, MAX_AMOUNT_DIGITS, fractionDigits));
+              .formatted(amount.getText(), MAX_AMOUNT_DIGITS, fractionDigits));
     }
     return value.movePointRight(fractionDigits).longValueExact();
-  }
-
-  private static <T> T selectFirst(@Nullable T ofTransaction, @Nullable T ofGroup, T otherwise) {
-    return ofTransaction != null ? ofTransaction : Objects.requireNonNullElse(ofGroup, otherwise);
   }
 }

@@ -9,10 +9,9 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.zinnia.tierlog.client.InstructionId;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
-import org.zinnia.tierlog.gateway.payment.Payment;
-import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -27,7 +26,7 @@ public final class WarmUpFile {
   private static final String TRANSACTION =
       """
       <CdtTrfTxInf>
-        <PmtId><EndToEndId>sample</EndToEndId></PmtId>
+        <PmtId><EndToEndId>sample</EndToEndId><TxId>NUMBER</TxId></PmtId>
         <IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt><IntrBkSttlmDt>2020-01-31</IntrBkSttlmDt>
         <ChrgBr>SLEV</ChrgBr>
         <Dbtr><Nm>Payer</Nm><PstlAdr><TwnNm>Town</TwnNm><Ctry>DE</Ctry></PstlAdr></Dbtr>
@@ -51,25 +50,32 @@ public final class WarmUpFile {
     String xml =
         """
       <Document xmlns="%s"><FIToFICstmrCdtTrf>
-        <GrpHdr><MsgId>sample</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>%s
+        <GrpHdr>
+          <MsgId>sample</MsgId><CreDtTm>2020-01-31T09:00:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs>
+          <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>
+        </GrpHdr>%s
       </FIToFICstmrCdtTrf></Document>
       """
             .formatted(
-                Pacs008Reader.NAMESPACE, TRANSACTION_COUNT, TRANSACTION.repeat(TRANSACTION_COUNT));
+                Pacs008Reader.NAMESPACE,
+                TRANSACTION_COUNT,
+                IntStream.range(0, TRANSACTION_COUNT)
+                    .mapToObj(i -> TRANSACTION.replace("NUMBER", Integer.toString(i)))
+                    .collect(Collectors.joining()));
     PaymentFile file =
         PaymentFile.read(
             new ByteArrayInputStream(xml.getBytes(UTF_8)),
-            new Participants("EUR", Map.of("BANKDEFF", member + ":0")),
-            member,
-            cipher,
-            Transfer.NO_EXPIRY,
+            null,
+            new PaymentFile.Context(
+                new Participants("EUR", Map.of("BANKDEFF", member + ":0")),
+                member,
+                cipher,
+                System.currentTimeMillis(),
+                Transfer.NO_EXPIRY),
             _ -> {});
-    Map<String, SubmitResult> results = new HashMap<>();
-    for (Payment payment : file.listPayments()) {
-      String key = payment.idempotencyKey();
-      results.put(
-          key,
-          new SubmitResult(key, SubmitResult.Status.SAVED, new InstructionId(member, 0, 0), 0));
+    Map<Integer, StatusReport.LogResult> results = new HashMap<>();
+    for (FileTransaction transaction : file.transactions()) {
+      results.put(transaction.position(), new StatusReport.Ordered(0));
     }
     try {
       new StatusReport(file, results, Map.of(0L, Outcome.SETTLED))

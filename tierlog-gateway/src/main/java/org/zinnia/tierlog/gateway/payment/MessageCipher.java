@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -27,6 +28,15 @@ public final class MessageCipher {
     Bytes ciphertext = cipher.encryptAttachment(transfer, configuration.get());
     return new Payment(
         key, transfer.withAttachment(ciphertext), digestTransaction(transfer.attachment()));
+  }
+
+  /** Returns a result of {@link #encryptPayment} with a changed message, for the current keys. */
+  public Payment encryptAgain(Payment payment, UnaryOperator<Bytes> changeMessage) {
+    Bytes message =
+        readAttachment(payment)
+            .orElseThrow(() -> new IllegalStateException("the gateway's client key is revoked"));
+    return encryptPayment(
+        payment.idempotencyKey(), payment.transfer().withAttachment(changeMessage.apply(message)));
   }
 
   /** Returns the attachment as the payer's caller sent it, or empty if it cannot be decrypted. */

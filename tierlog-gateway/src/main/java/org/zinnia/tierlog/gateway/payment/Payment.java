@@ -63,10 +63,9 @@ public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes 
         .toBytes();
   }
 
-  /** A saved message that the gateway's keys cannot decrypt is compared by its transfer alone. */
+  /** The digest of a saved message that the gateway's keys could not decrypt matches nothing. */
   static boolean matchesDigest(Bytes digest, Bytes savedDigest) {
-    return digest.getLength() >= savedDigest.getLength()
-        && digest.slice(0, savedDigest.getLength()).equals(savedDigest);
+    return digest.equals(savedDigest);
   }
 
   static Bytes digestBytes(Bytes bytes) {

@@ -1,0 +1,127 @@
+package org.zinnia.tierlog.gateway.api;
+
+import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
+import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
+import org.zinnia.tierlog.gateway.iso20022.StatusReport;
+import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
+import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * Decides which transactions of one file are the payments that the log holds under their keys. The
+ * writer recognises only identical bytes, so any other transaction is compared with the log's own
+ * message. It blocks.
+ */
+final class RetryResolver {
+  private static final int MAX_READS_IN_FLIGHT = 16;
+
+  /** Indexes within this distance of the first one are read as one range. */
+  private static final int MAX_RANGE_LENGTH = 512;
+
+  private final TierlogClient client;
+  private final MessageCipher cipher;
+  private final long deadlineNs;
+
+  /** The transactions that must be compared, by the index of their key's payment. */
+  private final NavigableMap<Long, List<FileTransaction>> candidates = new TreeMap<>();
+
+  RetryResolver(TierlogClient client, MessageCipher cipher, long deadlineNs) {
+    this.client = client;
+    this.cipher = cipher;
+    this.deadlineNs = deadlineNs;
+  }
+
+  /** Returns the results by position, given the writer's by key. */
+  Map<Integer, LogResult> resolveResults(PaymentFile file, Map<String, SubmitResult> resultsByKey) {
+    Map<Integer, LogResult> results = new HashMap<>();
+    for (FileTransaction transaction : file.transactions()) {
+      SubmitResult result = resultsByKey.get(transaction.key());
+      if (result == null) {
+        continue;
+      }
+      if (transaction.payment() != null && result.status() != SubmitResult.Status.CONFLICT) {
+        results.put(transaction.position(), new StatusReport.Ordered(result.index()));
+      } else {
+        candidates.computeIfAbsent(result.index(), _ -> new ArrayList<>()).add(transaction);
+      }
+    }
+    // Another gateway may have saved the payment.
+    if (!candidates.isEmpty() && candidates.lastKey() >= client.getFloor()) {
+      awaitResult(client.refreshFloor(), deadlineNs);
+    }
+    Stream.iterate(
+            candidates.ceilingKey(0L),
+            Objects::nonNull,
+            firstIndex -> candidates.ceilingKey(firstIndex + MAX_RANGE_LENGTH))
+        .gather(Gatherers.mapConcurrent(MAX_READS_IN_FLIGHT, this::resolveRange))
+        .forEach(results::putAll);
+    return results;
+  }
+
+  private Map<Integer, LogResult> resolveRange(long firstIndex) {
+    Map<Integer, LogResult> results = new HashMap<>();
+    NavigableMap<Long, List<FileTransaction>> remaining =
+        candidates.subMap(firstIndex, true, firstIndex + MAX_RANGE_LENGTH, false);
+    while (!remaining.isEmpty()) {
+      long index = remaining.firstKey();
+      int count = (int) (remaining.lastKey() - index) + 1;
+      List<LogEntry> entries = awaitResult(client.readRange(index, count), deadlineNs).entries();
+      if (entries.isEmpty()) {
+        throw new ApiException(
+            ApiException.Kind.UNAVAILABLE,
+            "no replica has returned index " + index + "; repeat the same request");
+      }
+      for (LogEntry entry : entries) {
+        for (FileTransaction transaction : remaining.getOrDefault(entry.index(), List.of())) {
+          results.put(transaction.position(), compareEntry(transaction, entry));
+        }
+      }
+      remaining = remaining.tailMap(entries.getLast().index(), false);
+    }
+    return results;
+  }
+
+  private LogResult compareEntry(FileTransaction transaction, LogEntry entry) {
+    Payment saved =
+        GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
+    Payment payment = transaction.payment();
+    if (saved == null
+        || !saved.isEncrypted()
+        || (payment != null && payment.transfer().amount() != saved.transfer().amount())) {
+      return new StatusReport.Conflict(entry.index());
+    }
+    try {
+      Bytes message =
+          cipher
+              .readAttachment(saved)
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "the gateway needs the client key of that time as --previous-key"));
+      return transaction.isRetryOf(saved.transfer().withAttachment(message))
+          ? new StatusReport.Ordered(entry.index())
+          : new StatusReport.Conflict(entry.index());
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "transaction %d cannot be compared with the payment that has its key, at index %d: %s"
+              .formatted(transaction.position(), entry.index(), e.getMessage()));
+    }
+  }
+}

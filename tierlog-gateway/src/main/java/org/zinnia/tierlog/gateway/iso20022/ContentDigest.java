@@ -1,0 +1,81 @@
+package org.zinnia.tierlog.gateway.iso20022;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import javax.xml.stream.XMLStreamReader;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
+/**
+ * Identifies an element regardless of its prefixes, the order of its attributes, its line ends and
+ * the whitespace around its values. It is never stored.
+ *
+ * @param content covers everything but the attributes that have a namespace
+ * @param qualifiedAttributes covers those, or is {@link Hash#ZERO} if there are none
+ */
+record ContentDigest(Hash content, Hash qualifiedAttributes) {
+  /** Version 0.2.0 stored messages without their qualified attributes. */
+  boolean matchesStored(ContentDigest stored) {
+    return equals(stored) || new ContentDigest(content, Hash.ZERO).equals(stored);
+  }
+
+  /** Takes each tag with the text before it. Fields end with U+0000, which XML cannot contain. */
+  static final class Builder {
+    private final StringBuilder content = new StringBuilder();
+    private final StringBuilder qualifiedAttributes = new StringBuilder();
+
+    /** A long namespace that many elements share is hashed only once. */
+    private final Map<String, String> namespaceDigests = new HashMap<>(Map.of("", ""));
+
+    void startElement(String text, XMLStreamReader reader) {
+      appendText(text)
+          .append('<')
+          .append(digestNamespace(Pacs008Reader.getForeignNamespace(reader)));
+      content.append(' ').append(reader.getLocalName()).append('\0');
+      List<String> attributes = new ArrayList<>();
+      for (int i = 0; i < reader.getAttributeCount(); i++) {
+        attributes.add(
+            String.join(
+                " ",
+                digestNamespace(reader.getAttributeNamespace(i)),
+                reader.getAttributeLocalName(i),
+                reader.getAttributeValue(i).strip()));
+      }
+      attributes.sort(null);
+      for (String attribute : attributes) {
+        if (attribute.startsWith(" ")) {
+          content.append(attribute).append('\0');
+        } else {
+          qualifiedAttributes.append(content.length()).append(' ').append(attribute).append('\0');
+        }
+      }
+      content.append('>');
+    }
+
+    void endElement(String text) {
+      appendText(text).append('/');
+    }
+
+    ContentDigest buildDigest() {
+      return new ContentDigest(
+          hashText(content),
+          qualifiedAttributes.isEmpty() ? Hash.ZERO : hashText(qualifiedAttributes));
+    }
+
+    private StringBuilder appendText(String text) {
+      return content.append(text.replace("\r\n", "\n").replace('\r', '\n')).append('\0');
+    }
+
+    private String digestNamespace(String namespace) {
+      return namespaceDigests.computeIfAbsent(
+          namespace, _ -> HexFormat.of().formatHex(hashText(namespace).toBytes().toArray()));
+    }
+
+    private static Hash hashText(CharSequence text) {
+      return Hash.compute(Bytes.encodeUtf8(text.toString()));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package org.zinnia.tierlog.gateway.iso20022;
+
+import java.util.List;
+import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
+/** Selects the elements that decide a payment, from its transaction and its group header. */
+record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
+  /** The steps of the paths to the amount and the agents. */
+  private static final List<String> DECIDING_NAMES =
+      List.of(
+          "IntrBkSttlmAmt",
+          "TtlIntrBkSttlmAmt",
+          "CtrlSum",
+          "InstgAgt",
+          "InstdAgt",
+          "IntrmyAgt1",
+          "DbtrAgt",
+          "CdtrAgt",
+          "FinInstnId",
+          "BICFI",
+          "ClrSysMmbId",
+          "ClrSysId",
+          "Cd",
+          "Prtry",
+          "MmbId");
+
+  Node getAmount() {
+    return transaction.root().getChild("IntrBkSttlmAmt");
+  }
+
+  Agent getPayer() {
+    return Agent.parseNode(selectFirst(getInherited("InstgAgt"), "DbtrAgt"));
+  }
+
+  Agent getPayee() {
+    return Agent.parseNode(
+        selectFirst(selectFirst(getInherited("InstdAgt"), "IntrmyAgt1"), "CdtrAgt"));
+  }
+
+  SettlementTimes getTimes() {
+    Node request = transaction.root().getChild("SttlmTmReq");
+    return new SettlementTimes(
+        getInherited("IntrBkSttlmDt").getText(),
+        request.getChild("FrTm").getText(),
+        request.getChild("RjctTm").getText());
+  }
+
+  /** Returns a child of {@code PmtId}, or "". */
+  String getIdentifier(String name) {
+    return transaction.root().getChild("PmtId").getChild(name).getText();
+  }
+
+  /** Returns whether two readers could see different amounts or agents. */
+  boolean isAmbiguous() {
+    return (header.error() != null && header.root().hasRepeatedPath(DECIDING_NAMES))
+        || (transaction.error() != null && transaction.root().hasRepeatedPath(DECIDING_NAMES));
+  }
+
+  Hash digestAgents() {
+    Encoder encoder = new Encoder();
+    for (Agent agent : List.of(getPayer(), getPayee())) {
+      encoder.writeString(Participants.normalizeAgent(agent.bic()));
+      encoder.writeString(Participants.normalizeAgent(agent.memberId()));
+    }
+    return Hash.compute(encoder.toBytes());
+  }
+
+  private Node getInherited(String name) {
+    Node own = transaction.root().getChild(name);
+    return own.isPresent() ? own : header.root().getChild(name);
+  }
+
+  private Node selectFirst(Node preferred, String otherName) {
+    return preferred.isPresent() ? preferred : transaction.root().getChild(otherName);
+  }
+}

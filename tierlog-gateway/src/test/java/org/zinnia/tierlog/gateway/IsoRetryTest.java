@@ -1,0 +1,138 @@
+package org.zinnia.tierlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.gateway.IsoFiles.assertRejected;
+import static org.zinnia.tierlog.gateway.IsoFiles.createAgent;
+import static org.zinnia.tierlog.gateway.IsoFiles.createFile;
+import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
+import static org.zinnia.tierlog.gateway.IsoFiles.createSupplementaryData;
+import static org.zinnia.tierlog.gateway.IsoFiles.createTransaction;
+import static org.zinnia.tierlog.gateway.IsoFiles.parseStatuses;
+import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** A transaction that is sent again gets its first status, and no other transaction does. */
+@Timeout(120)
+class IsoRetryTest {
+  private static final Bytes NEW_SECRET = FakeCluster.getClientSecret(100);
+
+  @TempDir Path directory;
+  private GatewayFixture fixture;
+
+  @BeforeEach
+  void startGateway() throws Exception {
+    fixture = new GatewayFixture(directory.resolve("first"), Duration.ofMinutes(1), null);
+  }
+
+  @AfterEach
+  void stopGateway() {
+    fixture.close();
+  }
+
+  /** Bug 19. */
+  @Test
+  void repeatsTheFirstStatusWithAnotherExpiry() {
+    byte[] file = createFile("run", createKeyedTransaction("key", "")).getBytes(UTF_8);
+    HttpCaller caller = new HttpCaller(fixture.gateway);
+
+    var first = parseStatuses(caller.postXml(file, "?expires_at=2999-01-01T00:00:00Z", "text/xml"));
+
+    assertThat(first.getFirst().getTxSts()).isEqualTo("ACSC");
+    assertThat(parseStatuses(caller.postXml(file, "?expires_at=2999-01-01T00:05:00Z", "text/xml")))
+        .isEqualTo(first);
+  }
+
+  /** Bug 19. */
+  @Test
+  void repeatsTheFirstStatusBehindAnotherTransactionAndWithReorderedAttributes() {
+    String transaction =
+        createKeyedTransaction(
+            "key", createSupplementaryData("<n xmlns:e='urn:e' a='1' b='2' e:c='3'/>"));
+    String index =
+        postFile(fixture.gateway, createFile("run", transaction)).getFirst().getClrSysRef();
+
+    var statuses =
+        postFile(
+            fixture.gateway,
+            createFile(
+                "run",
+                transaction.replace("c='3'", "c='4'"),
+                transaction.replace("a='1' b='2'", "b='2' a='1'"),
+                transaction));
+
+    assertRejected(statuses.get(0), "AM05", "index " + index);
+    assertThat(statuses.get(1).getTxSts() + statuses.get(1).getClrSysRef())
+        .isEqualTo("ACSC" + index);
+    assertRejected(statuses.get(2), "AM05", "repeats transaction 2");
+    String otherPayee =
+        createFile("run", transaction)
+            .replace("</GrpHdr>", createAgent("InstdAgt", "AAAADEFF") + "</GrpHdr>");
+    assertRejected(postFile(fixture.gateway, otherPayee).getFirst(), "AM05", "index " + index);
+  }
+
+  /** Bugs 4, 21, 22 and 26: version 0.2.0 settled these, and stored them in another form. */
+  @Test
+  void repeatsTheStatusOfWhatThePreviousVersionSettled() throws Exception {
+    List<String> sent =
+        List.of(
+            createTransaction(""),
+            createKeyedTransaction("unknown", "<CareOf>x</CareOf>"),
+            createKeyedTransaction("repeated", "").replace("<BICFI>B", "<BICFI>Z</BICFI><BICFI>B"),
+            createKeyedTransaction(
+                "text",
+                "<RmtInf><Ustrd> a&#13;\nb </Ustrd></RmtInf>"
+                    + createSupplementaryData("<e:n xmlns:e='urn:e' e:a='1'/>")));
+    List<String> keys = List.of("run#1", "unknown", "repeated", "text");
+    fixture.gateway.close();
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < sent.size(); i++) {
+      String stored =
+          createFile("run", sent.get(i))
+              .replace("\n", "")
+              .replace(" a&#13;b ", "a\r\nb")
+              .replace("<e:n xmlns:e='urn:e' e:a='1'/>", "<n xmlns=\"urn:e\"></n>");
+      expected.add("ACSC" + fixture.orderMessage(256, keys.get(i), 1250, stored));
+    }
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      assertThat(postFile(upgraded, createFile("run", sent.toArray(String[]::new))))
+          .extracting(status -> status.getTxSts() + status.getClrSysRef())
+          .isEqualTo(expected);
+    }
+  }
+
+  /** Bug 20. */
+  @Test
+  void neverTakesAnotherMessageForARetryAfterAKeyRotation() throws Exception {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    String other = file.replace("Dupont", "Durand");
+    var first = postFile(fixture.gateway, file);
+    fixture.gateway.close();
+    fixture.cluster.replaceClientKey(0, NEW_SECRET);
+    fixture.connectClient(1).close();
+    Path data = directory.resolve("second");
+
+    try (Gateway gateway = fixture.startGateway(0, data, GatewayFixture.PARTICIPANTS, NEW_SECRET)) {
+      assertThat(new HttpCaller(gateway).postXml(other.getBytes(UTF_8)).body())
+          .contains("\"status\":503", "--previous-key");
+    }
+    try (Gateway gateway =
+        fixture.startGateway(
+            0, data, GatewayFixture.PARTICIPANTS, NEW_SECRET, FakeCluster.getClientSecret(0))) {
+      assertRejected(postFile(gateway, other).getFirst(), "AM05", "index");
+      assertThat(postFile(gateway, file)).isEqualTo(first);
+    }
+  }
+}
