@@ -99,7 +99,6 @@ public final class Gateway implements AutoCloseable {
               identity,
               client,
               election,
-              probe,
               admission.getMetrics(),
               cipher,
               settings.participants(),

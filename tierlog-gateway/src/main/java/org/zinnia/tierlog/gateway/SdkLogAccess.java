@@ -16,6 +16,7 @@ import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
 final class SdkLogAccess implements LogAccess, AutoCloseable {
@@ -25,6 +26,9 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   /** Each attempt has the SDK's read timeout and asks several replicas. */
   private static final int MAX_READ_ATTEMPTS = 10;
+
+  private static final int FIRST_READ_TIMEOUT_S = 3;
+  private static final int SECOND_READ_TIMEOUT_S = 6;
 
   /** Claims tell gateway processes apart, so all of them use the same writer id. */
   private static final long WRITER_ID = 0;
@@ -72,14 +76,41 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Optional<LogEntry>> findEntry(InstructionId id) {
+    return readIfServed(
+        () -> client.lookUp(id).thenApply(receipt -> receipt.orElseThrow().getEntry()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<BlockBounds>> findBlock(long index) {
+    return readIfServed(() -> client.findBlock(index));
+  }
+
+  @Override
+  public CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs) {
+    return readIfServed(() -> client.findBlockAfter(Math.max(0, timeMs)));
+  }
+
+  @Override
   public CompletableFuture<List<LogEntry>> readEntries(long firstIndex) {
-    return readUntilPresent(
-        "index " + firstIndex,
-        () ->
-            client
-                .readRange(firstIndex, Integer.MAX_VALUE)
-                .thenApply(page -> Optional.of(page.entries()).filter(list -> !list.isEmpty())),
-        1);
+    return client
+        .readRange(firstIndex, Integer.MAX_VALUE)
+        .thenApply(
+            page -> {
+              observeTime(page.checkpoint().timestampMs());
+              return page.entries();
+            })
+        .exceptionally(
+            failure -> {
+              LOGGER.log(
+                  Logger.Level.WARNING, "cannot read from index " + firstIndex + ": " + failure);
+              return List.of();
+            });
+  }
+
+  @Override
+  public long getFloor() {
+    return client.getFloor();
   }
 
   @Override
@@ -113,6 +144,24 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
       return conflict.getWinner();
     }
     throw new CompletionException(failure);
+  }
+
+  /** A commit between the two attempts shows that the log itself is available. */
+  private <T> CompletableFuture<Optional<T>> readIfServed(Supplier<CompletableFuture<T>> read) {
+    return awaitAnswer(read.get(), FIRST_READ_TIMEOUT_S)
+        .thenCompose(
+            answer ->
+                answer.isPresent()
+                    ? CompletableFuture.completedFuture(answer)
+                    : refreshFloor()
+                        .thenCompose(_ -> awaitAnswer(read.get(), SECOND_READ_TIMEOUT_S)));
+  }
+
+  private static <T> CompletableFuture<Optional<T>> awaitAnswer(
+      CompletableFuture<T> read, int timeoutS) {
+    return read.thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .completeOnTimeout(Optional.empty(), timeoutS, TimeUnit.SECONDS);
   }
 
   private <T> CompletableFuture<T> readUntilPresent(

@@ -20,7 +20,6 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
-import org.zinnia.tierlog.gateway.writer.LogProbe;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
@@ -44,7 +43,7 @@ public final class GatewayService {
   private final TierlogClient client;
   private final WriterElection election;
   private final WriterRouter router;
-  private final LogProbe probe;
+
   private final @Nullable FileSettlement files;
   private final Duration timeout;
   private final LogFeeds feeds;
@@ -54,7 +53,6 @@ public final class GatewayService {
       MemberIdentity identity,
       TierlogClient client,
       WriterElection election,
-      LogProbe probe,
       GatewayMetrics metrics,
       MessageCipher cipher,
       @Nullable Participants participants,
@@ -64,7 +62,7 @@ public final class GatewayService {
     this.election = election;
     this.router =
         new WriterRouter(election, client::getFloor, identity, metrics, WRITER_RETRY_DELAY);
-    this.probe = probe;
+
     this.files =
         participants == null
             ? null
@@ -76,8 +74,8 @@ public final class GatewayService {
   /** Returns why a payment could not be saved now, or empty if it could. */
   public Optional<String> findUnreadyReason() {
     return election.getTerm().isDone()
-        ? probe.getFailure()
-        : probe.getFailure().or(() -> Optional.of("the member's writer is being replaced"));
+        ? election.findFailure()
+        : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
   }
 
   boolean isWriter() {

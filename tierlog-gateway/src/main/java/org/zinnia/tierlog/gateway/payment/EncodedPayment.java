@@ -3,11 +3,10 @@ package org.zinnia.tierlog.gateway.payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A payment that is ready to be signed. Request threads create it, to spare the writer thread. */
-record EncodedPayment(String key, long timestampMs, Bytes instruction, Bytes digest) {
+record EncodedPayment(String key, Bytes instruction, Bytes digest) {
   static EncodedPayment encode(Payment payment, long timestampMs) {
     return new EncodedPayment(
         payment.idempotencyKey(),
-        timestampMs,
         GatewayRecord.encodePayment(payment, timestampMs),
         payment.computeDigest());
   }

@@ -1,42 +1,94 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import com.google.common.collect.Maps;
+import java.lang.System.Logger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Keeps a member's key table in step with the log. Its methods block. Only a call of {@link
- * #updateTable} that {@link #startWriter} awaits may overlap another call.
+ * Keeps a member's key table in step with the log. Its methods block, except for the getters. Only
+ * a call of {@link #updateTable} that another method awaits may overlap it.
  */
 public final class KeyIndex {
+  private static final Logger LOGGER = System.getLogger(KeyIndex.class.getName());
+
   private final LogAccess log;
+  private final StreamSet writableStreams;
   private final int member;
-  private final KeyTable table;
+  private final MonitoredKeyTable table;
   private final MessageCipher cipher;
   private final Duration retention;
-  private volatile boolean hasReadRetiredStreams;
+  private volatile boolean isUpToDate;
 
   public KeyIndex(
       LogAccess log, int member, KeyTable table, MessageCipher cipher, Duration retention) {
+    this(log, StreamSet.createWritable(member), table, cipher, retention);
+  }
+
+  KeyIndex(
+      LogAccess log,
+      StreamSet writableStreams,
+      KeyTable table,
+      MessageCipher cipher,
+      Duration retention) {
     this.log = log;
-    this.member = member;
-    this.table = table;
+    this.writableStreams = writableStreams;
+    this.member = writableStreams.member();
+    this.table = new MonitoredKeyTable(table);
     this.cipher = cipher;
     this.retention = retention;
+  }
+
+  public Duration getRetention() {
+    return retention;
+  }
+
+  /** Returns whether the last update of the table has succeeded, so that a takeover is short. */
+  public boolean isUpToDate() {
+    return isUpToDate;
+  }
+
+  /** Returns why the table is unusable for now, or empty if it answers. */
+  public Optional<String> findStall() {
+    return table.findStall();
   }
 
   /** Reads the keys that other processes have saved. No writer may be using the table. */
   public void updateTable() {
     StreamSet streams = StreamSet.createReserved(member);
-    Map<Integer, Long> endSequences = fetchNextSequences(streams);
-    endSequences.entrySet().removeIf(end -> end.getValue() <= table.getNextSequence(end.getKey()));
-    long cutoffMs = log.getCertifiedTimeMs() - retention.toMillis();
-    new KeyRecovery(log, streams, table, cipher, endSequences).recoverKeys(cutoffMs);
-    table.removeExpiredRows(cutoffMs);
-    hasReadRetiredStreams = true;
+    Map<Integer, Long> nextSequences = fetchNextSequences(streams);
+    // A view, which has every used stream again once the table is cleared.
+    Map<Integer, Long> endSequences =
+        Maps.filterEntries(
+            nextSequences, next -> next.getValue() != table.getNextSequence(next.getKey()));
+    try {
+      if (!(isUpToDate && endSequences.isEmpty())
+          && !TableCheck.matchesLog(log, table, nextSequences, retention)) {
+        LOGGER.log(
+            Logger.Level.WARNING, "rebuilding the key table, because the log does not bear it out");
+        isUpToDate = false;
+        table.clearTable();
+      }
+      new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences))
+          .recoverKeys(log.getCertifiedTimeMs() - retention.toMillis());
+      isUpToDate = true;
+    } catch (RuntimeException e) {
+      isUpToDate = false;
+      throw e;
+    }
+  }
+
+  /** Updates the table after {@code tableUpdate}, unless it is {@link #isUpToDate up to date}. */
+  public void prepareTable(CompletableFuture<?> tableUpdate) {
+    if (!isUpToDate) {
+      tableUpdate.join();
+      updateTable();
+    }
   }
 
   /**
@@ -48,6 +100,7 @@ public final class KeyIndex {
    *     0 is stale, the caller's announcement at sequence 0 loses, and it reads the stream again.
    */
   public void retireStreams(long termCount) {
+    isUpToDate = false;
     StreamSet streams = StreamSet.createReserved(member);
     Map<Integer, Long> nextSequences = fetchNextSequences(streams);
     StreamSet.createWritable(member).getStreams().forEach(nextSequences::remove);
@@ -58,12 +111,14 @@ public final class KeyIndex {
 
   /** Like {@link PaymentWriter#start}. The writer owns the table until its executor has ended. */
   public PaymentWriter startWriter(CompletableFuture<?> tableUpdate, Executor executor) {
-    if (!hasReadRetiredStreams) {
-      tableUpdate.join();
-      updateTable();
+    prepareTable(tableUpdate);
+    try {
+      return PaymentWriter.start(
+          log, writableStreams, table, tableUpdate, cipher, retention, executor);
+    } catch (RuntimeException e) {
+      isUpToDate = false;
+      throw e;
     }
-    return PaymentWriter.start(
-        log, StreamSet.createWritable(member), table, tableUpdate, cipher, retention, executor);
   }
 
   private Map<Integer, Long> fetchNextSequences(StreamSet streams) {

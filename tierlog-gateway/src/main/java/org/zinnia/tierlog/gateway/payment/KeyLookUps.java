@@ -46,7 +46,10 @@ final class KeyLookUps {
     for (int i = 0; i < missedCount; i++) {
       Map<String, SavedPayment> write = writes.next();
       for (String key : lookUp.keys()) {
-        payments.computeIfAbsent(key, write::get);
+        SavedPayment written = write.get(key);
+        if (written != null) {
+          payments.merge(key, written, SavedPayment::selectLater);
+        }
       }
     }
     return payments;

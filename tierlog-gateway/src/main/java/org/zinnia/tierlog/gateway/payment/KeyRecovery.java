@@ -2,16 +2,16 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.lang.System.Logger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.StreamSupport;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
-import org.zinnia.tierlog.protocol.Checks;
 
 /**
  * Adds to a {@link KeyTable} the unexpired payments that it lacks. A stream has no gaps, so the
@@ -36,7 +36,7 @@ final class KeyRecovery {
 
   private long lastProgressNs = System.nanoTime();
 
-  /** All sequences below {@code endSequences} must be ordered. */
+  /** All sequences below {@code endSequences} must be ordered, and the table must be below them. */
   KeyRecovery(
       LogAccess log,
       StreamSet streams,
@@ -50,48 +50,29 @@ final class KeyRecovery {
     this.endSequences = endSequences;
   }
 
-  /** Blocks until the table holds every payment that was accepted at or after {@code cutoffMs}. */
+  /** Blocks until the table holds every payment that was ordered at or after {@code cutoffMs}. */
   void recoverKeys(long cutoffMs) {
-    endSequences.forEach(
-        (stream, endSequence) -> {
-          long storedSequence = table.getNextSequence(stream);
-          Checks.checkArgument(
-              storedSequence < endSequence,
-              "the key table is of another log: it is at sequence %d of stream %d, the log at %d",
-              storedSequence,
-              stream,
-              endSequence);
-          nextSequences.put(stream, skipExpired(stream, storedSequence, endSequence, cutoffMs));
-        });
-    while (countMissingRecords() > 0) {
-      readRecordsFrom(findNextIndex());
-    }
-  }
-
-  /** Bisects for a sequence below which every payment was accepted before {@code cutoffMs}. */
-  private long skipExpired(int stream, long firstSequence, long endSequence, long cutoffMs) {
-    long skippedEnd = firstSequence;
-    long low = firstSequence;
-    long high = endSequence - 1;
-    // The first probe ends the search in the usual case, when nothing missing has expired.
-    for (long probe = low; low < high; probe = (low + high) / 2) {
-      Optional<GatewayRecord> expired =
-          GatewayRecord.parse(log.readEntry(streams.createId(stream, probe)).join().instruction())
-              .filter(parsed -> parsed.timestampMs() < cutoffMs);
-      if (expired.isEmpty()) {
-        high = probe;
-      } else {
-        low = probe + 1;
-        // A delayed filler can follow a younger payment, but not by more than the window.
-        boolean isFiller = expired.get().kind() == GatewayRecord.Kind.FILLER;
-        skippedEnd = Math.max(skippedEnd, isFiller ? low - streams.window() : low);
+    // This records the cutoff before any record is skipped by it.
+    table.removeExpiredRows(cutoffMs);
+    endSequences
+        .keySet()
+        .forEach(stream -> nextSequences.put(stream, table.getNextSequence(stream)));
+    if (countMissingRecords() > 0
+        && table.getAnchor().filter(anchor -> anchor.timestampMs() >= cutoffMs).isEmpty()) {
+      nextSequences.putAll(
+          new ExpirySearch(log, streams, cutoffMs).skipExpired(nextSequences, endSequences));
+      if (countMissingRecords() == 0) {
+        table.addRows(List.of(), nextSequences);
       }
     }
-    return skippedEnd;
+    while (countMissingRecords() > 0) {
+      readRecordsFrom(findNextRecord());
+    }
+    table.removeExpiredRows(cutoffMs);
   }
 
-  /** Returns the lowest index of a missing record, which skips the other members' traffic. */
-  private long findNextIndex() {
+  /** Returns the first missing record, which skips the other members' traffic. */
+  private LogEntry findNextRecord() {
     List<InstructionId> ids =
         streams.getStreams().stream()
             .filter(this::isIncomplete)
@@ -99,27 +80,42 @@ final class KeyRecovery {
             .toList();
     lookUps.keySet().retainAll(ids);
     ids.forEach(id -> lookUps.computeIfAbsent(id, log::readEntry));
-    return lookUps.values().stream().mapToLong(entry -> entry.join().index()).min().orElseThrow();
+    return lookUps.values().stream()
+        .map(CompletableFuture::join)
+        .min(Comparator.comparingLong(LogEntry::index))
+        .orElseThrow();
   }
 
   /** Reads pages of the log until one has no missing record, each while it stores the last. */
-  private void readRecordsFrom(long firstIndex) {
-    long index = firstIndex;
-    CompletableFuture<List<LogEntry>> nextPage = log.readEntries(index);
+  private void readRecordsFrom(LogEntry firstRecord) {
+    long index = firstRecord.index();
+    // A page also fails for a lost block that holds none of the member's records.
+    CompletableFuture<List<LogEntry>> nextPage =
+        log.readEntries(index).thenApply(page -> page.isEmpty() ? List.of(firstRecord) : page);
     while (nextPage != null) {
       List<LogEntry> entries = nextPage.join();
       index += entries.size();
       List<LogEntry> records = takeMissingRecords(entries);
       long missingCount = countMissingRecords();
       nextPage = missingCount > 0 && !records.isEmpty() ? log.readEntries(index) : null;
-      table.addRows(
-          StreamSupport.stream(records.spliterator(), records.size() >= MIN_PARALLEL_RECORDS)
-              .map(this::createRow)
-              .flatMap(Optional::stream)
-              .toList(),
-          nextSequences);
+      if (!records.isEmpty()) {
+        storeRecords(records);
+      }
       reportProgress(index, missingCount);
     }
+  }
+
+  private void storeRecords(List<LogEntry> records) {
+    long minTimeMs = table.getAnchor().map(TableAnchor::timestampMs).orElse(0L);
+    List<Long> times = new BlockTimes(log, table).fetchTimes(records, minTimeMs).join();
+    IntStream positions = IntStream.range(0, records.size());
+    table.raiseAnchor(TableAnchor.fromEntry(records.getLast(), times.getLast()));
+    table.addRows(
+        (records.size() >= MIN_PARALLEL_RECORDS ? positions.parallel() : positions)
+            .mapToObj(i -> createRow(records.get(i), times.get(i)))
+            .flatMap(Optional::stream)
+            .toList(),
+        nextSequences);
   }
 
   /** Returns the missing records among {@code entries}, and advances their streams. */
@@ -137,14 +133,14 @@ final class KeyRecovery {
     return records;
   }
 
-  private Optional<KeyTable.Row> createRow(LogEntry entry) {
+  private Optional<KeyTable.Row> createRow(LogEntry entry, long timestampMs) {
     GatewayRecord parsed = GatewayRecord.parse(entry.instruction()).orElse(null);
     if (parsed == null || parsed.payment() == null) {
       return Optional.empty();
     }
     Payment payment = cipher.restoreDigest(parsed.payment());
     SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.computeDigest());
-    return Optional.of(new KeyTable.Row(payment.idempotencyKey(), parsed.timestampMs(), saved));
+    return Optional.of(new KeyTable.Row(payment.idempotencyKey(), timestampMs, saved));
   }
 
   private long getNextSequence(int stream) {

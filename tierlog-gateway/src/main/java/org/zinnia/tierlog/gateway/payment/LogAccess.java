@@ -1,10 +1,12 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
  * What this package needs of the log. Every returned entry is verified, and nothing here relies on
@@ -29,12 +31,30 @@ public interface LogAccess {
   /** Returns the entry of an identifier that is known to be ordered. */
   CompletableFuture<LogEntry> readEntry(InstructionId id);
 
-  /** Returns consecutive entries from an index that is known to be in the log. */
+  /**
+   * Like {@link #readEntry}, for a caller that can do without the entry. Empty if the log commits,
+   * but no replica serves the entry within seconds: its block may be lost, or its archive down.
+   */
+  CompletableFuture<Optional<LogEntry>> findEntry(InstructionId id);
+
+  /** Returns the block that ordered {@code index}. Empty as for {@link #findEntry}. */
+  CompletableFuture<Optional<BlockBounds>> findBlock(long index);
+
+  /** Returns the first block after a time that has passed. Empty as for {@link #findEntry}. */
+  CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs);
+
+  /** Returns consecutive entries from an index below the floor, or none if the read fails. */
   CompletableFuture<List<LogEntry>> readEntries(long firstIndex);
+
+  /** Returns a size of the log that covers every earlier answer. */
+  long getFloor();
 
   /** Returns a time that has passed: the latest certified timestamp. Keys expire by it. */
   long getCertifiedTimeMs();
 
-  /** Returns the current time, erring towards the future. Records are stamped with it. */
+  /**
+   * Returns the current time, erring towards the future. Records are stamped with it, because
+   * versions before 0.3.0 expire keys by the stamp.
+   */
   long estimateTimeMs();
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.Checks;
@@ -52,7 +54,9 @@ public final class PaymentWriter {
   }
 
   private record SentBundle(
-      List<PendingPayment> payments, CompletableFuture<List<LogEntry>> entries) {}
+      List<PendingPayment> payments,
+      CompletableFuture<List<LogEntry>> entries,
+      CompletableFuture<List<Long>> times) {}
 
   private static final class StreamState {
     final int stream;
@@ -113,6 +117,10 @@ public final class PaymentWriter {
       Executor executor) {
     Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams, tableUpdate);
     PaymentWriter writer = new PaymentWriter(log, streams, table, retention, executor);
+    Checks.checkState(
+        TableCheck.matchesLog(
+            log, table, Maps.transformValues(firstSequences, first -> first - 1), retention),
+        "the key table is of another log");
     new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(writer.getCutoffMs());
     firstSequences.forEach(
         (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
@@ -173,7 +181,6 @@ public final class PaymentWriter {
    * would not notice otherwise. Called every few seconds.
    */
   public void runMaintenance() {
-    table.removeExpiredRows(getCutoffMs());
     // Replicas that do not answer show nothing, so a failure of the read is ignored.
     var _ = proveOwnership();
   }
@@ -188,8 +195,16 @@ public final class PaymentWriter {
 
   /** Like {@link #proveOwnership}, but as of a replica's latest block, without waiting. */
   public CompletableFuture<Void> checkOwnership() {
-    return log.getNextSequences(streams.getStreams())
-        .thenAcceptAsync(this::compareSequences, executor);
+    return CompletableFuture.completedFuture(streamStates)
+        .thenComposeAsync(
+            states -> {
+              List<Long> verifiedSequences =
+                  states.stream().map(state -> state.verifiedSequence).toList();
+              return log.getNextSequences(streams.getStreams())
+                  .thenAcceptAsync(
+                      nextSequences -> onNextSequences(verifiedSequences, nextSequences), executor);
+            },
+            executor);
   }
 
   /** Accepts nothing more, saves what is pending and then releases the streams. */
@@ -272,13 +287,16 @@ public final class PaymentWriter {
   }
 
   private void sendBundle(StreamState state, List<PendingPayment> payments) {
+    long minTimeMs = log.getCertifiedTimeMs();
     CompletableFuture<List<LogEntry>> entries =
         log.submitBundle(
             streams.createId(state.stream, state.getNextSequence()),
             payments.stream().map(pending -> pending.payment().instruction()).toList());
     state.inFlightCount += payments.size();
-    state.sentBundles.add(new SentBundle(payments, entries));
-    var _ = entries.whenCompleteAsync((_, _) -> recordResults(state), executor);
+    CompletableFuture<List<Long>> times =
+        entries.thenCompose(ordered -> new BlockTimes(log, table).fetchTimes(ordered, minTimeMs));
+    state.sentBundles.add(new SentBundle(payments, entries, times));
+    var _ = times.whenCompleteAsync((_, _) -> recordResults(state), executor);
   }
 
   /** Takes results in the order of sequence, so that the table covers a prefix of the stream. */
@@ -286,7 +304,7 @@ public final class PaymentWriter {
     try {
       while (!termination.isDone()
           && !state.sentBundles.isEmpty()
-          && state.sentBundles.element().entries().isDone()) {
+          && state.sentBundles.element().times().isDone()) {
         recordBundle(state, state.sentBundles.remove());
         sendReleasesIfDrained();
       }
@@ -297,6 +315,7 @@ public final class PaymentWriter {
 
   private void recordBundle(StreamState state, SentBundle bundle) {
     List<LogEntry> entries = bundle.entries().join();
+    List<Long> times = bundle.times().join();
     List<KeyTable.Row> rows = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size(); i++) {
       EncodedPayment payment = bundle.payments().get(i).payment();
@@ -305,7 +324,7 @@ public final class PaymentWriter {
         throw new FencedException(state.stream);
       }
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.digest());
-      rows.add(new KeyTable.Row(payment.key(), payment.timestampMs(), saved));
+      rows.add(new KeyTable.Row(payment.key(), times.get(i), saved));
     }
     state.verifiedSequence += rows.size();
     state.inFlightCount -= rows.size();
@@ -315,19 +334,38 @@ public final class PaymentWriter {
       pendingBytes -= pending.getChargedBytes();
       pending.saved().complete(rows.get(i).saved());
     }
+    table.raiseAnchor(TableAnchor.fromEntry(entries.getLast(), times.getLast()));
     // The callers need not wait for this: a table that lacks the rows is completed from the log.
     lookUps.addRows(rows, Map.of(state.stream, state.verifiedSequence));
   }
 
-  /** A successor's payments start a window above its claim, and so above all that is in flight. */
-  private void compareSequences(List<Long> nextSequences) {
+  /**
+   * A successor's payments start a window above its claim, and so above all that is in flight. A
+   * sequence below one that was verified before the read shows that the log has dropped blocks.
+   */
+  private void onNextSequences(List<Long> verifiedSequences, List<Long> nextSequences) {
     checkRunning();
-    for (int i = 0; i < streamStates.size(); i++) {
-      if (nextSequences.get(i) > streamStates.get(i).getNextSequence()) {
-        FencedException failure = new FencedException(streamStates.get(i).stream);
-        fail(failure);
-        throw failure;
+    try {
+      for (int i = 0; i < streamStates.size(); i++) {
+        long nextSequence = nextSequences.get(i);
+        if (nextSequence < verifiedSequences.get(i)
+            || nextSequence > streamStates.get(i).getNextSequence()) {
+          throw new FencedException(streamStates.get(i).stream);
+        }
       }
+      table.removeExpiredRows(getCutoffMs());
+    } catch (RuntimeException e) {
+      fail(e);
+      throw e;
+    }
+  }
+
+  /** Spares the next start a read of the release, whose block may be lost by then. */
+  private void recordRelease(List<LogEntry> entries) {
+    InstructionId id = entries.getFirst().id();
+    if (GatewayRecord.hasKind(entries.getFirst().instruction(), GatewayRecord.Kind.RELEASE)) {
+      table.addRows(List.of(), Map.of(id.stream(), id.sequence() + 1));
+      table.removeExpiredRows(getCutoffMs());
     }
   }
 
@@ -339,7 +377,10 @@ public final class PaymentWriter {
           CompletableFuture.allOf(
                   streamStates.stream()
                       .map(state -> streams.createId(state.stream, state.verifiedSequence))
-                      .map(id -> log.submitBundle(id, release))
+                      .map(
+                          id ->
+                              log.submitBundle(id, release)
+                                  .thenAcceptAsync(this::recordRelease, executor))
                       .toArray(CompletableFuture[]::new))
               .thenRun(() -> termination.complete(null));
     }

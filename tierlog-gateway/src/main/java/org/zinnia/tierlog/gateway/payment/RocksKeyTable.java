@@ -11,12 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -31,7 +30,6 @@ import org.rocksdb.WriteBatch;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
@@ -73,7 +71,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     this.directory = directory;
     this.member = member;
     this.generationMs = Math.max(1, retention.toMillis() / GENERATIONS_PER_RETENTION);
-    this.summary = TableSummary.createEmpty(owner);
+    this.summary = TableSummary.createEmpty(owner, retention.toMillis());
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
       database =
@@ -144,18 +142,44 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   }
 
   @Override
+  public long getExpiryMs(long timestampMs) {
+    return (timestampMs / generationMs + 1) * generationMs;
+  }
+
+  @Override
+  public long getCutoffMs() {
+    return summary.cutoffMs();
+  }
+
+  @Override
+  public Optional<TableAnchor> getAnchor() {
+    return summary.anchor();
+  }
+
+  @Override
+  public void raiseAnchor(TableAnchor anchor) {
+    if (getAnchor().filter(stored -> stored.index() > anchor.index()).isEmpty()) {
+      summary = summary.withAnchor(anchor);
+    }
+  }
+
+  @Override
   public void addRows(List<Row> rows, Map<Integer, Long> nextSequences) {
+    // A key that was reused under a shorter retention can have two payments in one generation.
+    Map<Map.Entry<Long, String>, SavedPayment> latest = HashMap.newHashMap(rows.size());
+    for (Row row : rows) {
+      latest.merge(
+          Map.entry(getExpiryMs(row.timestampMs()), row.key()),
+          row.saved(),
+          SavedPayment::selectLater);
+    }
     try (WriteBatch batch = new WriteBatch()) {
-      Set<Map.Entry<Long, String>> batchKeys = new HashSet<>();
-      for (Row row : rows) {
-        long endMs = (row.timestampMs() / generationMs + 1) * generationMs;
-        ColumnFamilyHandle generation = getGeneration(endMs);
-        byte[] key = row.key().getBytes(US_ASCII);
-        // Compaction would merge two rows of one key, and so change the generation's row count.
-        if (batchKeys.add(Map.entry(endMs, row.key())) && !database.keyExists(generation, key)) {
-          batch.put(generation, key, encodeRow(row.saved()));
-          summary.rowCounts().merge(endMs, 1L, Long::sum);
-        }
+      for (var row : latest.entrySet()) {
+        putRow(
+            batch,
+            row.getKey().getKey(),
+            row.getKey().getValue().getBytes(US_ASCII),
+            row.getValue());
       }
       nextSequences.forEach((stream, next) -> summary.nextSequences().put((long) stream, next));
       batch.put(SUMMARY_KEY, summary.toBytes().toArray());
@@ -165,20 +189,19 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     }
   }
 
+  /** Each new cutoff is written, so even an idle gateway notices a disk that hangs. */
   @Override
   public void removeExpiredRows(long cutoffMs) {
-    while (!generations.isEmpty() && generations.firstKey() <= cutoffMs) {
-      summary.rowCounts().remove(generations.firstKey());
-      handleLock.writeLock().lock();
-      try (ColumnFamilyHandle generation = generations.pollFirstEntry().getValue()) {
-        database.put(SUMMARY_KEY, summary.toBytes().toArray());
-        database.dropColumnFamily(generation);
-      } catch (RocksDBException e) {
-        throw reportFailure(e);
-      } finally {
-        handleLock.writeLock().unlock();
-      }
+    if (cutoffMs > summary.cutoffMs() || generations.floorKey(cutoffMs) != null) {
+      summary = summary.withCutoff(Math.max(cutoffMs, summary.cutoffMs()));
+      dropGenerations(cutoffMs);
     }
+  }
+
+  @Override
+  public void clearTable() {
+    summary = TableSummary.createEmpty(summary.owner(), summary.retentionMs());
+    dropGenerations(Long.MAX_VALUE);
   }
 
   @Override
@@ -189,6 +212,35 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
       settings.close();
     } finally {
       handleLock.writeLock().unlock();
+    }
+  }
+
+  private void putRow(WriteBatch batch, long endMs, byte[] key, SavedPayment saved)
+      throws RocksDBException {
+    ColumnFamilyHandle generation = getGeneration(endMs);
+    if (!database.keyExists(generation, key)
+        || decodeRow(database.get(generation, key)).index() < saved.index()) {
+      batch.put(generation, key, encodeRow(saved));
+      // An overwrite counts too. Once compaction has merged it, the next start rebuilds the table.
+      summary.rowCounts().merge(endMs, 1L, Long::sum);
+    }
+  }
+
+  /** Writes the summary first: after a crash in between, the row counts fail verification. */
+  private void dropGenerations(long maxEndMs) {
+    try {
+      summary.rowCounts().keySet().removeIf(endMs -> endMs <= maxEndMs);
+      database.put(SUMMARY_KEY, summary.toBytes().toArray());
+      while (generations.floorKey(maxEndMs) != null) {
+        handleLock.writeLock().lock();
+        try (ColumnFamilyHandle generation = generations.pollFirstEntry().getValue()) {
+          database.dropColumnFamily(generation);
+        } finally {
+          handleLock.writeLock().unlock();
+        }
+      }
+    } catch (RocksDBException e) {
+      throw reportFailure(e);
     }
   }
 
@@ -230,13 +282,16 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     }
     byte[] value = database.get(SUMMARY_KEY);
     if (value != null) {
-      TableSummary stored = Decoder.decodeAll(Bytes.wrap(value), TableSummary::decode);
+      TableSummary stored = TableSummary.parse(Bytes.wrap(value));
       Checks.checkArgument(
           stored.owner().equals(summary.owner()),
           "the key table in %s is of %s, expected %s",
           directory,
           stored.owner(),
           summary.owner());
+      if (stored.retentionMs() != summary.retentionMs()) {
+        throw new RocksDBException("it is of an earlier version, or of another --retention-h");
+      }
       summary = stored;
     } else {
       database.put(SUMMARY_KEY, summary.toBytes().toArray());

@@ -8,4 +8,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  *
  * @param digest of the transfer as the caller gave it
  */
-public record SavedPayment(InstructionId id, long index, Bytes digest) {}
+public record SavedPayment(InstructionId id, long index, Bytes digest) {
+  static SavedPayment selectLater(SavedPayment first, SavedPayment second) {
+    return first.index > second.index ? first : second;
+  }
+}

@@ -30,7 +30,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  *       Two processes that start together could otherwise each keep some of the streams.
  * </ol>
  *
- * <p>Step 2 is unnecessary if {@code c} is 0 or follows a release.
+ * <p>Step 2 is unnecessary if {@code c} is 0 or follows a release that can still be read.
  */
 final class StreamFence {
   /** A claim loses to a predecessor's last bundles a few times, and to a busy process each time. */
@@ -121,10 +121,11 @@ final class StreamFence {
     if (claimSequence == 0) {
       return withoutFill;
     }
-    return log.readEntry(createId(claimSequence - 1))
+    return log.findEntry(createId(claimSequence - 1))
         .thenCompose(
             previous ->
-                GatewayRecord.hasKind(previous.instruction(), Kind.RELEASE)
+                previous.isPresent()
+                        && GatewayRecord.hasKind(previous.get().instruction(), Kind.RELEASE)
                     ? withoutFill
                     : fillSequences(claimSequence + 1, claimSequence + streams.window()));
   }

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -13,18 +15,49 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param owner the cluster and the member
  * @param nextSequences by stream; mutable
  * @param rowCounts by the end of the generation in ms; mutable
+ * @param retentionMs 0 in a table of a version before 0.3.0, which has none of the later fields
  */
-record TableSummary(String owner, Map<Long, Long> nextSequences, Map<Long, Long> rowCounts)
+record TableSummary(
+    String owner,
+    Map<Long, Long> nextSequences,
+    Map<Long, Long> rowCounts,
+    long retentionMs,
+    long cutoffMs,
+    Optional<TableAnchor> anchor)
     implements Encodable {
   private static final int MAX_OWNER_BYTES = 256;
 
-  static TableSummary createEmpty(String owner) {
-    return new TableSummary(owner, new TreeMap<>(), new TreeMap<>());
+  static TableSummary createEmpty(String owner, long retentionMs) {
+    return new TableSummary(
+        owner, new TreeMap<>(), new TreeMap<>(), retentionMs, Long.MIN_VALUE, Optional.empty());
   }
 
-  static TableSummary decode(Decoder decoder) {
+  static TableSummary parse(Bytes value) {
+    return Decoder.decodeAll(
+        value,
+        decoder -> {
+          String owner = decoder.readString(MAX_OWNER_BYTES);
+          Map<Long, Long> nextSequences = decodeMap(decoder);
+          Map<Long, Long> rowCounts = decodeMap(decoder);
+          return decoder.getOffset() == value.getLength()
+              ? createEmpty(owner, 0)
+              : new TableSummary(
+                  owner,
+                  nextSequences,
+                  rowCounts,
+                  decoder.readLong(),
+                  decoder.readLong(),
+                  decoder.readList(1, TableAnchor::decode).stream().findAny());
+        });
+  }
+
+  TableSummary withCutoff(long newCutoffMs) {
+    return new TableSummary(owner, nextSequences, rowCounts, retentionMs, newCutoffMs, anchor);
+  }
+
+  TableSummary withAnchor(TableAnchor newAnchor) {
     return new TableSummary(
-        decoder.readString(MAX_OWNER_BYTES), decodeMap(decoder), decodeMap(decoder));
+        owner, nextSequences, rowCounts, retentionMs, cutoffMs, Optional.of(newAnchor));
   }
 
   @Override
@@ -32,6 +65,10 @@ record TableSummary(String owner, Map<Long, Long> nextSequences, Map<Long, Long>
     encoder.writeString(owner);
     encodeMap(encoder, nextSequences);
     encodeMap(encoder, rowCounts);
+    encoder
+        .writeLong(retentionMs)
+        .writeLong(cutoffMs)
+        .writeList(anchor.stream().toList(), Encoder::write);
   }
 
   private static Map<Long, Long> decodeMap(Decoder decoder) {

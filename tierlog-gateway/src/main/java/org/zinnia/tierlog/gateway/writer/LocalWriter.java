@@ -6,32 +6,48 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.protocol.Checks;
 
 /** Runs a {@link PaymentWriter} on a thread of its own, for one term. */
-final class LocalWriter implements PaymentStore, AutoCloseable {
+final class LocalWriter implements PaymentStore {
   private static final Logger LOGGER = System.getLogger(LocalWriter.class.getName());
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("gateway-writer").factory());
+
+  /** A read that hangs on a virtual thread would keep its carrier from all other requests. */
+  private final ExecutorService lookUpThreads =
+      Executors.newFixedThreadPool(
+          Runtime.getRuntime().availableProcessors(),
+          Thread.ofPlatform().name("gateway-look-up").factory());
+
+  private final Set<CompletableFuture<?>> calls = ConcurrentHashMap.newKeySet();
+  private final KeyIndex keyIndex;
   private final PaymentWriter writer;
   private final CoalescedRead<Void> ownershipProofs;
   private final CoalescedRead<Void> ownershipChecks;
 
   /** Blocks until earlier writers are fenced and the key table is complete. */
   LocalWriter(KeyIndex keys, CompletableFuture<?> tableUpdate, Duration linger) {
+    keyIndex = keys;
     writer = keys.startWriter(tableUpdate, thread);
     ownershipProofs = new CoalescedRead<>(writer::proveOwnership);
     ownershipChecks = new CoalescedRead<>(writer::checkOwnership);
@@ -50,44 +66,86 @@ final class LocalWriter implements PaymentStore, AutoCloseable {
 
   @Override
   public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
-    return CompletableFuture.completedFuture(payments)
-        .thenApply(writer::preparePayments)
-        .thenComposeAsync(
-            prepared -> {
-              List<CompletableFuture<SubmitResult>> results =
-                  writer.trySubmit(prepared).orElseThrow(WriterOverloadedException::new);
-              return combineFutures(results)
-                  .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
-            },
-            thread);
+    return startCall(
+        call ->
+            CompletableFuture.completedFuture(payments)
+                .thenApplyAsync(writer::preparePayments, lookUpThreads)
+                .thenComposeAsync(
+                    prepared -> {
+                      Checks.checkState(!call.isDone(), "the call was cancelled");
+                      List<CompletableFuture<SubmitResult>> results =
+                          writer.trySubmit(prepared).orElseThrow(WriterOverloadedException::new);
+                      return combineFutures(results)
+                          .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+                    },
+                    thread));
   }
 
   @Override
   public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
-    return CompletableFuture.completedFuture(keys).thenComposeAsync(this::collectPayments, thread);
+    return startCall(
+        _ ->
+            CompletableFuture.completedFuture(keys)
+                .thenComposeAsync(this::collectPayments, thread));
   }
 
   @Override
   public CompletableFuture<Void> proveOwnership() {
-    return ownershipProofs.requestRead();
+    return startCall(_ -> ownershipProofs.requestRead());
   }
 
   @Override
   public CompletableFuture<Void> checkOwnership() {
-    return ownershipChecks.requestRead();
+    return startCall(_ -> ownershipChecks.requestRead());
   }
 
-  /** Saves the pending payments and releases the streams, unless the writer has failed. */
-  @Override
-  public void close() {
+  /**
+   * Saves the pending payments and releases the streams, unless the writer has failed or its disk
+   * hangs. The result completes when the key table is unused.
+   */
+  CompletableFuture<Void> stopWriter() {
     thread.execute(writer::releaseStreams);
+    RuntimeException stopped = new IllegalStateException("the writer has stopped");
     try {
-      getTermination().get(RELEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      Duration timeout = keyIndex.findStall().isPresent() ? Duration.ZERO : RELEASE_TIMEOUT;
+      getTermination().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException | InterruptedException _) {
       LOGGER.log(Logger.Level.WARNING, "the writer stops without releasing its streams");
-      thread.execute(() -> writer.fail(new IllegalStateException("the writer has stopped", e)));
+      thread.execute(() -> writer.fail(stopped));
     }
-    thread.close();
+    lookUpThreads.shutdown();
+    thread.shutdown();
+    calls.forEach(call -> call.completeExceptionally(stopped));
+    return CompletableFuture.runAsync(
+        () -> {
+          lookUpThreads.close();
+          thread.close();
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** Queues nothing behind a disk that hangs, and lets {@link #stopWriter} fail what is queued. */
+  @SuppressWarnings("UndefinedEquals") // A CompletableFuture has identity equality.
+  private <T> CompletableFuture<T> startCall(UnaryOperator<CompletableFuture<T>> operation) {
+    Optional<String> stall = keyIndex.findStall();
+    if (stall.isPresent()) {
+      return CompletableFuture.failedFuture(new IllegalStateException(stall.get()));
+    }
+    CompletableFuture<T> call = new CompletableFuture<>();
+    calls.add(call);
+    var _ =
+        operation
+            .apply(call)
+            .whenComplete(
+                (result, failure) -> {
+                  calls.remove(call);
+                  if (failure == null) {
+                    call.complete(result);
+                  } else {
+                    call.completeExceptionally(failure);
+                  }
+                });
+    return call;
   }
 
   private CompletableFuture<Map<String, SavedPayment>> collectPayments(List<String> keys) {

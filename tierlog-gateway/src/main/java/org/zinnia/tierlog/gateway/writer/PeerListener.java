@@ -46,7 +46,7 @@ final class PeerListener implements ServerInterceptor, AutoCloseable {
     this.host =
         address.getAddress().isAnyLocalAddress()
             ? InetAddress.getLocalHost().getHostAddress()
-            : address.getHostString();
+            : selectUriHost(address);
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -92,6 +92,13 @@ final class PeerListener implements ServerInterceptor, AutoCloseable {
   @Override
   public void close() {
     server.shutdownNow();
+  }
+
+  /** gRPC cannot connect to a name that a URI cannot hold, such as one with an underscore. */
+  private static String selectUriHost(InetSocketAddress address) {
+    return new Address(address.getHostString(), 1).hasUriHost()
+        ? address.getHostString()
+        : address.getAddress().getHostAddress();
   }
 
   private static X509Certificate createCertificate(KeyPair keys)

@@ -7,23 +7,28 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.BytesValue;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /** Passes the standbys' calls to this process's writer. Thread-safe. */
 final class PeerService extends WriterGrpc.WriterImplBase {
-  private final BooleanSupplier isLogReachable;
+  private final Supplier<Optional<String>> unreadyReason;
+  private final Duration retention;
 
   /** Null on a standby, and incomplete while the process is becoming the writer. */
   private volatile @Nullable CompletableFuture<PaymentStore> writer;
 
-  PeerService(BooleanSupplier isLogReachable) {
-    this.isLogReachable = isLogReachable;
+  PeerService(Supplier<Optional<String>> unreadyReason, Duration retention) {
+    this.unreadyReason = unreadyReason;
+    this.retention = retention;
   }
 
   void setWriter(@Nullable CompletableFuture<PaymentStore> writer) {
@@ -33,17 +38,16 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   @Override
   public void ping(BytesValue request, StreamObserver<BytesValue> responses) {
     boolean isWriter = writer != null;
-    if (isWriter && !isLogReachable.getAsBoolean()) {
-      responses.onError(
-          Status.FAILED_PRECONDITION
-              .withDescription("the writer cannot reach the log")
-              .asException());
+    Optional<String> reason = unreadyReason.get();
+    if (isWriter && reason.isPresent()) {
+      responses.onError(Status.FAILED_PRECONDITION.withDescription(reason.get()).asException());
       return;
     }
     sendResponse(
         responses,
         isWriter
-            ? CompletableFuture.completedFuture(BytesValue.getDefaultInstance())
+            ? CompletableFuture.completedFuture(
+                encodeList(List.of(retention.toMillis()), Encoder::writeLong))
             : createRefusal());
   }
 

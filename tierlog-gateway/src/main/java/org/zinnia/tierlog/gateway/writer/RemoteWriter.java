@@ -25,6 +25,7 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
@@ -62,7 +63,17 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
         response -> response);
   }
 
-  /** Completes with whether the writer reaches the log. Any other failure of the ping fails it. */
+  /** Completes with zero for a version before 0.3.0, which cannot prove its ownership. */
+  CompletableFuture<Duration> fetchRetention() {
+    return sendPing()
+        .thenApply(
+            response ->
+                response.getValue().isEmpty()
+                    ? Duration.ZERO
+                    : Duration.ofMillis(decodeList(response, Decoder::readLong).getFirst()));
+  }
+
+  /** Completes with whether the writer is ready. Any other failure of the ping fails it. */
   CompletableFuture<Boolean> fetchReadiness() {
     return sendPing()
         .thenApply(_ -> true)

@@ -64,7 +64,9 @@ public final class WriterElection implements TermSource, AutoCloseable {
   /** Incomplete while a local writer holds the streams. */
   private volatile CompletableFuture<Void> streamRelease = CompletableFuture.completedFuture(null);
 
-  /** A standby's update of the key table, which must not delay its pings. */
+  /**
+   * Incomplete while an update or a former writer uses the key table, which must not delay pings.
+   */
   private CompletableFuture<Void> tableUpdate = CompletableFuture.completedFuture(null);
 
   private long nextTableUpdateNs = System.nanoTime();
@@ -82,7 +84,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
     this.probe = probe;
     this.identity = identity;
     this.keys = keys;
-    this.peerService = new PeerService(() -> probe.getFailure().isEmpty());
+    this.peerService = new PeerService(this::findFailure, keys.getRetention());
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
     thread.start();
@@ -91,6 +93,11 @@ public final class WriterElection implements TermSource, AutoCloseable {
   @Override
   public CompletableFuture<Term> getTerm() {
     return currentTerm;
+  }
+
+  /** Returns why this gateway cannot reach the log or its own disk, or empty if it can. */
+  public Optional<String> findFailure() {
+    return keys.findStall().or(probe::getFailure);
   }
 
   public boolean isWriter() {
@@ -129,27 +136,39 @@ public final class WriterElection implements TermSource, AutoCloseable {
 
   private void runTerm() throws SSLException {
     long termCount = fetchTermCount().join();
+    // An announcement whose block is lost is replaced. The fence makes that safe.
     Optional<Announcement> writer =
         termCount == 0
             ? Optional.empty()
-            : Announcement.parse(log.readEntry(createId(termCount - 1)).join().instruction());
+            : log.findEntry(createId(termCount - 1))
+                .join()
+                .map(LogEntry::instruction)
+                .flatMap(Announcement::parse);
     boolean hasReachedWriter = false;
-    if (writer.isPresent() && !writer.get().equals(ownAnnouncement)) {
+    if (writer.isPresent()
+        && !writer.get().equals(ownAnnouncement)
+        && writer.get().address().hasUriHost()) {
       hasReachedWriter = runStandby(termCount - 1, writer.get());
     }
     if (termination.isDone()) {
       return;
     }
-    if (!hasReachedWriter && System.nanoTime() - earliestCandidacyNs < 0) {
+    if (keys.findStall().isPresent()
+        || (!hasReachedWriter && System.nanoTime() - earliestCandidacyNs < 0)) {
       waitForEvent(RETRY_DELAY, termination);
       return;
     }
     if (writer.isEmpty()) {
+      if (termCount > 0 && fetchTermCount().join() != termCount) {
+        return;
+      }
       keys.retireStreams(termCount);
       // The election stream may itself have been among the retired ones.
       termCount = termCount == 0 ? 0 : fetchTermCount().join();
     }
-    if (!termination.isDone()) {
+    // Other gateways can serve while this one rebuilds its table.
+    keys.prepareTable(tableUpdate);
+    if (!termination.isDone() && fetchTermCount().join() == termCount) {
       runCandidate(termCount);
     }
   }
@@ -164,16 +183,24 @@ public final class WriterElection implements TermSource, AutoCloseable {
       while (!termination.isDone()) {
         boolean isWriterReady = remote.fetchReadiness().join();
         hasReachedWriter = true;
-        if (isWriterReady || probe.getFailure().isPresent()) {
+        if (isWriterReady || findFailure().isPresent()) {
           readinessDeadlineNs = System.nanoTime() + READINESS_TIMEOUT.toNanos();
         } else if (System.nanoTime() - readinessDeadlineNs >= 0) {
-          LOGGER.log(Logger.Level.WARNING, "the writer, " + writer + ", cannot reach the log");
+          LOGGER.log(
+              Logger.Level.WARNING, "the writer, " + writer + ", cannot reach the log or its disk");
           break;
         }
         if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {
           firstAnswer.join();
-          LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
-          currentTerm.complete(new Term(termNumber, remote));
+          if (remote.fetchRetention().join().compareTo(keys.getRetention()) >= 0) {
+            LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
+            currentTerm.complete(new Term(termNumber, remote));
+          } else if (keys.isUpToDate()) {
+            LOGGER.log(
+                Logger.Level.WARNING,
+                "the writer, " + writer + ", has a shorter retention or an earlier version");
+            break;
+          }
         }
         updateTableIfDue();
         waitForEvent(PING_INTERVAL, termination);
@@ -195,7 +222,9 @@ public final class WriterElection implements TermSource, AutoCloseable {
     if (tableUpdate.isDone() && System.nanoTime() - nextTableUpdateNs >= 0) {
       nextTableUpdateNs = System.nanoTime() + MAINTENANCE_INTERVAL.toNanos();
       tableUpdate =
-          CompletableFuture.runAsync(keys::updateTable, Thread::startVirtualThread)
+          CompletableFuture.runAsync(
+                  keys::updateTable,
+                  task -> Thread.ofPlatform().name("gateway-table-update").start(task))
               .exceptionally(
                   failure -> {
                     handleFailure(failure);
@@ -225,7 +254,8 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private void runWriter(long termNumber, CompletableFuture<PaymentStore> store) {
     Duration linger =
         Duration.ofMillis(Math.max(1, identity.getConfiguration().parameters().bundleLingerMs()));
-    try (LocalWriter writer = new LocalWriter(keys, tableUpdate, linger)) {
+    LocalWriter writer = new LocalWriter(keys, tableUpdate, linger);
+    try {
       streamRelease = new CompletableFuture<>();
       LOGGER.log(Logger.Level.INFO, "writer in term " + termNumber + " as " + ownAnnouncement);
       store.complete(writer);
@@ -246,6 +276,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
       }
       termEnd.join();
     } finally {
+      tableUpdate = writer.stopWriter();
       endTerm();
       streamRelease.complete(null);
       earliestCandidacyNs = System.nanoTime() + MIN_STANDBY_PERIOD.toNanos();
@@ -264,7 +295,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
         failure instanceof CompletionException
             ? Objects.requireNonNull(failure.getCause())
             : failure;
-    if (cause instanceof KeyTableException || cause instanceof IllegalArgumentException) {
+    if (cause instanceof KeyTableException) {
       termination.completeExceptionally(cause);
     } else if (!termination.isDone()) {
       LOGGER.log(Logger.Level.WARNING, "retrying after a failure: " + cause.getMessage());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A key table that removes rows as early as it may, and can lose a suffix of its updates. */
@@ -11,6 +12,12 @@ final class MemoryKeyTable implements KeyTable {
   private final Map<String, Row> rowsByKey = new HashMap<>();
   private final Map<Integer, Long> nextSequences = new HashMap<>();
   private final List<Consumer<MemoryKeyTable>> updates = new ArrayList<>();
+
+  private Optional<TableAnchor> anchor = Optional.empty();
+  private long maxCutoffMs = Long.MIN_VALUE;
+
+  /** Runs before each update. */
+  volatile Runnable onUpdate = () -> {};
 
   int getUpdateCount() {
     return updates.size();
@@ -42,17 +49,60 @@ final class MemoryKeyTable implements KeyTable {
     Map<Integer, Long> sequencesNow = Map.copyOf(sequences);
     applyUpdate(
         table -> {
-          rows.forEach(row -> table.rowsByKey.put(row.key(), row));
+          rows.forEach(
+              row ->
+                  table.rowsByKey.merge(
+                      row.key(),
+                      row,
+                      (old, _) -> old.saved().index() > row.saved().index() ? old : row));
           table.nextSequences.putAll(sequencesNow);
         });
   }
 
   @Override
   public void removeExpiredRows(long cutoffMs) {
-    applyUpdate(table -> table.rowsByKey.values().removeIf(row -> row.timestampMs() < cutoffMs));
+    applyUpdate(
+        table -> {
+          table.rowsByKey.values().removeIf(row -> row.timestampMs() < cutoffMs);
+          table.maxCutoffMs = Math.max(table.maxCutoffMs, cutoffMs);
+        });
+  }
+
+  @Override
+  public long getExpiryMs(long timestampMs) {
+    return timestampMs + 1;
+  }
+
+  @Override
+  public long getCutoffMs() {
+    return maxCutoffMs;
+  }
+
+  @Override
+  public Optional<TableAnchor> getAnchor() {
+    return anchor;
+  }
+
+  @Override
+  public void raiseAnchor(TableAnchor newAnchor) {
+    if (anchor.isEmpty() || anchor.get().index() < newAnchor.index()) {
+      applyUpdate(table -> table.anchor = Optional.of(newAnchor));
+    }
+  }
+
+  @Override
+  public void clearTable() {
+    applyUpdate(
+        table -> {
+          table.rowsByKey.clear();
+          table.nextSequences.clear();
+          table.anchor = Optional.empty();
+          table.maxCutoffMs = Long.MIN_VALUE;
+        });
   }
 
   private void applyUpdate(Consumer<MemoryKeyTable> update) {
+    onUpdate.run();
     updates.add(update);
     update.accept(this);
   }

@@ -2,11 +2,14 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** The log's sequencing rules, and a replica that keeps every signed bundle for later. */
 final class ModelLog {
@@ -20,6 +23,11 @@ final class ModelLog {
 
   final List<LogEntry> entries = new ArrayList<>();
   long timeMs = 1_000_000;
+
+  /** The indexes that no replica serves. Each entry has a block of its own. */
+  final Set<Long> lostIndexes = new HashSet<>();
+
+  private final List<Long> entryTimes = new ArrayList<>();
 
   private final Map<Integer, List<LogEntry>> entriesByStream = new HashMap<>();
   private final List<SignedBundle> signedBundles = new ArrayList<>();
@@ -60,6 +68,7 @@ final class ModelLog {
       Bytes instruction = bundle.instructions().get((int) (stream.size() - firstId.sequence()));
       InstructionId id = new InstructionId(MEMBER, firstId.stream(), stream.size());
       entries.add(new LogEntry(entries.size(), id, instruction));
+      entryTimes.add(timeMs);
       stream.add(entries.getLast());
     }
   }
@@ -68,5 +77,24 @@ final class ModelLog {
   void orderForeignInstruction(InstructionId id, Bytes instruction) {
     InstructionId foreignId = new InstructionId(MEMBER + 1, id.stream(), id.sequence());
     entries.add(new LogEntry(entries.size(), foreignId, instruction));
+    entryTimes.add(timeMs);
+  }
+
+  long getTimeMs(long index) {
+    return entryTimes.get((int) index);
+  }
+
+  /** The log has an empty block at the start of each millisecond. */
+  BlockBounds getBlockAfter(long afterMs) {
+    long index = entryTimes.stream().filter(entryMs -> entryMs <= afterMs).count();
+    return new BlockBounds(index, index, afterMs, afterMs + 1);
+  }
+
+  /** Drops the entries from {@code size} on, and all unordered bundles, as a recovery plan can. */
+  void truncateLog(int size) {
+    entries.subList(size, entries.size()).clear();
+    entryTimes.subList(size, entryTimes.size()).clear();
+    entriesByStream.values().forEach(stream -> stream.removeIf(entry -> entry.index() >= size));
+    signedBundles.clear();
   }
 }

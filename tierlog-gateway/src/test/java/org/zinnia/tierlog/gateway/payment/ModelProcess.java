@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
  * One gateway process on a {@link ModelLog}, without threads. While it starts, each of its bundles
@@ -28,6 +30,7 @@ final class ModelProcess implements LogAccess {
   boolean isKilled;
   boolean hasExactSequences;
   int readEntryCount;
+  long clockErrorMs;
 
   /** Runs during the start, between signing a bundle and ordering it. */
   Runnable onStartBundleSigned = () -> {};
@@ -122,8 +125,24 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public CompletableFuture<LogEntry> readEntry(InstructionId id) {
+    return findEntry(id).thenApply(Optional::orElseThrow);
+  }
+
+  @Override
+  public CompletableFuture<Optional<LogEntry>> findEntry(InstructionId id) {
     readEntryCount++;
-    return CompletableFuture.completedFuture(log.getStream(id.stream()).get((int) id.sequence()));
+    LogEntry entry = log.getStream(id.stream()).get((int) id.sequence());
+    return answerUnlessLost(entry.index(), entry);
+  }
+
+  @Override
+  public CompletableFuture<Optional<BlockBounds>> findBlock(long index) {
+    return answerUnlessLost(index, new BlockBounds(index, index + 1, 0, log.getTimeMs(index)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs) {
+    return CompletableFuture.completedFuture(Optional.of(log.getBlockAfter(timeMs)));
   }
 
   @Override
@@ -131,7 +150,19 @@ final class ModelProcess implements LogAccess {
     int end = (int) Math.min(log.entries.size(), firstIndex + 1 + random.nextInt(6));
     readEntryCount += end - (int) firstIndex;
     return CompletableFuture.completedFuture(
-        List.copyOf(log.entries.subList((int) firstIndex, end)));
+        LongStream.range(firstIndex, end).anyMatch(log.lostIndexes::contains)
+            ? List.of()
+            : List.copyOf(log.entries.subList((int) firstIndex, end)));
+  }
+
+  @Override
+  public long getFloor() {
+    return log.entries.size();
+  }
+
+  private <T> CompletableFuture<Optional<T>> answerUnlessLost(long index, T answer) {
+    return CompletableFuture.completedFuture(
+        Optional.of(answer).filter(_ -> !log.lostIndexes.contains(index)));
   }
 
   @Override
@@ -141,6 +172,6 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public long estimateTimeMs() {
-    return log.timeMs;
+    return log.timeMs + clockErrorMs;
   }
 }

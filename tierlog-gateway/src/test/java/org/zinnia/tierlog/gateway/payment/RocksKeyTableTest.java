@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 class RocksKeyTableTest {
@@ -130,6 +132,55 @@ class RocksKeyTableTest {
     try (RocksKeyTable table = openTable(STREAMS)) {
       assertThat(table.getNextSequence(STREAM)).isEqualTo(4);
     }
+  }
+
+  /** Bug 16: a table lacked keys of a raised retention, and kept those beyond a lowered one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void startsEmptyAfterAChangeOfTheRetention(int retentionS) throws IOException {
+    try (RocksKeyTable table =
+        RocksKeyTable.open(
+            directory, Hash.ZERO, STREAMS.member(), Duration.ofSeconds(retentionS))) {
+      table.addRows(List.of(createRow(1, 0)), Map.of(STREAM, 2L));
+    }
+
+    assertTableIsEmpty();
+  }
+
+  /** Bug 16: under a raised retention, one generation can get two payments of a key. */
+  @Test
+  void returnsTheLatestPaymentOfAKey() throws IOException {
+    List<KeyTable.Row> rows =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new KeyTable.Row("a", 0, createRow(i, 0).saved()))
+            .toList();
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      table.addRows(rows.subList(0, 2), Map.of());
+      assertThat(findRow(table, rows.get(1))).isEqualTo(rows.get(1).saved());
+      table.addRows(rows.subList(2, 3), Map.of());
+      table.addRows(rows.subList(0, 1), Map.of());
+      assertThat(findRow(table, rows.get(2))).isEqualTo(rows.get(2).saved());
+    }
+  }
+
+  @Test
+  void keepsItsAnchorAndCutoffAcrossARestartUntilItIsCleared() throws IOException {
+    KeyTable.Row row = createRow(1, 2000);
+    TableAnchor anchor = new TableAnchor(row.saved().id(), 10, Hash.ZERO, 2000);
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      table.raiseAnchor(anchor);
+      table.raiseAnchor(new TableAnchor(row.saved().id(), 9, Hash.ZERO, 2000));
+      table.addRows(List.of(row), Map.of(STREAM, 2L));
+      table.removeExpiredRows(500);
+    }
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThat(table.getAnchor()).hasValue(anchor);
+      assertThat(table.getCutoffMs()).isEqualTo(500);
+      table.clearTable();
+      assertThat(findRow(table, row)).isNull();
+      assertThat(table.getAnchor()).isEmpty();
+    }
+    assertTableIsEmpty();
   }
 
   /** Returns the files that determine the table's content. */

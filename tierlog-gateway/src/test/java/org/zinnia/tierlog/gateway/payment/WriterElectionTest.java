@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
@@ -25,8 +27,13 @@ import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.WriterRouter;
 import org.zinnia.tierlog.gateway.writer.LogProbe;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
+import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** Elections on a {@link ModelLog}, with peer connections over loopback. */
 @Timeout(60)
@@ -145,6 +152,86 @@ class WriterElectionTest {
     }
   }
 
+  /**
+   * Bug 16: a standby relied on a writer that had forgotten keys within the standby's retention.
+   */
+  @Test
+  void replacesAWriterWithAShorterRetention() throws Exception {
+    ModelGateway shorter = new ModelGateway();
+    shorter.waitForTerm(0);
+
+    ModelGateway longer = new ModelGateway(Duration.ofHours(2), InetAddress.getLoopbackAddress());
+
+    assertThat(longer.election.getTerm().get().number()).isEqualTo(1);
+    shorter.waitForTerm(1);
+    assertThat(shorter.election.isWriter()).isFalse();
+  }
+
+  /** Bug 44: gRPC throws on a host name with an underscore. */
+  @Test
+  void reachesAWriterWhoseHostNameHasAnUnderscore() throws Exception {
+    new ModelGateway(
+            Duration.ofHours(1),
+            InetAddress.getByAddress("gateway_1", InetAddress.getLoopbackAddress().getAddress()))
+        .waitForTerm(0);
+
+    assertThat(new ModelGateway().election.getTerm().get().number()).isZero();
+  }
+
+  /**
+   * Bugs 44 and 46: an announcement that was unusable, or lost, kept every gateway from starting.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesAnAnnouncementThatItCannotUse(boolean isLost) throws Exception {
+    Bytes announcement =
+        new Encoder()
+            .writeFixedBytes(Bytes.encodeUtf8("TLW1"))
+            .writeInt(0)
+            .write(new Address("gateway_1", 7482))
+            .write(Hash.ZERO)
+            .toBytes();
+    log.orderBundle(
+        log.signBundle(
+            new InstructionId(ModelLog.MEMBER, StreamSet.ELECTION_STREAM, 0),
+            List.of(announcement)));
+    if (isLost) {
+      log.lostIndexes.add(0L);
+      log.timeMs += Duration.ofHours(2).toMillis();
+    }
+
+    assertThat(new ModelGateway().election.getTerm().get().number()).isPositive();
+  }
+
+  /** Bug 45: a writer whose disk hung stayed ready, and kept all requests waiting. */
+  @Test
+  void replacesAWriterWhoseDiskHangsAndFailsItsCalls() throws Exception {
+    ModelGateway first = new ModelGateway();
+    PaymentStore store = first.election.getTerm().get().store();
+    ModelGateway second = new ModelGateway();
+    second.waitForTerm(0);
+    CompletableFuture<Void> hang = new CompletableFuture<>();
+    CompletableFuture<Void> repair = new CompletableFuture<>();
+    first.table.onUpdate =
+        () -> {
+          hang.complete(null);
+          repair.join();
+        };
+    try {
+      hang.get();
+      CompletableFuture<?> call = store.findPayments(List.of("a"));
+
+      second.waitForTerm(1);
+      first.waitForTerm(1);
+
+      assertThat(second.election.isWriter()).isTrue();
+      assertThat(first.election.findFailure().orElseThrow()).contains("disk");
+      assertThat(call).isCompletedExceptionally();
+    } finally {
+      repair.complete(null);
+    }
+  }
+
   private MemberIdentity createIdentity() {
     return new MemberIdentity(
         context.getEpochs(),
@@ -180,8 +267,13 @@ class WriterElectionTest {
     final LogProbe probe = new LogProbe(this::refreshFloor, () -> false);
     final WriterElection election;
 
+    final MemoryKeyTable table = new MemoryKeyTable();
+
     ModelGateway() throws IOException {
-      MemoryKeyTable table = new MemoryKeyTable();
+      this(Duration.ofHours(1), InetAddress.getLoopbackAddress());
+    }
+
+    ModelGateway(Duration retention, InetAddress peerHost) throws IOException {
       LogAccess access = createLogAccess(table);
       int member = ModelLog.MEMBER;
       election =
@@ -189,8 +281,8 @@ class WriterElectionTest {
               access,
               probe,
               createIdentity(),
-              new KeyIndex(access, member, table, Payments.CIPHER, Duration.ofHours(1)),
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              new KeyIndex(access, member, table, Payments.CIPHER, retention),
+              new InetSocketAddress(peerHost, 0),
               runningGateways.size());
       runningGateways.add(this);
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
@@ -25,7 +27,10 @@ class PeerListenerTest {
         ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1)) {
       MemberIdentity identity = createIdentity(context, 0);
       AtomicBoolean isLogReachable = new AtomicBoolean(true);
-      PeerService service = new PeerService(isLogReachable::get);
+      PeerService service =
+          new PeerService(
+              () -> Optional.of("cannot reach the log").filter(_ -> !isLogReachable.get()),
+              Duration.ofHours(1));
       service.setWriter(new CompletableFuture<>());
       InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       try (PeerListener listener = new PeerListener(address, identity, service)) {

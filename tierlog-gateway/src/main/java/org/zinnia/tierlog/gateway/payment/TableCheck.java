@@ -1,0 +1,59 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.protocol.Checks;
+
+/**
+ * Decides whether a {@link KeyTable} indexes this log. Neither the cluster id nor the sequences
+ * show that: a recovery plan can drop blocks, and later records take their indexes and identifiers.
+ */
+final class TableCheck {
+  private TableCheck() {}
+
+  /**
+   * It blocks, and throws {@link IllegalStateException} while the log serves no evidence.
+   *
+   * @param nextSequences of the log, by stream
+   */
+  static boolean matchesLog(
+      LogAccess log, KeyTable table, Map<Integer, Long> nextSequences, Duration retention) {
+    long cutoffMs = log.getCertifiedTimeMs() - retention.toMillis();
+    if (table.getCutoffMs() > cutoffMs
+        || nextSequences.entrySet().stream()
+            .anyMatch(next -> table.getNextSequence(next.getKey()) > next.getValue())) {
+      return false;
+    }
+    TableAnchor anchor = table.getAnchor().orElse(null);
+    if (anchor == null) {
+      return true;
+    }
+    if (anchor.id().sequence()
+        >= nextSequences.getOrDefault(anchor.id().stream(), Long.MAX_VALUE)) {
+      return false;
+    }
+    Optional<LogEntry> entry = log.findEntry(anchor.id()).join();
+    if (entry.isPresent()) {
+      return TableAnchor.fromEntry(entry.get(), anchor.timestampMs()).equals(anchor);
+    }
+    if (hasBlockAfter(log, anchor, table.getCutoffMs() + retention.toMillis())) {
+      return true;
+    }
+    // The table may be the only copy of a lost block's keys, so it stays until they have expired.
+    Checks.checkState(
+        anchor.timestampMs() < cutoffMs,
+        "cannot verify the key table: no replica returns its last record, at index %d",
+        anchor.index());
+    return false;
+  }
+
+  /** The table's last cutoff gives the time of a block that it saw while it matched the log. */
+  private static boolean hasBlockAfter(LogAccess log, TableAnchor anchor, long timestampMs) {
+    return log.findBlockAfter(timestampMs - 1)
+        .join()
+        .filter(block -> block.timestampMs() == timestampMs && block.endIndex() > anchor.index())
+        .isPresent();
+  }
+}

@@ -1,0 +1,135 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+class KeyIndexTest {
+  private static final StreamSet STREAMS = new StreamSet(ModelLog.MEMBER, 256, 2, 8);
+  private static final Duration RETENTION = Duration.ofHours(1);
+
+  private final ModelLog log = new ModelLog();
+  private final MemoryKeyTable table = new MemoryKeyTable();
+
+  /** Bug 14: the fence's fillers took the log past the table, which was then trusted. */
+  @Test
+  void forgetsAPaymentThatTheLogHasDropped() {
+    savePaymentAndStop("kept");
+    log.truncateLog((int) savePaymentAndStop("dropped"));
+
+    PaymentWriter writer = startProcess(table).writer;
+
+    assertThat(writer.findPayment("kept")).isPresent();
+    assertThat(writer.findPayment("dropped")).isEmpty();
+  }
+
+  /** Bug 14: the identifier and the index of a dropped payment are used again. */
+  @Test
+  void findsAPaymentThatHasReplacedADroppedOne() {
+    long index = savePaymentAndStop("dropped");
+    log.truncateLog(0);
+    ModelProcess other = startProcess(new MemoryKeyTable());
+    assertThat(savePayment(other, "new")).isEqualTo(index);
+    startProcess(other.table);
+
+    PaymentWriter writer = startProcess(table).writer;
+
+    assertThat(writer.findPayment("new")).isPresent();
+    assertThat(writer.findPayment("dropped")).isEmpty();
+  }
+
+  /** Bug 16: keys expired by the host's timestamp in their records. */
+  @ParameterizedTest
+  @ValueSource(ints = {-6, 6})
+  void expiresAKeyByItsBlockDespiteAWrongClock(int clockErrorH) {
+    ModelProcess process = startProcess(table);
+    process.clockErrorMs = Duration.ofHours(clockErrorH).toMillis();
+    savePayment(process, "a");
+
+    for (long stepMs : List.of(RETENTION.toMillis(), 1L)) {
+      log.timeMs += stepMs;
+      for (MemoryKeyTable disk : List.of(table, new MemoryKeyTable())) {
+        assertThat(startProcess(disk).writer.findPayment("a").isPresent()).isEqualTo(stepMs > 1);
+      }
+    }
+  }
+
+  /** Bug 46: a start read the previous process's last records. */
+  @Test
+  void keepsItsTableWhenTheBlocksOfAllItsRecordsAreLost() {
+    savePaymentAndStop("a");
+    log.entries.forEach(entry -> log.lostIndexes.add(entry.index()));
+
+    assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
+  /** Bug 46: a new table needed the member's first record, however old. */
+  @Test
+  void rebuildsWithoutExpiredBlocksThatAreLost() {
+    savePaymentAndStop("expired");
+    log.entries.forEach(entry -> log.lostIndexes.add(entry.index()));
+    log.timeMs += RETENTION.toMillis() + 1;
+    savePaymentAndStop("recent");
+
+    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("recent")).isPresent();
+  }
+
+  /** Bug 46: a rebuild read the other members' blocks between its own. */
+  @Test
+  void rebuildsPastALostBlockOfAnotherMember() {
+    savePaymentAndStop("a");
+    log.lostIndexes.add((long) log.entries.size());
+    log.orderForeignInstruction(STREAMS.createId(256, 0), Bytes.EMPTY);
+    savePaymentAndStop("b");
+
+    PaymentWriter writer = startProcess(new MemoryKeyTable()).writer;
+
+    assertThat(writer.findPayment("a")).isPresent();
+    assertThat(writer.findPayment("b")).isPresent();
+  }
+
+  @Test
+  void startsWithoutALostKeyOnlyOnceItHasExpired() {
+    log.lostIndexes.add(savePaymentAndStop("a"));
+
+    assertThatThrownBy(() -> startProcess(new MemoryKeyTable()))
+        .isInstanceOf(CompletionException.class);
+
+    log.timeMs += RETENTION.toMillis();
+    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("a")).isEmpty();
+  }
+
+  private ModelProcess startProcess(MemoryKeyTable disk) {
+    ModelProcess process = new ModelProcess(log, disk, new Random(1));
+    process.hasExactSequences = true;
+    process.writer =
+        new KeyIndex(process, STREAMS, disk, Payments.CIPHER, RETENTION)
+            .startWriter(CompletableFuture.allOf(), Runnable::run);
+    return process;
+  }
+
+  private long savePaymentAndStop(String key) {
+    ModelProcess process = startProcess(table);
+    long index = savePayment(process, key);
+    log.timeMs++;
+    process.writer.releaseStreams();
+    process.drainSubmissions();
+    return index;
+  }
+
+  private static long savePayment(ModelProcess process, String key) {
+    var results = process.trySubmit(List.of(createPayment(key, 1))).orElseThrow();
+    process.drainSubmissions();
+    return results.getFirst().join().index();
+  }
+}
