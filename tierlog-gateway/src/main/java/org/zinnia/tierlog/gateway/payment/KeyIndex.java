@@ -62,6 +62,10 @@ public final class KeyIndex {
   public void updateTable() {
     StreamSet streams = StreamSet.createReserved(member);
     Map<Integer, Long> nextSequences = fetchNextSequences(streams);
+    if (nextSequences.getOrDefault(StreamSet.ELECTION_STREAM - 1, 0L) == 0) {
+      // Only an instance that also claimed the stream below can have saved keys on this one.
+      nextSequences.remove(StreamSet.ELECTION_STREAM);
+    }
     // A view, which has every used stream again once the table is cleared.
     Map<Integer, Long> endSequences =
         Maps.filterEntries(

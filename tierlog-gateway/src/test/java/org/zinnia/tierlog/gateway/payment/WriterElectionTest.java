@@ -197,7 +197,6 @@ class WriterElectionTest {
             List.of(announcement)));
     if (isLost) {
       log.lostIndexes.add(0L);
-      log.timeMs += Duration.ofHours(2).toMillis();
     }
 
     assertThat(new ModelGateway().election.getTerm().get().number()).isPositive();
