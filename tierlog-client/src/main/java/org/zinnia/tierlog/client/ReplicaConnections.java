@@ -50,8 +50,13 @@ final class ReplicaConnections {
     }
     Metadata headers = new Metadata();
     headers.put(ClientToken.METADATA_KEY, getToken(replica).toBytes().toArray());
+    ManagedChannel channel =
+        channels.computeIfAbsent(
+            replica, _ -> getAddress(replica).hasUriHost() ? openChannel(replica) : null);
     ClientCall<Q, R> call =
-        channels.computeIfAbsent(replica, this::openChannel).newCall(method, options);
+        channel == null
+            ? new UnreachableCall<>(getAddress(replica), loop)
+            : channel.newCall(method, options);
     call.start(listener, headers);
     call.request(1);
     return call;
@@ -118,8 +123,12 @@ final class ReplicaConnections {
                 : token);
   }
 
+  private Address getAddress(int replica) {
+    return context.getConfiguration().getMember(replica).clientAddress();
+  }
+
   private ManagedChannel openChannel(int replica) {
-    Address address = context.getConfiguration().getMember(replica).clientAddress();
+    Address address = getAddress(replica);
     return NettyChannelBuilder.forAddress(address.host(), address.port())
         .eventLoopGroup(loop)
         .executor(loop)
