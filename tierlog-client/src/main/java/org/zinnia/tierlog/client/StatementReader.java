@@ -51,6 +51,19 @@ public final class StatementReader {
       long firstIndex,
       long endIndex,
       Consumer<ExecutedPayment> paymentSink) {
+    return readStatement(client, member, firstIndex, endIndex, paymentSink, () -> {});
+  }
+
+  /**
+   * Also runs {@code onPage} before it reads each page of the log, which may throw to end the call.
+   */
+  public static List<AccountStatement> readStatement(
+      TierlogClient client,
+      int member,
+      long firstIndex,
+      long endIndex,
+      Consumer<ExecutedPayment> paymentSink,
+      Runnable onPage) {
     if (client.getFloor() < endIndex) {
       client.refreshFloor().join();
     }
@@ -60,7 +73,7 @@ public final class StatementReader {
     StatementReader reader =
         new StatementReader(client, member, firstIndex, endIndex, accountCount);
     reader.readBalances();
-    reader.readPayments(paymentSink);
+    reader.readPayments(paymentSink, onPage);
     return IntStream.range(0, accountCount)
         .mapToObj(
             index ->
@@ -105,10 +118,11 @@ public final class StatementReader {
     }
   }
 
-  private void readPayments(Consumer<ExecutedPayment> paymentSink) {
+  private void readPayments(Consumer<ExecutedPayment> paymentSink, Runnable onPage) {
     PaymentReader payments = new PaymentReader(client, member);
     long limitIndex = Arrays.stream(pageLogSizes).max().orElse(endIndex);
     for (long index = firstIndex; index < limitIndex; ) {
+      onPage.run();
       List<LogEntry> entries =
           client
               .readRange(index, Math.clamp(limitIndex - index, 1, Integer.MAX_VALUE))

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,8 +27,10 @@ import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
+import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
+import org.zinnia.tierlog.gateway.v1.GetStatementRequest;
 import org.zinnia.tierlog.gateway.v1.IncomingPayment;
 import org.zinnia.tierlog.gateway.v1.Outcome;
 import org.zinnia.tierlog.gateway.v1.Payment;
@@ -136,6 +141,72 @@ class GrpcApiTest {
         assertThat(page.getEntries(0).getIndex()).isZero();
       }
     }
+  }
+
+  /** Bug 48: one page of the log, or one answer in bulk, exceeded a default client's 4 MiB. */
+  @Test
+  void streamsFeedsAndStatesBeyondTheLimitOfOneMessage(@TempDir Path directory) throws Exception {
+    try (GatewayFixture large = new GatewayFixture(directory, Duration.ofMinutes(1), null)) {
+      ManagedChannel largeChannel =
+          NettyChannelBuilder.forAddress("127.0.0.1", large.gateway.getGrpcPort())
+              .usePlaintext()
+              .build();
+      try {
+        checkLargeStreams(GatewayGrpc.newBlockingStub(largeChannel));
+      } finally {
+        largeChannel.shutdownNow();
+      }
+    }
+  }
+
+  private static void checkLargeStreams(GatewayGrpc.GatewayBlockingStub gateway) {
+    List<String> keys = IntStream.range(0, 30_000).mapToObj("%0128d"::formatted).toList();
+    for (List<String> part : Lists.partition(keys, 1000)) {
+      var _ =
+          gateway.submitPayments(
+              SubmitPaymentsRequest.newBuilder()
+                  .addAllPayments(Lists.transform(part, key -> createPayment(key, "1:0", 0)))
+                  .build());
+    }
+    var statement = gateway.streamStatement(GetStatementRequest.getDefaultInstance()).next();
+    long endIndex = statement.getEndIndex();
+    assertThat(statement.getAccountsCount()).isEqualTo(1);
+
+    var states =
+        Lists.newArrayList(
+            gateway.streamPayments(
+                GetPaymentsRequest.newBuilder()
+                    .addAllIdempotencyKeys(keys)
+                    .addIdempotencyKeys("x")
+                    .build()));
+    var payments =
+        Lists.newArrayList(
+            gateway.followPayments(
+                FollowIncomingPaymentsRequest.newBuilder().setEndIndex(endIndex).build()));
+    var pages =
+        Lists.newArrayList(
+            gateway.followLog(FollowLogRequest.newBuilder().setEndIndex(endIndex).build()));
+
+    assertThat(states.stream().mapToInt(Message::getSerializedSize).sum()).isGreaterThan(4 << 20);
+    assertThat(
+            states.stream()
+                .flatMap(part -> part.getPaymentsList().stream())
+                .map(GetPaymentResponse::getIdempotencyKey)
+                .toList())
+        .isEqualTo(keys);
+    assertThat(states.getLast().getUnknownKeysList()).containsExactly("x");
+    assertThat(states.getFirst().getAsOf()).isNotEmpty().isEqualTo(states.getLast().getAsOf());
+    assertThat(payments.stream().mapToInt(part -> part.getPaymentsCount()).sum())
+        .isEqualTo(keys.size());
+    for (var part : payments) {
+      assertThat(part.getNextIndex()).isEqualTo(part.getPaymentsList().getLast().getIndex() + 1);
+    }
+    long entryCount = 0;
+    for (var page : pages) {
+      entryCount += page.getEntriesCount();
+      assertThat(page.getNextIndex()).isEqualTo(entryCount);
+    }
+    assertThat(entryCount).isEqualTo(endIndex);
   }
 
   @Test

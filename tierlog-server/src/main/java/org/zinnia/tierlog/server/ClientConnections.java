@@ -1,162 +1,27 @@
 package org.zinnia.tierlog.server;
 
-import io.grpc.Attributes;
-import io.grpc.Grpc;
-import io.grpc.ServerTransportFilter;
-import io.netty.buffer.ByteBufAllocatorMetric;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import org.zinnia.tierlog.server.api.LogService;
-import org.zinnia.tierlog.server.runtime.JvmSizing;
+import org.zinnia.tierlog.client.listener.InboundConnections;
 import org.zinnia.tierlog.server.runtime.RateLimitedLog;
 
-/**
- * Sees each client connection before gRPC does, and bounds their number and their buffers. gRPC's
- * own limits apply to one message or call: together, unfinished requests and unread responses could
- * take the native memory that the peer transport needs. Thread-safe.
- */
-@SuppressWarnings("FutureReturnValueIgnored") // Netty reports results to listeners.
-final class ClientConnections extends ChannelInitializer<Channel> {
+/** A replica's bounds on its clients' connections. Thread-safe. */
+final class ClientConnections extends InboundConnections {
   private static final int MAX_CONNECTIONS = 4096;
 
   /** {@link JvmSizing} allows as much native memory as heap, and at least twice this minimum. */
   private static final long MAX_BUFFER_BYTES =
       Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 
-  /** The member of a connection that has not carried a valid token. */
-  private static final int ANONYMOUS = -1;
-
-  private record Entry(
-      Channel channel,
-      InetSocketAddress remote,
-      long acceptedNs,
-      ByteBufAllocatorMetric memory,
-      AtomicInteger member) {
-    InetAddress getHost() {
-      return remote.getAddress();
-    }
-
-    long getByteCount() {
-      return memory.usedDirectMemory() + memory.usedHeapMemory();
-    }
-  }
-
-  private final Set<Entry> entries = ConcurrentHashMap.newKeySet();
-  private final RateLimitedLog evictions =
-      new RateLimitedLog(
-          System.getLogger(ClientConnections.class.getName()), System.Logger.Level.WARNING);
-  private final int maxConnectionCount;
-  private final long maxBufferBytes;
-  private final ServerHooks hooks;
-
   ClientConnections(ServerHooks hooks) {
     this(MAX_CONNECTIONS, MAX_BUFFER_BYTES, hooks);
   }
 
   ClientConnections(int maxConnectionCount, long maxBufferBytes, ServerHooks hooks) {
-    this.maxConnectionCount = maxConnectionCount;
-    this.maxBufferBytes = maxBufferBytes;
-    this.hooks = hooks;
-  }
-
-  /** Returns the filter through which the service reports each connection's member. */
-  ServerTransportFilter createTransportFilter() {
-    return new ServerTransportFilter() {
-      @Override
-      public Attributes transportReady(Attributes attributes) {
-        SocketAddress remote = attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-        return entries.stream()
-            .filter(entry -> entry.remote().equals(remote))
-            .findAny()
-            .map(
-                entry ->
-                    attributes.toBuilder()
-                        .set(LogService.CALLER_LISTENER, entry.member()::set)
-                        .build())
-            .orElse(attributes);
-      }
-    };
-  }
-
-  /**
-   * Closes connections until their buffers are within the bound. It takes the largest of the host
-   * that occupies the most, so that many small connections cannot displace a busy member's.
-   */
-  void closeExcessConnections() {
-    while (countBytes(entries) > maxBufferBytes) {
-      findLargestGroup(entries, Entry::getHost, ClientConnections::countBytes).stream()
-          .max(Comparator.comparingLong(Entry::getByteCount))
-          .ifPresent(entry -> closeConnection(entry, maxBufferBytes + " buffered bytes"));
-    }
-  }
-
-  @Override
-  protected void initChannel(Channel channel) {
-    if (entries.size() >= maxConnectionCount) {
-      closeOldestConnection();
-    }
-    // An allocator of its own counts the connection's buffers in TLS, HTTP/2 and gRPC alike.
-    UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(/* preferDirect= */ true);
-    channel.config().setAllocator(allocator);
-    Entry entry =
-        new Entry(
-            channel,
-            (InetSocketAddress) channel.remoteAddress(),
-            System.nanoTime(),
-            allocator.metric(),
-            new AtomicInteger(ANONYMOUS));
-    entries.add(entry);
-    channel.closeFuture().addListener(_ -> entries.remove(entry));
-    hooks.onClientAccepted(channel);
-  }
-
-  /**
-   * Makes room for a new connection at the expense of the member with the most, and of its host
-   * with the most. Connections without a token count as one member, so they displace each other.
-   */
-  private synchronized void closeOldestConnection() {
-    List<Entry> ofMember = findLargestGroup(entries, entry -> entry.member().get(), List::size);
-    findLargestGroup(ofMember, Entry::getHost, List::size).stream()
-        .min(Comparator.comparingLong(Entry::acceptedNs))
-        .ifPresent(entry -> closeConnection(entry, maxConnectionCount + " connections"));
-  }
-
-  private static List<Entry> findLargestGroup(
-      Collection<Entry> entries,
-      Function<Entry, Object> classifier,
-      ToLongFunction<List<Entry>> size) {
-    return entries.stream().collect(Collectors.groupingBy(classifier)).values().stream()
-        .max(Comparator.comparingLong(size))
-        .orElse(List.of());
-  }
-
-  private void closeConnection(Entry entry, String limit) {
-    entries.remove(entry);
-    evictions.logEvent(
-        "closed a client connection from %s with %d buffered bytes: all clients may have %s"
-            .formatted(entry.getHost(), entry.getByteCount(), limit));
-    // This bypasses gRPC's graceful shutdown, which would wait for the calls.
-    ChannelHandlerContext first = entry.channel().pipeline().firstContext();
-    if (first != null) {
-      first.close();
-    }
-  }
-
-  private static long countBytes(Collection<Entry> entries) {
-    return entries.stream().mapToLong(Entry::getByteCount).sum();
+    super(
+        maxConnectionCount,
+        maxBufferBytes,
+        hooks::onClientAccepted,
+        new RateLimitedLog(
+                System.getLogger(ClientConnections.class.getName()), System.Logger.Level.WARNING)
+            ::logEvent);
   }
 }

@@ -4,13 +4,8 @@ import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,7 +36,7 @@ final class ClientListener implements AutoCloseable {
       throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
-            .channelFactory(() -> createServerChannel(connections))
+            .channelFactory(connections::createServerChannel)
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -55,7 +50,7 @@ final class ClientListener implements AutoCloseable {
             .keepAliveTime(KEEPALIVE_S, TimeUnit.SECONDS)
             .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_S, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addTransportFilter(connections.createTransportFilter())
+            .addTransportFilter(connections.createTransportFilter(LogService.CALLER_LISTENER))
             .addService(service)
             .build();
     try {
@@ -76,20 +71,5 @@ final class ClientListener implements AutoCloseable {
   public void close() {
     bufferCheck.cancel(false);
     server.shutdownNow();
-  }
-
-  private static ServerChannel createServerChannel(ClientConnections connections) {
-    ServerChannel listener = new EpollServerSocketChannel();
-    listener
-        .pipeline()
-        .addLast(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void channelRead(ChannelHandlerContext context, Object accepted) {
-                ((Channel) accepted).pipeline().addLast(connections);
-                context.fireChannelRead(accepted);
-              }
-            });
-    return listener;
   }
 }

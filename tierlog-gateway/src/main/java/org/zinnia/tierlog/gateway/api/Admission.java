@@ -11,7 +11,7 @@ public final class Admission {
   private static final int MAX_TOTAL_REQUEST_BYTES = 64 << 20;
 
   /** Charged for each request besides its body: its thread, its connection and its buffers. */
-  private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+  public static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
 
   private final Quota requestBytes =
       new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress");
@@ -38,6 +38,11 @@ public final class Admission {
   public void close() {
     closedReason = "the gateway is stopping";
     service = null;
+  }
+
+  /** Returns an empty share of the same bound, for a request that has not arrived completely. */
+  public Quota.Lease createUploadLease() {
+    return requestBytes.acquireLease(0);
   }
 
   /** Runs {@code request}, or throws {@link ApiException}. */

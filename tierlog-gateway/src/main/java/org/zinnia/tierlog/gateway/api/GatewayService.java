@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Balance;
@@ -20,10 +21,12 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.writer.CoalescedRead;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
@@ -33,12 +36,18 @@ public final class GatewayService {
 
   private static final int MAX_KEYS_PER_REQUEST = 100_000;
 
+  /** A key's objects take up to a hundred times the bytes for which its request is charged. */
+  private static final int MAX_KEYS_IN_PROGRESS = 5 * MAX_KEYS_PER_REQUEST;
+
   private static final Duration WRITER_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Each reads the log from its start to the present. */
   private static final int MAX_STATEMENTS = 4;
 
   private final Quota statements = new Quota(MAX_STATEMENTS, "statements in progress");
+  private final Quota requestKeys = new Quota(MAX_KEYS_IN_PROGRESS, "keys of requests in progress");
+  private final ReadLimiter reads = new ReadLimiter();
+  private final CoalescedRead<Checkpoint> floorRefreshes;
   private final int member;
   private final TierlogClient client;
   private final WriterElection election;
@@ -59,6 +68,7 @@ public final class GatewayService {
       Duration timeout) {
     this.member = identity.member();
     this.client = client;
+    this.floorRefreshes = new CoalescedRead<>(client::refreshFloor);
     this.election = election;
     this.router =
         new WriterRouter(election, client::getFloor, identity, metrics, WRITER_RETRY_DELAY);
@@ -109,28 +119,41 @@ public final class GatewayService {
           payment.idempotencyKey(),
           member);
     }
-    return router.submitPayments(payments, createDeadlineNs());
+    try (Quota.Lease _ = requestKeys.acquireLease(payments.size())) {
+      return router.submitPayments(payments, createDeadlineNs());
+    }
   }
 
   public PaymentState getPayment(String key) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     return new PaymentState(
-        key, saved.id(), saved.index(), awaitResult(client.getOutcome(saved.index()), deadlineNs));
+        key,
+        saved.id(),
+        saved.index(),
+        reads.runRead(1, () -> client.getOutcome(saved.index()), deadlineNs));
   }
 
   public PaymentStates getPayments(List<String> keys) {
     Checks.checkRange("number of idempotency_keys", keys.size(), 1, MAX_KEYS_PER_REQUEST);
     keys.forEach(Payment::checkKey);
+    try (Quota.Lease _ = requestKeys.acquireLease(keys.size())) {
+      return readStates(keys);
+    }
+  }
+
+  private PaymentStates readStates(List<String> keys) {
     long deadlineNs = createDeadlineNs();
     Instant asOf =
-        Instant.ofEpochMilli(awaitResult(client.refreshFloor(), deadlineNs).timestampMs());
+        Instant.ofEpochMilli(awaitResult(floorRefreshes.requestRead(), deadlineNs).timestampMs());
     Map<String, SavedPayment> payments = router.findPayments(keys, deadlineNs);
     List<String> knownKeys = keys.stream().filter(payments::containsKey).toList();
     List<SavedPayment> saved = knownKeys.stream().map(payments::get).toList();
     List<Outcome> outcomes =
-        awaitResult(
-            client.getOutcomes(saved.stream().map(SavedPayment::index).toList()), deadlineNs);
+        reads.runRead(
+            saved.size(),
+            () -> client.getOutcomes(saved.stream().map(SavedPayment::index).toList()),
+            deadlineNs);
     List<PaymentState> states =
         IntStream.range(0, saved.size())
             .mapToObj(
@@ -142,11 +165,22 @@ public final class GatewayService {
         states, keys.stream().filter(key -> !payments.containsKey(key)).toList(), asOf);
   }
 
-  /** Each bound is an index or a time. {@code asOf} defaults to now, and {@code since} to it. */
-  public MemberStatement getStatement(int owner, @Nullable String since, @Nullable String asOf) {
+  /**
+   * Each bound is an index or a time. {@code asOf} defaults to now, and {@code since} to it. A long
+   * history outlasts the timeout, but only until {@code isAbandoned} holds.
+   */
+  public MemberStatement getStatement(
+      int owner, @Nullable String since, @Nullable String asOf, BooleanSupplier isAbandoned) {
+    long deadlineNs = createDeadlineNs();
+    Runnable checkCaller =
+        () -> {
+          if (System.nanoTime() - deadlineNs >= 0 && isAbandoned.getAsBoolean()) {
+            throw new ApiException(Kind.TIMEOUT, "the caller no longer waits for the statement");
+          }
+        };
     long endIndex =
         asOf == null
-            ? awaitResult(client.refreshFloor(), createDeadlineNs()).logSize()
+            ? awaitResult(floorRefreshes.requestRead(), deadlineNs).logSize()
             : StatementReader.resolveIndex(client, "as_of", asOf);
     long firstIndex =
         since == null ? endIndex : StatementReader.resolveIndex(client, "since", since);
@@ -154,7 +188,7 @@ public final class GatewayService {
       return new MemberStatement(
           firstIndex,
           endIndex,
-          StatementReader.readStatement(client, owner, firstIndex, endIndex, _ -> {}));
+          StatementReader.readStatement(client, owner, firstIndex, endIndex, _ -> {}, checkCaller));
     }
   }
 
@@ -162,20 +196,24 @@ public final class GatewayService {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     if (saved.index() >= client.getFloor()) {
-      awaitResult(client.refreshFloor(), deadlineNs);
+      awaitResult(floorRefreshes.requestRead(), deadlineNs);
     }
     Receipt receipt =
-        awaitResult(client.lookUp(saved.id()), deadlineNs)
+        reads
+            .runRead(1, () -> client.lookUp(saved.id()), deadlineNs)
             .orElseThrow(
                 () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()));
-    return (provesOutcome ? awaitResult(client.proveOutcome(receipt), deadlineNs) : receipt)
+    return (provesOutcome
+            ? reads.runRead(2, () -> client.proveOutcome(receipt), deadlineNs)
+            : receipt)
         .toFile();
   }
 
   /** Refreshes the floor first, because another gateway may have saved a payment. */
   public Balance getBalance(AccountId account) {
-    return awaitResult(
-        client.refreshFloor().thenCompose(_ -> client.getBalance(account)), createDeadlineNs());
+    long deadlineNs = createDeadlineNs();
+    awaitResult(floorRefreshes.requestRead(), deadlineNs);
+    return reads.runRead(1, () -> client.getBalance(account), deadlineNs);
   }
 
   private SavedPayment findPayment(String key, long deadlineNs) {

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.gateway.api;
 import java.util.concurrent.Semaphore;
 
 /** Bounds a resource that requests hold while they run. It refuses instead of queueing. */
-final class Quota {
+public final class Quota {
   private final Semaphore available;
   private final String refusal;
 
@@ -13,10 +13,10 @@ final class Quota {
   }
 
   /** One request's share, which can grow. Not thread-safe. */
-  final class Lease implements AutoCloseable {
+  public final class Lease implements AutoCloseable {
     private int heldAmount;
 
-    void acquireMore(int amount) {
+    public void acquireMore(int amount) {
       if (!available.tryAcquire(amount)) {
         throw new ApiException(ApiException.Kind.OVERLOADED, refusal);
       }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.gateway.grpc;
 
 import com.google.protobuf.Message;
+import io.grpc.Context;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -92,11 +93,14 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         GatewayGrpc.getFollowLogMethod(),
         request,
         responses,
-        (feeds, sink) ->
-            feeds.followLog(
-                request.getFirstIndex(),
-                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
-                page -> sink.accept(Messages.encodeEntries(page))));
+        (service, sink) ->
+            service
+                .getFeeds()
+                .followLog(
+                    request.getFirstIndex(),
+                    request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                    page ->
+                        ResponseSplitter.splitEntries(Messages.encodeEntries(page)).forEach(sink)));
   }
 
   @Override
@@ -131,14 +135,48 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   @Override
   public void getStatement(
       GetStatementRequest request, StreamObserver<GetStatementResponse> responses) {
-    String since = request.hasSince() ? request.getSince() : null;
-    String asOf = request.hasAsOf() ? request.getAsOf() : null;
     answerUnary(
         GatewayGrpc.getGetStatementMethod(),
         request,
         responses,
-        service ->
-            Messages.encodeStatement(service.getStatement(request.getMember(), since, asOf)));
+        service -> readStatement(service, request));
+  }
+
+  @Override
+  public void streamPayments(
+      GetPaymentsRequest request, StreamObserver<GetPaymentsResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getStreamPaymentsMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            ResponseSplitter.splitMessage(
+                    Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())),
+                    GetPaymentsResponse.class)
+                .forEach(sink));
+  }
+
+  @Override
+  public void streamStatement(
+      GetStatementRequest request, StreamObserver<GetStatementResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getStreamStatementMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            ResponseSplitter.splitMessage(
+                    readStatement(service, request), GetStatementResponse.class)
+                .forEach(sink));
+  }
+
+  private static GetStatementResponse readStatement(
+      GatewayService service, GetStatementRequest request) {
+    return Messages.encodeStatement(
+        service.getStatement(
+            request.getMember(),
+            request.hasSince() ? request.getSince() : null,
+            request.hasAsOf() ? request.getAsOf() : null,
+            () -> Context.current().isCancelled() || Thread.currentThread().isInterrupted()));
   }
 
   private void answerPaymentFeed(
@@ -150,13 +188,17 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         method,
         request,
         responses,
-        (feeds, sink) ->
-            feeds.followPayments(
-                request.getMember(),
-                filter,
-                request.getFirstIndex(),
-                request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
-                page -> sink.accept(Messages.encodeIncomingPayments(page))));
+        (service, sink) ->
+            service
+                .getFeeds()
+                .followPayments(
+                    request.getMember(),
+                    filter,
+                    request.getFirstIndex(),
+                    request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                    page ->
+                        ResponseSplitter.splitPayments(Messages.encodeIncomingPayments(page))
+                            .forEach(sink)));
   }
 
   private <R> void answerUnary(
@@ -172,7 +214,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
       MethodDescriptor<?, ?> method,
       Message request,
       StreamObserver<R> responses,
-      BiConsumer<LogFeeds, Consumer<R>> feed) {
+      BiConsumer<GatewayService, Consumer<R>> feed) {
     ServerCallStreamObserver<R> call = (ServerCallStreamObserver<R>) responses;
     Consumer<R> sink =
         response -> {
@@ -183,10 +225,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         };
     Thread thread =
         Thread.ofVirtual()
-            .unstarted(
-                () ->
-                    runCall(
-                        method, request, call, service -> feed.accept(service.getFeeds(), sink)));
+            .unstarted(() -> runCall(method, request, call, service -> feed.accept(service, sink)));
     call.setOnReadyHandler(() -> LockSupport.unpark(thread));
     call.setOnCancelHandler(thread::interrupt);
     thread.start();

@@ -1,37 +1,37 @@
 package org.zinnia.tierlog.gateway.grpc;
 
-import io.grpc.Server;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.writer.BoundedServer;
 
 /** The gRPC server. */
 public final class GrpcListener implements AutoCloseable {
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
-  private static final int KEEP_ALIVE_S = 60;
-  private static final int STOP_TIMEOUT_S = 2;
+  private static final int MAX_CONNECTIONS = 4096;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
-  private final Server server;
+  private final BoundedServer server;
 
   public GrpcListener(InetSocketAddress address, @Nullable TlsFiles tls, Admission admission)
       throws IOException {
+    UploadAdmission uploads = new UploadAdmission(admission);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
-            .executor(Executors.newVirtualThreadPerTaskExecutor())
             .maxInboundMessageSize(Admission.MAX_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
-            .keepAliveTime(KEEP_ALIVE_S, TimeUnit.SECONDS)
+            .addStreamTracerFactory(uploads)
+            .intercept(uploads)
             .addService(new GrpcApi(admission));
     if (tls != null) {
       builder.sslContext(GrpcSslContexts.configure(tls.createContextBuilder()).build());
     }
-    server = builder.build().start();
+    server = new BoundedServer(builder, MAX_CONNECTIONS);
   }
 
   public int getPort() {
@@ -41,11 +41,6 @@ public final class GrpcListener implements AutoCloseable {
   /** Lets the calls in progress send their responses first. */
   @Override
   public void close() {
-    try {
-      server.shutdown().awaitTermination(STOP_TIMEOUT_S, TimeUnit.SECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-    server.shutdownNow();
+    server.stopServer(STOP_TIMEOUT);
   }
 }

@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.Admission;
@@ -90,6 +92,24 @@ record Exchange(Request request, Response response, InputStream requestBody) {
       ByteStreams.exhaust(ByteStreams.limit(requestBody, MAX_DISCARDED_BYTES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns whether the caller has closed the connection, which Jetty notices only when it reads.
+   */
+  boolean isAbandoned() {
+    // The read may consume a byte of a pipelined request, which the caller must then send again.
+    response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+    try {
+      return request
+              .getConnectionMetaData()
+              .getConnection()
+              .getEndPoint()
+              .fill(BufferUtil.allocate(1))
+          < 0;
+    } catch (IOException _) {
+      return true;
     }
   }
 

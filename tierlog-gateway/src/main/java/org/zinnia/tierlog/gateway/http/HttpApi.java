@@ -199,7 +199,10 @@ record HttpApi(
     exchange.sendJson(
         HttpStatus.OK_200,
         service.getStatement(
-            parseMember(), exchange.getQueryText(SINCE), exchange.getQueryText(AS_OF)));
+            parseMember(),
+            exchange.getQueryText(SINCE),
+            exchange.getQueryText(AS_OF),
+            exchange::isAbandoned));
   }
 
   private void getStatus() {

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.gateway.writer;
 
 import io.grpc.Metadata;
-import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -18,14 +17,16 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import java.util.concurrent.Executors;
+import java.util.Optional;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.zinnia.tierlog.client.listener.InboundConnections;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -35,10 +36,15 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * one, and each caller proves that it holds a client key of the member.
  */
 final class PeerListener implements ServerInterceptor, AutoCloseable {
+  static final int MAX_CONNECTIONS = 256;
+
+  /** Twice the requests that a standby admits, so that its pings never queue behind them. */
+  private static final int MAX_CALLS_PER_CONNECTION = 32_768;
+
   private final MemberIdentity identity;
   private final Hash certificateHash;
   private final String host;
-  private final Server server;
+  private final BoundedServer server;
 
   PeerListener(InetSocketAddress address, MemberIdentity identity, PeerService service)
       throws IOException {
@@ -54,18 +60,18 @@ final class PeerListener implements ServerInterceptor, AutoCloseable {
       X509Certificate certificate = createCertificate(keys);
       certificateHash = Hash.compute(Bytes.wrap(certificate.getEncoded()));
       server =
-          NettyServerBuilder.forAddress(address)
-              .sslContext(
-                  GrpcSslContexts.configure(
-                          SslContextBuilder.forServer(keys.getPrivate(), certificate))
-                      .protocols("TLSv1.3")
-                      .build())
-              .executor(Executors.newVirtualThreadPerTaskExecutor())
-              .maxInboundMessageSize(PeerMessages.MAX_MESSAGE_BYTES)
-              .addService(service)
-              .intercept(this)
-              .build()
-              .start();
+          new BoundedServer(
+              NettyServerBuilder.forAddress(address)
+                  .sslContext(
+                      GrpcSslContexts.configure(
+                              SslContextBuilder.forServer(keys.getPrivate(), certificate))
+                          .protocols("TLSv1.3")
+                          .build())
+                  .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                  .maxInboundMessageSize(PeerMessages.MAX_MESSAGE_BYTES)
+                  .addService(service)
+                  .intercept(this),
+              MAX_CONNECTIONS);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new AssertionError("every Java platform provides P-256 and SHA256withECDSA", e);
     }
@@ -80,18 +86,23 @@ final class PeerListener implements ServerInterceptor, AutoCloseable {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     byte[] token = headers.get(PeerMessages.TOKEN_KEY);
     if (token != null && identity.verifyToken(Bytes.wrap(token), certificateHash)) {
+      Optional.ofNullable(call.getAttributes().get(BoundedServer.CALLER_LISTENER))
+          .ifPresent(listener -> listener.accept(identity.member()));
       return next.startCall(call, headers);
     }
     call.close(
         Status.UNAUTHENTICATED.withDescription(
             "the token is not signed by a client key of member " + identity.member()),
         new Metadata());
+    // A stranger could otherwise keep the state of many refused calls alive.
+    Optional.ofNullable(call.getAttributes().get(InboundConnections.CLOSE_ACTION))
+        .ifPresent(Runnable::run);
     return new ServerCall.Listener<>() {};
   }
 
   @Override
   public void close() {
-    server.shutdownNow();
+    server.stopServer(Duration.ZERO);
   }
 
   /** gRPC cannot connect to a name that a URI cannot hold, such as one with an underscore. */

@@ -1,11 +1,18 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,6 +23,7 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 
 @Timeout(60)
 class PeerListenerTest {
@@ -47,6 +55,43 @@ class PeerListenerTest {
         assertThatThrownBy(() -> sendPing(writer, identity))
             .hasMessageContaining("cannot reach the log");
       }
+    }
+  }
+
+  /** Bug 53: any member could open connections to the announced port without a bound. */
+  @Test
+  void closesTheOldestAnonymousConnectionAtItsLimit() throws Exception {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    PeerService service = new PeerService(Optional::empty, Duration.ofHours(1));
+    service.setWriter(new CompletableFuture<>());
+    List<ManagedChannel> strangers = new ArrayList<>();
+    try (FakeCluster cluster = new FakeCluster();
+        ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
+        PeerListener listener = new PeerListener(address, createIdentity(context, 0), service);
+        RemoteWriter standby =
+            new RemoteWriter(listener.createAnnouncement(0), createIdentity(context, 0))) {
+      CompletableFuture<?> waitingCall = standby.findPayments(List.of());
+      standby.sendPing().join();
+      var tls = GrpcSslContexts.forClient().trustManager(new PinnedTrustManager(_ -> true)).build();
+
+      while (strangers.size() < PeerListener.MAX_CONNECTIONS) {
+        strangers.add(
+            NettyChannelBuilder.forAddress(
+                    "127.0.0.1", listener.createAnnouncement(0).address().port())
+                .sslContext(tls)
+                .build());
+        while (strangers.getLast().getState(true) != ConnectivityState.READY) {
+          Thread.sleep(1);
+        }
+      }
+
+      while (strangers.getFirst().getState(false) == ConnectivityState.READY) {
+        Thread.sleep(10);
+      }
+      standby.sendPing().join();
+      assertThat(waitingCall).isNotDone();
+    } finally {
+      strangers.forEach(ManagedChannel::shutdownNow);
     }
   }
 

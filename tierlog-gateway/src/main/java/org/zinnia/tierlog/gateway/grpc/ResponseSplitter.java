@@ -1,0 +1,75 @@
+package org.zinnia.tierlog.gateway.grpc;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
+import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+
+/** Splits streamed responses into messages that a client with gRPC's default limit accepts. */
+final class ResponseSplitter {
+  /** Only a message with one element is larger. */
+  private static final int MAX_PART_BYTES = 1 << 20;
+
+  /** Leaves room for the message's other fields within the default limit of 4 MiB. */
+  private static final int MAX_ELEMENT_BYTES = (4 << 20) - 64;
+
+  private ResponseSplitter() {}
+
+  static List<FollowLogResponse> splitEntries(FollowLogResponse page) {
+    List<FollowLogResponse> parts = splitMessage(page, FollowLogResponse.class);
+    for (int i = 1; i < parts.size(); i++) {
+      long nextIndex = parts.get(i).getEntries(0).getIndex();
+      parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
+    }
+    return parts;
+  }
+
+  /** Omits an attachment that inflates beyond any message that a gateway takes from a caller. */
+  static List<FollowIncomingPaymentsResponse> splitPayments(FollowIncomingPaymentsResponse page) {
+    FollowIncomingPaymentsResponse.Builder bounded = page.toBuilder();
+    for (int i = 0; i < page.getPaymentsCount(); i++) {
+      if (page.getPayments(i).getSerializedSize() > MAX_ELEMENT_BYTES) {
+        bounded.getPaymentsBuilder(i).getPaymentBuilder().clearAttachment();
+      }
+    }
+    var parts = splitMessage(bounded.build(), FollowIncomingPaymentsResponse.class);
+    for (int i = 1; i < parts.size(); i++) {
+      long nextIndex = parts.get(i).getPayments(0).getIndex();
+      parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
+    }
+    return parts;
+  }
+
+  /** Each part has all singular fields of {@code message}, and the next elements of its lists. */
+  static <R extends Message> List<R> splitMessage(R message, Class<R> type) {
+    List<FieldDescriptor> repeatedFields =
+        message.getDescriptorForType().getFields().stream()
+            .filter(FieldDescriptor::isRepeated)
+            .toList();
+    Message.Builder part = message.toBuilder();
+    repeatedFields.forEach(part::clearField);
+    List<R> parts = new ArrayList<>();
+    int partBytes = 0;
+    for (FieldDescriptor field : repeatedFields) {
+      for (Object element : (List<?>) message.getField(field)) {
+        int elementBytes =
+            CodedOutputStream.computeTagSize(field.getNumber())
+                + (element instanceof Message nested
+                    ? CodedOutputStream.computeMessageSizeNoTag(nested)
+                    : CodedOutputStream.computeStringSizeNoTag((String) element));
+        if (partBytes > 0 && partBytes + elementBytes > MAX_PART_BYTES) {
+          parts.add(type.cast(part.build()));
+          repeatedFields.forEach(part::clearField);
+          partBytes = 0;
+        }
+        part.addRepeatedField(field, element);
+        partBytes += elementBytes;
+      }
+    }
+    parts.add(type.cast(part.build()));
+    return parts;
+  }
+}
