@@ -360,11 +360,13 @@ public final class Engine {
     voter.poll(this::getProgress, highest);
     boolean wasPaused = pauseDetector.pollRecentPause();
     if (recovery.mayLead()) {
-      pollLeadership(!wasPaused);
+      pollLeadership(!wasPaused && !host.isDiskHung());
     } else if (isFirstViewUnused()) {
       handover.pollRecoveringLeader();
     }
-    handover.poll(pacemaker.getRound(), proposer != null || claim != null || isFirstViewUnused());
+    handover.poll(
+        pacemaker.getRound(),
+        (proposer != null || claim != null || isFirstViewUnused()) && !host.isDiskHung());
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
     if (wasPaused || !recovery.mayComplain()) {
       return;

@@ -65,6 +65,11 @@ public interface EngineHost {
     return false;
   }
 
+  /** Returns whether the disk has stopped responding, so that this validator must not lead. */
+  default boolean isDiskHung() {
+    return false;
+  }
+
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 

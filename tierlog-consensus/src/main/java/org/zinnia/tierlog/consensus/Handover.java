@@ -5,10 +5,11 @@ import org.zinnia.tierlog.protocol.agreement.View;
 
 /**
  * Ends one view without waiting for a timeout. Its leader resigns, and so asks all validators to
- * complain, in two cases:
+ * complain, in three cases:
  *
  * <ul>
  *   <li>It has restarted, and so cannot propose in the view again.
+ *   <li>Its disk hangs.
  *   <li>A validator is stranded in a higher view of the round, whose candidate failed. That
  *       validator can never vote in this view. A false report costs one round, and none is possible
  *       against candidate 0.
@@ -94,7 +95,7 @@ final class Handover {
 
   /**
    * Resigns if this validator must. {@code canLead} is false if an earlier incarnation claimed the
-   * view.
+   * view, or if the disk hangs.
    */
   void poll(long round, boolean canLead) {
     if (leader == config.self()

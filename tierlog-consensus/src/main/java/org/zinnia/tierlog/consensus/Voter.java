@@ -127,8 +127,12 @@ final class Voter {
       if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign(statement))) {
         return;
       }
+      // The proposal stays pending, because the clock may yet be corrected.
+      if (isNeeded && !host.isTimely(proposal)) {
+        return;
+      }
       EngineMessage.Propose message = pending.removeFirst();
-      if (isNeeded && host.isTimely(proposal)) {
+      if (isNeeded) {
         Runnable endorsement = recovery.prepareEndorsement(statement);
         safety.tryVote(
             message,

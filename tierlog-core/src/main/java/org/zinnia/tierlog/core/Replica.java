@@ -10,6 +10,8 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.context.ClockMonitor;
+import org.zinnia.tierlog.core.context.DiskMonitor;
 import org.zinnia.tierlog.core.context.DiskTrust;
 import org.zinnia.tierlog.core.context.Envelope;
 import org.zinnia.tierlog.core.context.EpochStart;
@@ -43,6 +45,7 @@ import org.zinnia.tierlog.core.sync.SnapshotFetcher;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -86,7 +89,7 @@ public final class Replica {
   private StreamCounters counters;
   private EpochRuntime runtime;
   private EntryReplica entry;
-  private long caughtUpAtMs;
+  private long caughtUpAtMs = Long.MIN_VALUE;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
@@ -130,6 +133,8 @@ public final class Replica {
             outbox,
             syncQueue,
             diskTrust,
+            new DiskMonitor(clock, syncQueue),
+            new ClockMonitor(keys.member(), clock, outbox),
             new MisbehaviorRecord());
     this.history =
         new HistoryServer(
@@ -164,7 +169,17 @@ public final class Replica {
 
   /** Sets the monotonic time and the Unix time for the events and the poll that follow. */
   public void setTime(long nowMs, long wallClockMs) {
+    setTime(nowMs, wallClockMs, nowMs);
+  }
+
+  /**
+   * Does the same in a shell that may slow {@code nowMs} down.
+   *
+   * @param monotonicMs the host's monotonic time, against which steps of the Unix time are measured
+   */
+  public void setTime(long nowMs, long wallClockMs, long monotonicMs) {
     context.clock().setTime(nowMs, wallClockMs);
+    context.clockMonitor().setMonotonicMs(monotonicMs);
   }
 
   /**
@@ -307,6 +322,7 @@ public final class Replica {
         clock.requestPoll();
         continue;
       }
+      pollMonitors();
       runtime.poll();
       entry.poll();
       if (entry.hasPendingBundles()) {
@@ -318,6 +334,20 @@ public final class Replica {
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
     context.syncQueue().flush();
     return clock.getNextPollMs();
+  }
+
+  private void pollMonitors() {
+    Checkpoint checkpoint = runtime.getTopLayer().getCheckpoint();
+    // The genesis has no timestamp to compare the clock with.
+    if (checkpoint.height() > 0) {
+      context.clockMonitor().poll(context.getLatestEpoch(), checkpoint.timestampMs());
+    }
+    context
+        .diskMonitor()
+        .poll(
+            getEpoch().getTiming().blockTimeoutMs(),
+            executedStates.getExecutedHeight(),
+            checkpoint.executedHeight());
   }
 
   public EpochChain getEpochs() {
@@ -338,7 +368,9 @@ public final class Replica {
         epoch.getSeed(),
         ownLane,
         engine.isActive() && !isHalted(),
-        runtime.isValidatorActive(ownLane),
+        runtime.isValidatorActive(ownLane) || lanes.get(ownLane).isSuspended(),
+        context.diskMonitor().findFault(),
+        context.clockMonitor().findFault(context.getLatestEpoch()),
         engine.getView(),
         engine.getLeader(),
         lanes.stream().map(Lane::getLeader).toList(),
@@ -388,6 +420,8 @@ public final class Replica {
     return epoch == getEpoch().getNumber()
         && topLayer.getEngine().isActive()
         && !topLayer.isCatchingUp()
+        && !context.diskMonitor().isDiskHung()
+        && context.clockMonitor().findFault(context.getLatestEpoch()) == null
         && !isHalted();
   }
 
@@ -455,7 +489,8 @@ public final class Replica {
       }
       boolean isCurrent = !runtime.getTopLayer().isCatchingUp();
       if (isCurrent) {
-        caughtUpAtMs = context.clock().getWallClockMs();
+        caughtUpAtMs = context.clockMonitor().getMonotonicMs();
+        context.clockMonitor().onCommitted(block.getCheckpoint().timestampMs());
       }
       history.onCommitted(block);
       executedStates.onCommitted(block.getCheckpoint());
@@ -502,6 +537,8 @@ public final class Replica {
       case PeerMessage.ReplyRequest request -> replySigner.onRequest(sender, request);
       case PeerMessage.Sync(SyncMessage message) -> onSyncMessage(sender, message);
       case PeerMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
+      case PeerMessage.ClockQuery query -> context.clockMonitor().onQuery(sender, query);
+      case PeerMessage.ClockReply reply -> context.clockMonitor().onReply(sender, reply);
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
       case PeerMessage.ReadinessQuery query -> {
         if (isVotingIn(query.epoch())) {

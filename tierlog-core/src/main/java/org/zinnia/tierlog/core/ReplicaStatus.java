@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.core.flow.LoadState;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -11,11 +12,14 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * A replica's own view of the cluster, for operators.
  *
  * @param isActive whether it has recovered in tier 2, so that it votes and may serve clients
- * @param isLaneActive whether it has recovered in its committee's lane
+ * @param isLaneActive whether it has recovered in its committee's lane, or that lane is suspended
+ * @param diskFault what hangs, if its data disk keeps it from voting and from serving clients
+ * @param clockFault why its clock keeps it from voting in tier 2, if it does
  * @param laneLeaders by lane; for other committees' lanes it follows the relayed batches
  * @param stalledLanes lanes that were given bundles, and whose ordered tip has not moved since
  * @param checkpoint the last committed one
- * @param caughtUpAtMs its own Unix time when it last committed a block without lagging, or 0
+ * @param caughtUpAtMs its host's monotonic time when it last committed a block without lagging, or
+ *     {@link Long#MIN_VALUE}
  * @param missingBlockCount how many blocks, below a snapshot or damaged, it has yet to backfill
  */
 public record ReplicaStatus(
@@ -24,6 +28,8 @@ public record ReplicaStatus(
     int lane,
     boolean isActive,
     boolean isLaneActive,
+    @Nullable String diskFault,
+    @Nullable String clockFault,
     View topLayerView,
     int topLayerLeader,
     List<Integer> laneLeaders,
@@ -36,4 +42,9 @@ public record ReplicaStatus(
     Checkpoint checkpoint,
     long caughtUpAtMs,
     long executedHeight,
-    long missingBlockCount) {}
+    long missingBlockCount) {
+  /** Returns whether the replica counts towards the quorum of tier 2. */
+  public boolean isVoting() {
+    return isActive && diskFault == null && clockFault == null;
+  }
+}

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Random;
 import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.ClockMonitor;
+import org.zinnia.tierlog.core.context.DiskMonitor;
 import org.zinnia.tierlog.core.context.DiskTrust;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.MisbehaviorRecord;
@@ -43,6 +45,7 @@ public final class LaneFixture {
     shell = new RecordingShell(cluster, 0);
     StepClock clock = new StepClock(0, 0);
     SyncQueue syncQueue = new SyncQueue(shell.store, shell);
+    Outbox outbox = new Outbox(0, shell, clock);
     this.cluster = cluster;
     context =
         new ReplicaContext(
@@ -52,9 +55,11 @@ public final class LaneFixture {
             new Random(1),
             shell.store,
             shell,
-            new Outbox(0, shell, clock),
+            outbox,
             syncQueue,
             new DiskTrust(shell.store, syncQueue, marker),
+            new DiskMonitor(clock, syncQueue),
+            new ClockMonitor(0, clock, outbox),
             new MisbehaviorRecord());
     start =
         new EpochStart(

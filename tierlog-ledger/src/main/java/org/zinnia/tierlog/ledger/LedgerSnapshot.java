@@ -17,7 +17,8 @@ import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
  * The balances at one height. Its serialisation is the concatenated pages, in chunks of whole
  * pages.
  */
-record LedgerSnapshot(AccountLayout layout, PageTree tree) implements StateMachine.Snapshot {
+record LedgerSnapshot(AccountLayout layout, PageTree tree, long changedBytes)
+    implements StateMachine.Snapshot {
   /** Makes a chunk about 1 MiB. */
   private static final int CHUNK_PAGES = 500;
 
@@ -44,6 +45,11 @@ record LedgerSnapshot(AccountLayout layout, PageTree tree) implements StateMachi
   @Override
   public Hash getDigest() {
     return tree.getRoot();
+  }
+
+  @Override
+  public long getChangedBytes() {
+    return changedBytes;
   }
 
   /** Answers an encoded {@link AccountId} with an encoded {@link BalancePageProof}. */

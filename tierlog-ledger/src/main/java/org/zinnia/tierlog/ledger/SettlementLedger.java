@@ -153,9 +153,10 @@ public final class SettlementLedger implements StateMachine {
 
   @Override
   public Snapshot createSnapshot() {
+    long changedBytes = dirtyPages.stream().mapToLong(page -> pages[page].length).sum();
     tree = tree.replacePages(pages, dirtyPages);
     dirtyPages.clear();
-    return new LedgerSnapshot(layout, tree);
+    return new LedgerSnapshot(layout, tree, changedBytes);
   }
 
   /** Accounts are never deleted, and a chunk adds a length prefix to at least one page. */

@@ -139,6 +139,20 @@ class LedgerExecutionTest {
     assertThat(readProvenBalance(state.application(), "1:0")).isEqualTo(10_008);
   }
 
+  /** Bug 41: the leader chooses which state is certified. */
+  @Test
+  void aStateIsServedHoweverManyUncertifiedOnesPrecedeIt() {
+    orderPayments(64, false);
+    IntStream.range(0, 64).forEach(_ -> log.commitBlock());
+    executeAllBlocks();
+
+    certifyState(summaries.getLast(), true);
+
+    assertThat(executor.getCertifiedState())
+        .extracting(CertifiedState::summary)
+        .isEqualTo(summaries.getLast());
+  }
+
   @Test
   void stateIsExposedOnlyWithABlockThatHasItsOwnCertificate() {
     orderPayments(4, false);

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
+import org.zinnia.tierlog.server.monitoring.HealthChecks;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.SharedQuota;
 import org.zinnia.tierlog.server.transport.MessageReceiver;
@@ -195,7 +196,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   private Replica advanceClock() {
     Replica target = Objects.requireNonNull(replica);
-    target.setTime(getReplicaTimeMs(), hooks.getWallClockMs());
+    target.setTime(getReplicaTimeMs(), hooks.getWallClockMs(), HealthChecks.getMonotonicMs());
     return target;
   }
 

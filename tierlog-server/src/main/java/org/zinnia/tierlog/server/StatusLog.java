@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 
@@ -74,6 +75,17 @@ final class StatusLog {
           "lane_recovery",
           describeRecovery(after.isLaneActive()) + " in lane " + lane,
           Map.of("active", after.isLaneActive(), "lane", lane));
+    }
+    logFaultChange("disk", before.diskFault(), after.diskFault());
+    logFaultChange("clock", before.clockFault(), after.clockFault());
+  }
+
+  private static void logFaultChange(
+      String device, @Nullable String before, @Nullable String after) {
+    if (before == null && after != null) {
+      LOGGER.log(Logger.Level.WARNING, "not voting: " + after);
+    } else if (before != null && after == null) {
+      logEvent(device + "_fault_ended", "the " + device + " fault has ended", Map.of());
     }
   }
 

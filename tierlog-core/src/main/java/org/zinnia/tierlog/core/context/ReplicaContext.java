@@ -25,6 +25,8 @@ public record ReplicaContext(
     Outbox outbox,
     SyncQueue syncQueue,
     DiskTrust diskTrust,
+    DiskMonitor diskMonitor,
+    ClockMonitor clockMonitor,
     MisbehaviorRecord misbehavior) {
   public int getSelf() {
     return keys.member();

@@ -41,6 +41,14 @@ public final class SyncQueue {
     }
   }
 
+  boolean isSyncPending() {
+    return !waiters.isEmpty();
+  }
+
+  long getSyncedPosition() {
+    return syncedPosition;
+  }
+
   public void onSynced(long position) {
     syncedPosition = Math.max(syncedPosition, position);
     while (!waiters.isEmpty() && waiters.getFirst().position() <= syncedPosition) {

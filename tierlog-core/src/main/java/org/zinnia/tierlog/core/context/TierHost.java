@@ -60,6 +60,11 @@ public abstract class TierHost implements EngineHost {
   }
 
   @Override
+  public final boolean isDiskHung() {
+    return context.diskMonitor().isDiskHung();
+  }
+
+  @Override
   public final boolean isTopLayerDiskTrusted() {
     return context.diskTrust().isTrusted(getTopLayerId());
   }

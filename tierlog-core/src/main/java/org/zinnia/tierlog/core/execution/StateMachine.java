@@ -49,6 +49,9 @@ public interface StateMachine {
     /** Returns the state's {@link StateSummary#applicationDigest}. */
     Hash getDigest();
 
+    /** Returns about how much memory this snapshot does not share with the previous one. */
+    long getChangedBytes();
+
     /**
      * Returns an answer that carries its own proof against the digest.
      *

@@ -17,7 +17,13 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  */
 final class UncertifiedStates {
   /** A snapshot retains every page that changed after it, at worst a copy of all balances. */
-  static final int MAX_SNAPSHOTS = 6;
+  private static final int MIN_SNAPSHOTS = 6;
+
+  /**
+   * The leader chooses which state is certified, so more than {@link #MIN_SNAPSHOTS} are kept while
+   * they differ by at most this much.
+   */
+  private static final long MAX_RETAINED_BYTES = 768L << 20;
 
   private static final int MAX_DIGESTS = 1024;
 
@@ -27,10 +33,19 @@ final class UncertifiedStates {
   void addSnapshot(ExecutionSnapshot snapshot) {
     if (digests.size() < MAX_DIGESTS) {
       digests.put(snapshot.getHeight(), snapshot.summary().computeDigest());
-      if (snapshots.size() < MAX_SNAPSHOTS) {
+      if (snapshots.size() < MIN_SNAPSHOTS
+          || computeRetainedBytes() + snapshot.application().getChangedBytes()
+              <= MAX_RETAINED_BYTES) {
         snapshots.put(snapshot.getHeight(), snapshot);
       }
     }
+  }
+
+  private long computeRetainedBytes() {
+    return snapshots.values().stream()
+        .skip(1)
+        .mapToLong(snapshot -> snapshot.application().getChangedBytes())
+        .sum();
   }
 
   /**

@@ -375,6 +375,12 @@ public sealed interface PeerMessage extends Encodable {
    */
   record ReadinessReply(long epoch, int maxProtocolVersion) implements PeerMessage {}
 
+  /** Asks for a peer's Unix time. A peer that does not trust its own clock stays silent. */
+  record ClockQuery(long sentAtMs) implements PeerMessage {}
+
+  /** Answers a {@link ClockQuery}. Nothing proves it. */
+  record ClockReply(long querySentAtMs, long wallClockMs) implements PeerMessage {}
+
   /** A message of snapshot transfer or of backfill. */
   record Sync(SyncMessage message) implements PeerMessage {
     @Override

@@ -64,6 +64,8 @@ public final class PeerMessageCodec {
   private static final int STREAM_PROBE = 26;
   private static final int RELAY_PROBE = 27;
   private static final int RELAY_ECHO = 28;
+  private static final int CLOCK_QUERY = 29;
+  private static final int CLOCK_REPLY = 30;
 
   private PeerMessageCodec() {}
 
@@ -89,6 +91,9 @@ public final class PeerMessageCodec {
       case PeerMessage.ReadinessQuery m -> out.writeByte(READINESS_QUERY).writeLong(m.epoch());
       case PeerMessage.ReadinessReply m ->
           out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
+      case PeerMessage.ClockQuery m -> out.writeByte(CLOCK_QUERY).writeLong(m.sentAtMs());
+      case PeerMessage.ClockReply m ->
+          out.writeByte(CLOCK_REPLY).writeLong(m.querySentAtMs()).writeLong(m.wallClockMs());
       case PeerMessage.Sync m -> out.writeByte(SYNC).write(m.message());
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case PeerMessage.RelayPause m ->
@@ -165,6 +170,8 @@ public final class PeerMessageCodec {
           new PeerMessage.GovernanceReport(EngineId.decode(in), GovernanceRecord.decode(in));
       case READINESS_QUERY -> new PeerMessage.ReadinessQuery(in.readLong());
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
+      case CLOCK_QUERY -> new PeerMessage.ClockQuery(in.readLong());
+      case CLOCK_REPLY -> new PeerMessage.ClockReply(in.readLong(), in.readLong());
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case RELAY_PAUSE -> new PeerMessage.RelayPause(EngineId.decode(in), in.readBoolean());

@@ -70,9 +70,14 @@ final class BlockBuilder {
     this.nextEmptyBlock = context.createDeadline();
   }
 
-  /** Returns the next block, or null if it would be empty and no empty one is due. */
+  /**
+   * Returns the next block, or null if the clock is not trusted, or if the block would be empty and
+   * no empty one is due.
+   */
   @Nullable Block createBlock(HeldBlock parent, boolean isRequired) {
-
+    if (!canSelectTimestamp(parent)) {
+      return null;
+    }
     // An idle log still commits, which keeps the followers' timers running and shows readers that
     // it is fresh.
     boolean isDue = isRequired || nextEmptyBlock.hasExpired();
@@ -92,11 +97,18 @@ final class BlockBuilder {
     return block;
   }
 
-  /** Returns a block that repeats its parent's cut. */
-  Block createEmptyBlock(HeldBlock parent) {
+  /** Returns a block that repeats its parent's cut, or null if the clock is not trusted. */
+  @Nullable Block createEmptyBlock(HeldBlock parent) {
+    if (!canSelectTimestamp(parent)) {
+      return null;
+    }
     return parent.endsEpoch(epoch)
         ? BlockRules.createBoundaryDescendant(parent)
         : assemble(parent, BlockRules.repeatCut(parent), selectState(parent), null);
+  }
+
+  private boolean canSelectTimestamp(HeldBlock parent) {
+    return parent.endsEpoch(epoch) || context.clockMonitor().isClockTrusted();
   }
 
   private @Nullable Block build(HeldBlock parent, boolean isDue) {

@@ -53,7 +53,9 @@ final class GovernancePool {
    * Returns the record's report, unless it has expired. {@code committed} is the last checkpoint.
    */
   List<PeerMessage> listReports(Checkpoint committed) {
-    pending = findRecord(Math.max(committed.timestampMs(), context.clock().getWallClockMs()));
+    if (context.clockMonitor().isClockTrusted()) {
+      pending = findRecord(Math.max(committed.timestampMs(), context.clock().getWallClockMs()));
+    }
     return pending == null
         ? List.of()
         : List.of(new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), pending));

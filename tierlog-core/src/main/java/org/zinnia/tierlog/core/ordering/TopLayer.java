@@ -3,10 +3,12 @@ package org.zinnia.tierlog.core.ordering;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.context.ClockMonitor;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
@@ -30,9 +32,6 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /** Hosts the engine of tier 2 for one epoch. */
 public final class TopLayer extends TierHost {
-  /** How far a block's timestamp may be from a voter's clock, either way. */
-  private static final int MAX_CLOCK_DRIFT_MS = 120_000;
-
   /**
    * A replica that knows of more missing commits than this is catching up, and neither relays nor
    * judges.
@@ -54,12 +53,12 @@ public final class TopLayer extends TierHost {
   private final StatusReporter reporter;
   private final StatusProbe probe;
   private final InclusionMonitor monitor;
+  private final CertificationMonitor certificationMonitor;
   private final BlockFetcher fetcher;
   private final Engine engine;
   private LeaderLink link;
 
   private boolean isWorkOverdue;
-  private boolean isTimestampStale;
 
   public TopLayer(
       ReplicaContext context,
@@ -95,6 +94,7 @@ public final class TopLayer extends TierHost {
     this.probe = new StatusProbe(context, epoch, lanes, statuses);
 
     this.monitor = new InclusionMonitor(context, epoch, lanes, chain);
+    this.certificationMonitor = new CertificationMonitor(context.clock(), epoch);
     this.lanes = lanes;
     this.flow = flow;
     ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
@@ -226,9 +226,6 @@ public final class TopLayer extends TierHost {
     CommittedBlock block = processor.commitNextBlock();
     if (block != null) {
       engine.onCommitted(block.proposal());
-      isTimestampStale =
-          block.getCheckpoint().timestampMs()
-              < context.clock().getWallClockMs() - MAX_CLOCK_DRIFT_MS;
     }
     return block;
   }
@@ -261,7 +258,13 @@ public final class TopLayer extends TierHost {
       reports.addAll(evidencePool.listReports());
     }
     boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
-    return monitor.pollReports(engine.getLeader(), reports) || isBatchOverdue;
+    boolean isStateOverdue =
+        certificationMonitor.pollStates(
+                engine.getView(),
+                executedStates.getExecutedHeight(),
+                getCheckpoint().executedHeight())
+            && !isCatchingUp();
+    return monitor.pollReports(engine.getLeader(), reports) || isBatchOverdue || isStateOverdue;
   }
 
   @Override
@@ -270,7 +273,7 @@ public final class TopLayer extends TierHost {
   }
 
   @Override
-  public Payload createEmptyPayload(ProposalRef parent) {
+  public @Nullable Payload createEmptyPayload(ProposalRef parent) {
     return builder.createEmptyBlock(chain.getBlock(parent));
   }
 
@@ -281,15 +284,27 @@ public final class TopLayer extends TierHost {
   }
 
   /**
-   * A timestamp that already has a certificate is not checked, so a chain can always be extended.
+   * A vote also certifies the ancestors above the proposal's certificate, so their timestamps are
+   * checked too. Those of certified blocks are not, so a chain can be extended after any outage.
    */
   @Override
   public boolean isTimely(Proposal proposal) {
     ProposalRef certified = proposal.getJustify().getProposal();
-    long certifiedMs =
-        chain.holds(certified) ? chain.getBlock(certified).checkpoint().timestampMs() : 0;
-    return proposal.getBlock().checkpoint().timestampMs()
-        <= Math.max(certifiedMs, context.clock().getWallClockMs() + MAX_CLOCK_DRIFT_MS);
+    HeldBlock base = chain.holds(certified) ? chain.getBlock(certified) : chain.getRootBlock();
+    if (base.endsEpoch(epoch)) {
+      // Its descendants repeat its checkpoint, and order nothing.
+      return true;
+    }
+    long wallClockMs = context.clock().getWallClockMs();
+    long minMs = wallClockMs - ClockMonitor.MAX_DRIFT_MS;
+    long maxMs = Math.max(base.checkpoint().timestampMs(), wallClockMs + ClockMonitor.MAX_DRIFT_MS);
+    return context.clockMonitor().isClockTrusted()
+        && Stream.iterate(
+                proposal,
+                block -> block != null && block.getHeight() > certified.height(),
+                block -> chain.getProposal(block.getParent()))
+            .mapToLong(block -> block.getBlock().checkpoint().timestampMs())
+            .allMatch(timestampMs -> minMs <= timestampMs && timestampMs <= maxMs);
   }
 
   @Override
@@ -335,6 +350,6 @@ public final class TopLayer extends TierHost {
 
   @Override
   public boolean isLeaderCensoring() {
-    return isWorkOverdue || (isTimestampStale && inbox.getCommitLag() == 0);
+    return isWorkOverdue;
   }
 }

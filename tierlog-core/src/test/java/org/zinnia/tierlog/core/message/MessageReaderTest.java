@@ -152,6 +152,8 @@ class MessageReaderTest {
           new PeerMessage.Sync(
               new SyncMessage.SpanStartOffer(
                   new SyncMessage.SpanStartRequest(4, 9), body.getEncoding())),
+          new PeerMessage.ClockQuery(1234),
+          new PeerMessage.ClockReply(1234, 5678),
           new ReplyRequest(4),
           new ReplyDelivery(4, bundle.getBundle().getSignature()));
 

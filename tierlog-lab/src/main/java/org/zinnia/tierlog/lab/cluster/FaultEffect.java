@@ -9,6 +9,7 @@ public enum FaultEffect {
   LOSSY,
   THROTTLED,
   SLOW_DISK,
+  HUNG_DISK,
   FULL_DISK,
   SKEWED_CLOCK,
   KEY_ROTATION,

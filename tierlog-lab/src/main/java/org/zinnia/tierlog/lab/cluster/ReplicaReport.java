@@ -37,7 +37,7 @@ public record ReplicaReport(
     return new ReplicaReport(
         status.epoch(),
         status.epochSeed(),
-        status.isActive() && status.isLaneActive(),
+        status.isVoting() && status.isLaneActive(),
         status.topLayerView(),
         status.topLayerLeader(),
         status.laneLeaders(),

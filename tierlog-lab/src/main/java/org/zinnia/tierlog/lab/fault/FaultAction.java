@@ -18,6 +18,7 @@ public enum FaultAction {
   DROP_PACKETS,
   THROTTLE_UPLOAD,
   SLOW_DISK,
+  HANG_DISK,
   FILL_DISK,
   CORRUPT_DISK,
   WIPE_DISK,

@@ -12,9 +12,10 @@ import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.DiskFile;
 import org.zinnia.tierlog.storage.ForwardingDisk;
 
-/** A real disk that can be slow or full, and that records what a power cut would discard. */
+/** A real disk that can be slow, hung or full, and that records what a power cut would discard. */
 final class FaultyDisk extends ForwardingDisk {
   private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(250);
+  private static final Duration HANG_POLL_INTERVAL = Duration.ofMillis(20);
 
   private interface IoAction {
     void run() throws IOException;
@@ -66,12 +67,23 @@ final class FaultyDisk extends ForwardingDisk {
   }
 
   private void delaySync() {
+    waitWhileHung();
     if (hasEffect.test(FaultEffect.SLOW_DISK)) {
-      try {
-        Thread.sleep(SLOW_SYNC_DELAY);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
+      sleepThread(SLOW_SYNC_DELAY);
+    }
+  }
+
+  private void waitWhileHung() {
+    while (hasEffect.test(FaultEffect.HUNG_DISK) && !Thread.currentThread().isInterrupted()) {
+      sleepThread(HANG_POLL_INTERVAL);
+    }
+  }
+
+  private static void sleepThread(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -96,6 +108,7 @@ final class FaultyDisk extends ForwardingDisk {
 
     @Override
     public void write(long offset, List<Bytes> parts) {
+      waitWhileHung();
       if (hasEffect.test(FaultEffect.FULL_DISK)) {
         IOException cause = new IOException("No space left on device (injected by fill_disk)");
         throw new UncheckedIOException("cannot write " + name + ": " + cause.getMessage(), cause);

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 final class Chaos {
   private static final int MAX_CLOCK_SKEW_MS = 30_000;
   private static final int MAX_FAULT_MS = 8000;
+  private static final int MAX_HANG_MS = 30_000;
   private static final int MAX_SYNC_MS = 1500;
   private static final int MAX_EXECUTION_MS = 800;
   private static final int MAX_DISK_OPERATIONS = 24;
@@ -73,8 +74,9 @@ final class Chaos {
   private void injectFault(FaultKind kind) {
     boolean losesDisk = kind == FaultKind.WIPED_DISK || kind == FaultKind.ROLLED_BACK_DISK;
     List<Machine> targets = losesDisk ? pickSubset(expendableMachines, 1) : chooseTargets();
+    int maxFaultMs = kind == FaultKind.HUNG_DISK ? MAX_HANG_MS : MAX_FAULT_MS;
     long undoMs =
-        Math.min(endMs, scheduler.getNowMs() + random.nextInt(1 + random.nextInt(MAX_FAULT_MS)));
+        Math.min(endMs, scheduler.getNowMs() + random.nextInt(1 + random.nextInt(maxFaultMs)));
     String description = kind + " of " + targets.stream().map(Machine::getMember).sorted().toList();
     cluster.reportMilestone(description + " until " + undoMs);
     Runnable undo = applyFault(kind, targets, undoMs);
@@ -146,6 +148,9 @@ final class Chaos {
               targets,
               machine -> machine.setExtraExecutionMs(random.nextInt(MAX_EXECUTION_MS)),
               machine -> machine.setExtraExecutionMs(0));
+      case HUNG_DISK ->
+          applyToEach(
+              targets, machine -> machine.setDiskHung(true), machine -> machine.setDiskHung(false));
       case CLOCK_SKEW ->
           applyToEach(
               targets,

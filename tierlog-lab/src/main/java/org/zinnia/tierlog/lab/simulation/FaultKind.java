@@ -20,5 +20,7 @@ public enum FaultKind {
   SLOW_SYNC,
   SLOW_EXECUTION,
   /** Steps wall clocks by up to 30 s. Healing does not undo it. */
-  CLOCK_SKEW
+  CLOCK_SKEW,
+  /** Blocks syncs, execution and reads for peers, while the protocol thread keeps running. */
+  HUNG_DISK
 }

@@ -90,6 +90,10 @@ public record Scenario(
    */
   private static final int LONG_RUN_PERIOD = 64;
 
+  /** One seed in this many adds hung disks to the kinds of fault that it draws. */
+  private static final int HUNG_DISK_PERIOD = 16;
+
+  private static final int HUNG_DISK_REMAINDER = 7;
   private static final int LONG_RUN_FACTOR = 8;
   private static final int LATER_MEMBER_COUNT = 3;
 
@@ -98,8 +102,13 @@ public record Scenario(
     ClusterSpec cluster = drawCluster(random, overrides);
     boolean isFaultFree = random.nextInt(20) == 0;
     List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
+    kinds.remove(FaultKind.HUNG_DISK);
     Collections.shuffle(kinds, random);
     int kindCount = isFaultFree ? 0 : 1 + random.nextInt(1 + random.nextInt(kinds.size()));
+    if (!isFaultFree && seed % HUNG_DISK_PERIOD == HUNG_DISK_REMAINDER) {
+      kinds.addFirst(FaultKind.HUNG_DISK);
+      kindCount++;
+    }
     int loadDraw = random.nextInt(50);
     boolean isHeavy = loadDraw < 2 && cluster.memberCount() <= 12 && seed % LONG_RUN_PERIOD != 0;
     boolean hasSmallWindow = isHeavy && loadDraw == 1;

@@ -195,7 +195,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .setEpoch(status.epoch())
             .setEpochSeed(WireBytes.encodeField(status.epochSeed()))
             .setLane(status.lane())
-            .setActive(status.isActive())
+            .setActive(status.isVoting())
             .setLaneActive(status.isLaneActive())
             .setTopLayerRound(status.topLayerView().round())
             .setTopLayerCandidate(status.topLayerView().candidate())

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
@@ -160,7 +161,8 @@ public final class LogService implements BindableService, AutoCloseable {
   }
 
   private boolean isServing() {
-    return !submitThread.isShutdown() && replica.getStatus().isActive();
+    ReplicaStatus status = replica.getStatus();
+    return !submitThread.isShutdown() && status.isActive() && status.diskFault() == null;
   }
 
   private void queueProgress() {

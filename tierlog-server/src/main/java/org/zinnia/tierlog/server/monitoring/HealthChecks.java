@@ -17,6 +17,11 @@ public final class HealthChecks {
 
   private HealthChecks() {}
 
+  /** Returns the host's monotonic time, which a step of the wall clock does not change. */
+  public static long getMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   /** A replica that is still opening its store is live: a restart would only repeat that work. */
   static Optional<String> checkLiveness(@Nullable MonitoredReplica replica) {
     if (replica == null) {
@@ -33,8 +38,8 @@ public final class HealthChecks {
   }
 
   /** A ready replica serves and is a whole copy of the log, so that another one may be wiped. */
-  static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long wallClockMs) {
-    Optional<String> failure = checkService(replica, wallClockMs);
+  static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs) {
+    Optional<String> failure = checkService(replica, monotonicMs);
     if (replica == null || failure.isPresent()) {
       return failure;
     }
@@ -48,11 +53,17 @@ public final class HealthChecks {
   }
 
   /** A serving replica votes and answers clients, although it may lack old history. */
-  static Optional<String> checkService(@Nullable MonitoredReplica replica, long wallClockMs) {
+  static Optional<String> checkService(@Nullable MonitoredReplica replica, long monotonicMs) {
     if (replica == null) {
       return Optional.of("the store is not open");
     }
     ReplicaStatus status = replica.getStatus();
+    if (status.diskFault() != null) {
+      return Optional.of(status.diskFault());
+    }
+    if (status.clockFault() != null) {
+      return Optional.of(status.clockFault());
+    }
     if (!status.isActive()) {
       return Optional.of("recovering in tier 2 at height " + status.checkpoint().height());
     }
@@ -60,8 +71,7 @@ public final class HealthChecks {
       return Optional.of("recovering in lane " + status.lane());
     }
     // The block's own timestamp is from the leader's clock, which may be minutes off.
-    long ageMs = wallClockMs - status.caughtUpAtMs();
-    return ageMs <= MAX_COMMIT_AGE_MS
+    return status.caughtUpAtMs() >= monotonicMs - MAX_COMMIT_AGE_MS
         ? Optional.empty()
         : Optional.of(
             "no recent block has been committed for over %d ms, at height %d"

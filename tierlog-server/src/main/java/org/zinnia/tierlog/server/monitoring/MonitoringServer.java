@@ -61,9 +61,10 @@ public final class MonitoringServer implements AutoCloseable {
       switch (exchange.getRequestURI().getPath()) {
         case "/livez" -> sendCheck(exchange, HealthChecks.checkLiveness(replica));
         case "/servingz" ->
-            sendCheck(exchange, HealthChecks.checkService(replica, System.currentTimeMillis()));
+            sendCheck(exchange, HealthChecks.checkService(replica, HealthChecks.getMonotonicMs()));
         case "/readyz" ->
-            sendCheck(exchange, HealthChecks.checkReadiness(replica, System.currentTimeMillis()));
+            sendCheck(
+                exchange, HealthChecks.checkReadiness(replica, HealthChecks.getMonotonicMs()));
         default -> sendText(exchange, 404, "expected /metrics, /livez, /servingz or /readyz");
       }
     }

@@ -80,7 +80,7 @@ final class ReplicaMetrics {
         sink ->
             sink.addSample(
                 toNumber(
-                    HealthChecks.checkReadiness(replica.get(), System.currentTimeMillis())
+                    HealthChecks.checkReadiness(replica.get(), HealthChecks.getMonotonicMs())
                         .isEmpty())));
     addMetric(
         "serving",
@@ -88,7 +88,7 @@ final class ReplicaMetrics {
         sink ->
             sink.addSample(
                 toNumber(
-                    HealthChecks.checkService(replica.get(), System.currentTimeMillis())
+                    HealthChecks.checkService(replica.get(), HealthChecks.getMonotonicMs())
                         .isEmpty())));
     addMetric(
         "disk_available_bytes",

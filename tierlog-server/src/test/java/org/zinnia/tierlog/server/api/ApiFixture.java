@@ -238,6 +238,8 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         0,
         isActive,
         true,
+        null,
+        null,
         new View(5, 2),
         3,
         List.of(1),

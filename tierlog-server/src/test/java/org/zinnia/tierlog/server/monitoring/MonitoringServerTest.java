@@ -84,7 +84,7 @@ class MonitoringServerTest {
       }
       assertThat(
               HealthChecks.checkReadiness(
-                  replica, System.currentTimeMillis() + 2 * HealthChecks.MAX_COMMIT_AGE_MS))
+                  replica, HealthChecks.getMonotonicMs() + 2 * HealthChecks.MAX_COMMIT_AGE_MS))
           .get()
           .asString()
           .contains("no recent block has been committed");

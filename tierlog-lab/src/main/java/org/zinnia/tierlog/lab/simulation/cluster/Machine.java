@@ -40,6 +40,7 @@ public final class Machine {
   private @Nullable ReplicaProcess process;
   private @Nullable Processor processor;
   private boolean hasLostDisk;
+  private boolean isDiskHung;
   private long clockSkewMs;
   private int stopCount;
   private int pauseCount;
@@ -230,6 +231,14 @@ public final class Machine {
     clockSkewMs = skewMs;
   }
 
+  /** Blocks or resumes syncs, execution and reads for peers. The protocol thread keeps running. */
+  public void setDiskHung(boolean isHung) {
+    isDiskHung = isHung;
+    if (!isHung && process != null) {
+      process.resumeDiskTasks();
+    }
+  }
+
   public void setMinSyncMs(int delayMs) {
     minSyncMs = delayMs;
   }
@@ -271,6 +280,10 @@ public final class Machine {
   /** Returns the live list of the calls of load clients to this machine. */
   List<SimulatedSubmitCall> getSubmitCalls() {
     return submitCalls;
+  }
+
+  boolean isDiskHung() {
+    return isDiskHung;
   }
 
   int getStopCount() {

@@ -51,6 +51,7 @@ final class ReplicaProcess implements ReplicaListener {
   private final long clockOriginMs;
 
   private final List<Runnable> pausedEvents = new ArrayList<>();
+  private final List<Runnable> blockedDiskTasks = new ArrayList<>();
   private final Deque<Runnable> sliceEvents = new ArrayDeque<>();
 
   /** Until then the protocol thread computes the signatures of its last slice. */
@@ -125,6 +126,11 @@ final class ReplicaProcess implements ReplicaListener {
     }
   }
 
+  void resumeDiskTasks() {
+    blockedDiskTasks.forEach(task -> scheduleDiskTask(0, task));
+    blockedDiskTasks.clear();
+  }
+
   void expectDiskFailure() {
     isDiskFailureExpected = true;
   }
@@ -196,13 +202,13 @@ final class ReplicaProcess implements ReplicaListener {
     isSyncRequested = true;
     if (!isSyncing) {
       isSyncing = true;
-      scheduleEvent(drawSyncStepMs(), this::syncStore);
+      scheduleDiskTask(drawSyncStepMs(), this::syncStore);
     }
   }
 
   @Override
   public boolean submitRead(Runnable task) {
-    scheduleEvent(random.nextInt(MAX_READ_MS + 1), task);
+    scheduleDiskTask(random.nextInt(MAX_READ_MS + 1), task);
     return true;
   }
 
@@ -265,7 +271,7 @@ final class ReplicaProcess implements ReplicaListener {
   public void requestExecution() {
     if (!isExecuting) {
       isExecuting = true;
-      scheduleEvent(random.nextInt(2) + machine.getExtraExecutionMs(), this::executeBlock);
+      scheduleDiskTask(random.nextInt(2) + machine.getExtraExecutionMs(), this::executeBlock);
     }
   }
 
@@ -314,6 +320,18 @@ final class ReplicaProcess implements ReplicaListener {
 
   private void updateTime() {
     replica.setTime(clockOriginMs + scheduler.getNowMs(), machine.getWallClockMs());
+  }
+
+  private void scheduleDiskTask(long delayMs, Runnable task) {
+    scheduleEvent(
+        delayMs,
+        () -> {
+          if (machine.isDiskHung()) {
+            blockedDiskTasks.add(task);
+          } else {
+            task.run();
+          }
+        });
   }
 
   private void scheduleEvent(long delayMs, Runnable event) {

@@ -1,0 +1,44 @@
+package org.zinnia.tierlog.core.ordering;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+
+/**
+ * Times each state from its execution by this replica until a committed block certifies it or a
+ * later one. Balances, outcomes and new clients all wait for that.
+ */
+final class CertificationMonitor {
+  private final StepClock clock;
+  private final long timeoutMs;
+  private final NavigableMap<Long, Long> executedAtMsByHeight = new TreeMap<>();
+  private @Nullable View view;
+
+  CertificationMonitor(StepClock clock, Epoch epoch) {
+    this.clock = clock;
+    // A leader's execution may lag this long under load before it has to leave out a batch.
+    this.timeoutMs =
+        (long) BlockRules.MAX_EXECUTION_LAG_BLOCKS * epoch.getParameters().blockIntervalMs()
+            + epoch.getTiming().orderDeadlineMs();
+  }
+
+  /** Returns whether the leader of {@code currentView} is overdue with a state. */
+  boolean pollStates(View currentView, long executedHeight, long certifiedHeight) {
+    if (!currentView.equals(view)) {
+      view = currentView;
+      executedAtMsByHeight.clear();
+    }
+    executedAtMsByHeight.headMap(certifiedHeight, true).clear();
+    boolean isOverdue =
+        !executedAtMsByHeight.isEmpty()
+            && clock.isDue(executedAtMsByHeight.firstEntry().getValue() + timeoutMs);
+    // Nothing is added while a state is overdue, which bounds the table.
+    if (!isOverdue && executedHeight > certifiedHeight) {
+      executedAtMsByHeight.putIfAbsent(executedHeight, clock.getNowMs());
+    }
+    return isOverdue;
+  }
+}

@@ -1,0 +1,101 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+/** Leaders that certify no state, and disks that hang: bugs 41 and 42. All times are virtual. */
+class HungDiskTest {
+  private static final int DETECTION_TIMEOUT_MS = 12_000;
+
+  private final Cluster cluster =
+      Fixtures.startCluster(
+          ClusterSpec.create(4, 1, Scenario.CONTINENTAL), Invariant::createSafetyInvariants);
+  private final List<Machine> machines = cluster.getMachines();
+  private final Machine leader;
+  private final Machine follower;
+
+  HungDiskTest() {
+    cluster.getScheduler().runFor(4000);
+    leader = machines.get(machines.getFirst().getStatus().topLayerLeader());
+    follower = machines.get((leader.getMember() + 1) % machines.size());
+  }
+
+  /** Bug 41. A leader whose execution alone stops does not resign, just as a liar would not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleLogReplacesALeaderThatCertifiesNoState(boolean isDiskHung) {
+    if (isDiskHung) {
+      leader.setDiskHung(true);
+    } else {
+      leader.setExtraExecutionMs(600_000);
+    }
+    long height = cluster.getCommittedHeight();
+    cluster.getScheduler().runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(follower.getStatus().checkpoint().executedHeight()).isGreaterThan(height + 8);
+    assertThat(follower.getStatus().topLayerLeader()).isNotEqualTo(leader.getMember());
+  }
+
+  /** Bug 42. */
+  @Test
+  void aHungDiskIsReportedAndCostsTheLeadershipOfALane() {
+    Machine laneLeader = machines.get(follower.getStatus().laneLeaders().getFirst());
+    laneLeader.setDiskHung(true);
+    cluster.getScheduler().runFor(DETECTION_TIMEOUT_MS);
+
+    ReplicaStatus status = laneLeader.getStatus();
+    assertThat(status.isVoting()).isFalse();
+    assertThat(status.diskFault()).contains("no sync");
+    assertThat(status.laneLeaders()).doesNotContain(laneLeader.getMember());
+
+    laneLeader.setDiskHung(false);
+    cluster.getScheduler().runFor(1000);
+    assertThat(laneLeader.getStatus().isVoting()).isTrue();
+  }
+
+  /** Bug 42. */
+  @Test
+  void executionThatHangsAloneIsReported() {
+    follower.setExtraExecutionMs(600_000);
+    cluster.getScheduler().runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(follower.getStatus().diskFault()).contains("execution has not advanced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderWithASlowDiskStays(boolean hasLoad) {
+    cluster.addObserver(new NoViewChange());
+    if (hasLoad) {
+      cluster.addClient(new StreamId(follower.getMember(), 0), 200, 0);
+    }
+    leader.setMinSyncMs(5000);
+
+    assertThat(cluster.getScheduler().runUntil(() -> !leader.getStatus().isVoting(), 40_000))
+        .isFalse();
+  }
+
+  @Test
+  void aPauseDuringASyncIsNotAHungDisk() {
+    follower.setMinSyncMs(1000);
+    cluster.getScheduler().runFor(2000);
+    follower.setDiskHung(true);
+    follower.setPaused(true);
+    cluster.getScheduler().runFor(30_000);
+    follower.setPaused(false);
+
+    assertThat(cluster.getScheduler().runUntil(() -> !follower.getStatus().isVoting(), 2000))
+        .isFalse();
+  }
+}

@@ -1,0 +1,183 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+/** The log's time under wrong clocks: bugs 6 and 7. All times are virtual. */
+class LogTimeTest {
+  private static final long MAX_DRIFT_MS = Duration.ofMinutes(2).toMillis();
+  private static final long MINUTE_MS = Duration.ofMinutes(1).toMillis();
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+
+  private final Cluster cluster =
+      Fixtures.startCluster(
+          ClusterSpec.create(4, 1, Scenario.CONTINENTAL), Invariant::createSafetyInvariants);
+  private final List<Machine> machines = cluster.getMachines();
+  private final Machine leader;
+  private final List<Machine> followers = new ArrayList<>(machines);
+
+  LogTimeTest() {
+    runFor(4000);
+    leader = machines.get(machines.getFirst().getStatus().topLayerLeader());
+    followers.remove(leader);
+  }
+
+  /** Bug 7. No clock moves far enough for its own replica to notice a step. */
+  @Test
+  void aSlowLeaderCannotBackdateABlockAfterAnOutage() {
+    Runnable heal = Fixtures.partition(cluster, List.of(leader, followers.getFirst()));
+    runFor(30_000);
+    leader.setClockSkewMs(-110_000);
+    followers.forEach(follower -> follower.setClockSkewMs(110_000));
+    addClient(followers.getLast());
+    heal.run();
+
+    new ProgressResumes(cluster).waitUntilSaved();
+    assertThat(getTrueTimeMs() + 110_000 - findFirstOrderingBlock().timestampMs())
+        .isLessThan(MAX_DRIFT_MS);
+  }
+
+  /** Bug 7. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLogWaitsWhileItsQuorumNeedsASlowClock(boolean startsWithSlowClock) {
+    Machine slow = followers.get(0);
+    slow.setClockSkewMs(-HOUR_MS);
+    if (startsWithSlowClock) {
+      restartProcess(slow);
+    }
+    runFor(4000);
+    followers.get(1).killProcess();
+    runFor(3 * MINUTE_MS);
+    SimulatedClient client = addClient(leader);
+    runFor(30_000);
+
+    assertThat(client.getCreatedCount()).isPositive();
+    assertThat(client.getSavedCount()).isZero();
+    assertThat(slow.getStatus().clockFault()).contains("clock");
+    assertThat(leader.getStatus().clockFault()).isNull();
+
+    slow.setClockSkewMs(0);
+    assertProgressAtTrueTime();
+    assertThat(getTrueTimeMs() - findFirstOrderingBlock().timestampMs()).isLessThan(MAX_DRIFT_MS);
+    assertThat(slow.getStatus().clockFault()).isNull();
+  }
+
+  /** Bug 6. */
+  @ParameterizedTest
+  @ValueSource(longs = {-60, 3, 60, 8 * 24 * 60})
+  void aBriefStepOfAllClocksDoesNotMoveTheLogsTime(long stepMinutes) {
+    addClient(leader);
+    setAllSkewsMs(stepMinutes * MINUTE_MS);
+    runFor(20_000);
+    setAllSkewsMs(0);
+
+    assertProgressAtTrueTime();
+  }
+
+  /** Bug 6. A replica that starts during the step cannot notice it. */
+  @Test
+  void oneRestartedReplicaDoesNotConfirmAStep() {
+    addClient(followers.getFirst());
+    setAllSkewsMs(48 * HOUR_MS);
+    restartProcess(leader);
+    runFor(20_000);
+    setAllSkewsMs(0);
+
+    assertProgressAtTrueTime();
+  }
+
+  /** Bug 6. */
+  @Test
+  void aSeriesOfSmallStepsDoesNotMoveTheLogsTime() {
+    addClient(leader);
+    for (int stepCount = 1; stepCount <= 20; stepCount++) {
+      setAllSkewsMs(stepCount * 50_000L);
+      runFor(1000);
+    }
+    setAllSkewsMs(0);
+
+    assertProgressAtTrueTime();
+  }
+
+  @Test
+  void aLastingStepIsAcceptedAndSoIsItsCorrection() {
+    addClient(leader);
+    setAllSkewsMs(HOUR_MS);
+    runFor(5 * MINUTE_MS - 1000);
+    assertThat(getLogTimeOffsetMs()).isNegative();
+
+    runFor(2000);
+    new ProgressResumes(cluster).measureRecoveryMs();
+    assertThat(getLogTimeOffsetMs()).isBetween(HOUR_MS - MAX_DRIFT_MS, HOUR_MS);
+
+    setAllSkewsMs(0);
+    new ProgressResumes(cluster).measureRecoveryMs();
+  }
+
+  /** This is also how a resumed virtual machine, whose monotonic clock had stopped, rejoins. */
+  @Test
+  void moreThanFPeersConfirmAStepAtOnce() {
+    addClient(leader);
+    setAllSkewsMs(48 * HOUR_MS);
+    followers.subList(0, 2).forEach(LogTimeTest::restartProcess);
+
+    new ProgressResumes(cluster).measureRecoveryMs();
+    assertThat(leader.getStatus().clockFault()).isNull();
+  }
+
+  private void assertProgressAtTrueTime() {
+    new ProgressResumes(cluster).measureRecoveryMs();
+    // The commit that one replica has reported must reach the others.
+    runFor(1000);
+    assertThat(getLogTimeOffsetMs()).isBetween(-MAX_DRIFT_MS, MAX_DRIFT_MS);
+  }
+
+  private Checkpoint findFirstOrderingBlock() {
+    for (long height = 1; ; height++) {
+      Checkpoint checkpoint = followers.getLast().getLog().readBlock(height).getCheckpoint();
+      if (checkpoint.logSize() > 0) {
+        return checkpoint;
+      }
+    }
+  }
+
+  private long getLogTimeOffsetMs() {
+    return leader.getStatus().checkpoint().timestampMs() - getTrueTimeMs();
+  }
+
+  private long getTrueTimeMs() {
+    return Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs();
+  }
+
+  private SimulatedClient addClient(Machine entry) {
+    return cluster.addClient(new StreamId(entry.getMember(), 0), 1500, 0);
+  }
+
+  private static void restartProcess(Machine machine) {
+    machine.killProcess();
+    machine.startProcess();
+  }
+
+  private void setAllSkewsMs(long skewMs) {
+    machines.forEach(machine -> machine.setClockSkewMs(skewMs));
+  }
+
+  private void runFor(long durationMs) {
+    cluster.getScheduler().runFor(durationMs);
+  }
+}
