@@ -76,7 +76,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
             epoch.getConfiguration().version(),
             epoch.getValidators().getQuorum(),
             epoch.getLaneCount(),
-            ParameterNames.toMap(epoch.getParameters()),
+            ParameterNames.toMap(epoch.getConfiguration().parameters()),
             IntStream.range(0, epoch.getMembers().size())
                 .mapToObj(id -> createRow(epoch, id))
                 .toList());

@@ -110,8 +110,9 @@ final class Batcher {
     this.bundleSink = bundleSink;
     this.retrySink = retrySink;
     this.onConflict = onConflict;
-    this.lingerMs = cluster.getConfiguration().parameters().bundleLingerMs();
-    this.resendTimeoutMs = cluster.getConfiguration().parameters().resendTimeoutMs();
+    this.lingerMs = cluster.getConfiguration().computeEffectiveParameters().bundleLingerMs();
+    this.resendTimeoutMs =
+        cluster.getConfiguration().computeEffectiveParameters().resendTimeoutMs();
     streamNumbers.forEach(number -> streams.put(number, new StreamState(number)));
   }
 

@@ -116,7 +116,7 @@ final class ClusterAccess {
 
   /** Leaves the entry replica the time to notice a stalled lane and to resend on another one. */
   long getStallTimeoutMs() {
-    return getConfiguration().parameters().resendTimeoutMs() * 3L / 2;
+    return getConfiguration().computeEffectiveParameters().resendTimeoutMs() * 3L / 2;
   }
 
   long getFloor() {

@@ -58,7 +58,7 @@ final class GovernanceSubmitter {
     Runnable followUp =
         () ->
             cluster.scheduleTask(
-                cluster.getConfiguration().parameters().blockTimeoutMs() / 2,
+                cluster.getConfiguration().computeEffectiveParameters().blockTimeoutMs() / 2,
                 () -> fetchBoundaries(replica));
     cluster.handleResult(
         cluster

@@ -45,7 +45,7 @@ final class LogReader {
     this.queries = new ReplicaQueries(cluster);
     this.route = new ReplicaRoute(cluster, cluster.getCredentials().member());
     this.readTimeoutMs = readTimeoutMs;
-    this.commitWaitMs = cluster.getConfiguration().parameters().blockTimeoutMs();
+    this.commitWaitMs = cluster.getConfiguration().computeEffectiveParameters().blockTimeoutMs();
     this.executionWaitMs = EXECUTION_WAIT_BLOCK_TIMEOUTS * commitWaitMs;
   }
 

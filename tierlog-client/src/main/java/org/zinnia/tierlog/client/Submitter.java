@@ -19,7 +19,7 @@ final class Submitter implements SubmitTransport {
 
   Submitter(ClusterAccess cluster, int preferredReplica) {
     this.cluster = cluster;
-    this.timeoutMs = cluster.getConfiguration().parameters().resendTimeoutMs();
+    this.timeoutMs = cluster.getConfiguration().computeEffectiveParameters().resendTimeoutMs();
     this.failover = new SubmitFailover<>(this, cluster.getRanking(), preferredReplica, timeoutMs);
   }
 

@@ -101,7 +101,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
       TransportSettings settings =
           TransportSettings.derive(
-              configuration.parameters(),
+              configuration.computeEffectiveParameters(),
               configuration.listActiveMembers().size(),
               Runtime.getRuntime().maxMemory());
       EventLoops loops = addResource(new EventLoops(coreCount));
@@ -133,7 +133,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   network,
                   workers,
                   workers.getStateTransfer(),
-                  SyncOptions.derive(configuration.parameters()),
+                  SyncOptions.derive(configuration.computeEffectiveParameters()),
                   new SecureRandom(),
                   nowMs,
                   wallClockMs));

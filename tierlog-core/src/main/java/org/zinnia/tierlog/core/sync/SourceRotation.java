@@ -55,7 +55,7 @@ final class SourceRotation {
     }
     request = next;
     deadline.restart(
-        (2L * configuration.parameters().blockTimeoutMs())
+        (2L * configuration.computeEffectiveParameters().blockTimeoutMs())
             << Math.min(MAX_DOUBLINGS, timeoutCount / TIMEOUTS_PER_DOUBLING));
     context.outbox().send(getSource(), new PeerMessage.Sync(next));
   }

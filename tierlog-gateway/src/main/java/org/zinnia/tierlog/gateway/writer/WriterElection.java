@@ -253,7 +253,8 @@ public final class WriterElection implements TermSource, AutoCloseable {
 
   private void runWriter(long termNumber, CompletableFuture<PaymentStore> store) {
     Duration linger =
-        Duration.ofMillis(Math.max(1, identity.getConfiguration().parameters().bundleLingerMs()));
+        Duration.ofMillis(
+            Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
     LocalWriter writer = new LocalWriter(keys, tableUpdate, linger);
     try {
       streamRelease = new CompletableFuture<>();

@@ -119,6 +119,14 @@ public record Configuration(
         number + 1);
   }
 
+  /**
+   * Returns the parameters that replicas and clients run with. They differ from {@link #parameters}
+   * if an earlier release has recorded a time outside the limits that governance now enforces.
+   */
+  public Parameters computeEffectiveParameters() {
+    return number == 0 ? parameters : ParameterLimits.clampToLimits(parameters);
+  }
+
   /** Rejects an id that is unused, or whose member has been removed. */
   public void checkActive(int id) {
     Checks.checkRange("member", id, 0, memberships.size() - 1);

@@ -27,6 +27,7 @@ public final class Epoch {
   private final Checkpoint startCheckpoint;
   private final Configuration configuration;
   private final Set<Integer> barredMembers;
+  private final Parameters parameters;
   private final Timing timing;
 
   /** Computed on first use: following many epochs needs the committees of few of them. */
@@ -51,7 +52,8 @@ public final class Epoch {
     this.startCheckpoint = start;
     this.configuration = configuration;
     this.barredMembers = Set.copyOf(barredMembers);
-    this.timing = Timing.derive(configuration.parameters());
+    this.parameters = configuration.computeEffectiveParameters();
+    this.timing = Timing.derive(parameters);
   }
 
   public static Epoch createFirst(Genesis genesis, Crypto crypto) {
@@ -163,7 +165,7 @@ public final class Epoch {
   }
 
   public Parameters getParameters() {
-    return configuration.parameters();
+    return parameters;
   }
 
   public Timing getTiming() {

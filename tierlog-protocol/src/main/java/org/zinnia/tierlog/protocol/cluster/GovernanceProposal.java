@@ -111,6 +111,9 @@ public record GovernanceProposal(
             || committeeCount != current.committeeCount()
             || !parameters.equals(current.parameters()),
         "the proposal changes nothing");
+    if (!parameters.equals(current.parameters())) {
+      ParameterLimits.checkLimits(parameters);
+    }
     int continuingCount = current.listContinuingMembers(next).size();
     int quorum = current.getTransitionQuorum(next);
     Checks.checkArgument(

@@ -74,15 +74,19 @@ public record Parameters(
     int laneIntervalMs = Math.max(MIN_LANE_INTERVAL_MS, slowIntervalMs);
     int blockIntervalMs = Math.max(100, slowIntervalMs);
     // On a shared core a message also waits for its receiver to be scheduled.
-    int roundTripMs = Math.max(Math.max(100, networkRoundTripMs), slowIntervalMs * 2 / 5);
-    int blockTimeoutMs = Math.max(700, 4 * roundTripMs + blockIntervalMs);
+    int roundTripMs =
+        Math.max(
+            Math.max(ParameterLimits.MIN_ROUND_TRIP_MS, networkRoundTripMs),
+            slowIntervalMs * 2 / 5);
+    int blockTimeoutMs =
+        Math.max(ParameterLimits.MIN_TIMEOUT_MS, 4 * roundTripMs + blockIntervalMs);
     return new Parameters(
         roundTripMs,
         laneIntervalMs,
         blockIntervalMs,
         blockTimeoutMs,
         blockTimeoutMs,
-        Math.max(1000, 5 * roundTripMs + 2 * (laneIntervalMs + blockIntervalMs)),
+        ParameterLimits.computeMinResendTimeoutMs(roundTripMs, laneIntervalMs, blockIntervalMs),
         // Each bundle costs every replica a signature.
         coresPerReplica >= 4 ? 25 : Math.max(50, laneIntervalMs / 2),
         Math.clamp(

@@ -68,7 +68,7 @@ public record Timing(
         roundTripMs,
         parameters.laneTimeoutMs(),
         /* hubTimeoutMs= */ roundTripMs + parameters.blockIntervalMs() / 2,
-        /* idleBlockIntervalMs= */ blockTimeoutMs / 2,
+        /* idleBlockIntervalMs= */ Math.min(blockTimeoutMs / 2, ParameterLimits.MAX_INTERVAL_MS),
         /* proposalTimeoutMs= */ blockTimeoutMs * 3 / 4,
         blockTimeoutMs,
         /* orderReminderMs= */ blockTimeoutMs,

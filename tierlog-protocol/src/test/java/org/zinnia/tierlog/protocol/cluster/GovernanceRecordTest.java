@@ -11,6 +11,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -238,6 +240,65 @@ class GovernanceRecordTest {
     CodecAssertions.assertCanonical(record, GovernanceRecord::decode);
     assertThatThrownBy(() -> Decoder.decodeAll(oversized, GovernanceProposal::decode))
         .hasMessageContaining("proposal size in bytes");
+  }
+
+  /** Bug 50. */
+  @ParameterizedTest
+  @CsvSource({
+    "round_trip_ms, 1, 1, 5, 1000, 50",
+    "block_timeout_ms, 100, 100, 500, 1000, 50",
+    "block_timeout_ms, 100, 100, 600000, 1000, 50",
+    "block_interval_ms, 100, 50000, 60000, 120000, 50",
+    "resend_timeout_ms, 100, 100, 700, 2, 50",
+    "resend_timeout_ms, 100, 5000, 6000, 1000, 50",
+    "bundle_linger_ms, 100, 100, 700, 1000, 600000"
+  })
+  void aTimeOutsideItsLimitsIsRefusedAndIsClampedIfALogHoldsIt(
+      String name,
+      int roundTripMs,
+      int blockIntervalMs,
+      int blockTimeoutMs,
+      int resendTimeoutMs,
+      int lingerMs) {
+    Parameters parameters =
+        new Parameters(
+            roundTripMs,
+            50,
+            blockIntervalMs,
+            700,
+            blockTimeoutMs,
+            resendTimeoutMs,
+            lingerMs,
+            8 << 20,
+            60_000,
+            "");
+    GovernanceRecord record = signParameters(FIRST, parameters);
+    assertThat(record.findFault(FIRST, 0)).startsWith(name);
+
+    Epoch affected =
+        startNext(FIRST, Decoder.decodeAll(record.toBytes(), GovernanceRecord::decode), List.of());
+    assertThat(affected.getConfiguration().parameters()).isEqualTo(parameters);
+    assertThat(affected.getTiming().blockTimeoutMs()).isBetween(700, 60_000);
+    assertThat(affected.getTiming().idleBlockIntervalMs()).isLessThanOrEqualTo(6000);
+    assertThat(signParameters(affected, affected.getParameters()).findFault(affected, 0)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, 4", "154, 2, 300", "2000, 2, 1000", "352, 0.032, 1000"})
+  void derivedParametersAreWithinTheLimits(
+      int roundTripMs, double coresPerReplica, int memberCount) {
+    Parameters parameters =
+        Parameters.derive(roundTripMs, coresPerReplica, 1).scaleForMembers(memberCount);
+
+    assertThat(signParameters(FIRST, parameters).findFault(FIRST, 0)).isNull();
+  }
+
+  private static GovernanceRecord signParameters(Epoch epoch, Parameters parameters) {
+    long number = epoch.getConfiguration().number() + 1;
+    return sign(
+        epoch,
+        new GovernanceProposal(number, EXPIRY_MS, List.of(), List.of(), 1, parameters),
+        QUORUM);
   }
 
   private static void assertRejected(

@@ -151,7 +151,7 @@ public final class Transport implements Network {
     context.tls().setPeers(next);
     for (int peer : previous.listActiveMembers()) {
       if (!next.hasSameReplica(peer, previous)) {
-        int delayMs = 2 * next.parameters().roundTripMs();
+        int delayMs = 2 * next.computeEffectiveParameters().roundTripMs();
         controlLinks.getGroup(peer).disconnectLater(peer, delayMs);
         bulkLinks.getGroup(peer).disconnectLater(peer, delayMs);
       }
