@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.core.audit.AuditReport;
@@ -39,9 +40,19 @@ import picocli.CommandLine.Option;
     description = "Verify a whole log and re-execute its ledger, trusting only the genesis.",
     sortOptions = false)
 final class AuditCommand implements Callable<Integer> {
-  /** The fields up to {@code stateDigest} are those of the last verified checkpoint. */
+  /** How long the cluster has to show where its log ends. */
+  private static final int END_TIMEOUT_S = 15;
+
+  /**
+   * The fields from {@code epoch} to {@code stateDigest} are those of the last verified checkpoint.
+   *
+   * @param firstHeight the first block that this audit has read
+   * @param endConfirmed whether the audit has covered all that was committed before it started
+   */
   record Report(
       boolean passed,
+      long firstHeight,
+      boolean endConfirmed,
       long epoch,
       long height,
       long timestampMs,
@@ -53,6 +64,7 @@ final class AuditCommand implements Callable<Integer> {
       List<LogCursor.DamagedRange> damagedRanges) {}
 
   @Mixin GenesisOptions cluster = new GenesisOptions();
+  @Mixin EpochOptions epochOptions = new EpochOptions();
 
   @Option(
       names = "--data",
@@ -129,7 +141,8 @@ final class AuditCommand implements Callable<Integer> {
 
   private Report auditDisk(Auditor auditor, Optional<AuditStateFile> state, Hash clusterId) {
     LogCursor cursor = new LogCursor(openDisk(), clusterId);
-    cursor.skipToHeight(auditor.getFirstHeight());
+    long firstHeight = auditor.getFirstHeight();
+    cursor.skipToHeight(firstHeight);
     // A state above damage would hide that from the next audit.
     AuditReport report =
         auditLog(
@@ -139,7 +152,7 @@ final class AuditCommand implements Callable<Integer> {
                 state
                     .filter(_ -> cursor.getNewDamage().isEmpty())
                     .ifPresent(AuditStateFile::saveIfDue));
-    return createReport(report, cursor.getNewDamage());
+    return createReport(report, firstHeight, null, cursor.getNewDamage());
   }
 
   private Disk openDisk() {
@@ -162,11 +175,28 @@ final class AuditCommand implements Callable<Integer> {
     options.cluster = cluster;
     options.member = Objects.requireNonNullElse(member, source);
     options.keyFile = keyFile;
+    options.timeoutS = END_TIMEOUT_S;
     try (ClientContext context = options.createContext()) {
+      // The source may have joined, moved or rotated its keys since the genesis.
+      epochOptions.bootstrapEpochs(context.getEpochs());
+      BoundaryFetcher.fetchLatest(context.getEpochs());
       TierlogClient client = options.newClient(context).createStatusClient();
-      BlockSource blocks = new ReplicaBlockSource(client, source, auditor.getFirstHeight());
+      // A log that has stopped can be audited too, though nothing shows where it ends.
+      Checkpoint logEnd =
+          client
+              .refreshFloor()
+              .thenApply(Optional::of)
+              .exceptionally(_ -> Optional.empty())
+              .join()
+              .orElse(null);
+      long firstHeight = auditor.getFirstHeight();
+      BlockSource blocks =
+          new ReplicaBlockSource(client, source, firstHeight, logEnd == null ? 0 : logEnd.height());
       return createReport(
-          auditLog(auditor, blocks, () -> state.ifPresent(AuditStateFile::saveIfDue)), List.of());
+          auditLog(auditor, blocks, () -> state.ifPresent(AuditStateFile::saveIfDue)),
+          firstHeight,
+          logEnd,
+          List.of());
     }
   }
 
@@ -189,10 +219,25 @@ final class AuditCommand implements Callable<Integer> {
   }
 
   private static Report createReport(
-      AuditReport audit, List<LogCursor.DamagedRange> damagedRanges) {
+      AuditReport audit,
+      long firstHeight,
+      @Nullable Checkpoint logEnd,
+      List<LogCursor.DamagedRange> damagedRanges) {
     Checkpoint verified = audit.verified();
+    AuditReport.Violation violation = audit.violation();
+    if (violation == null && logEnd != null && verified.height() < logEnd.height()) {
+      violation =
+          new AuditReport.Violation(
+              verified.logSize(),
+              verified.logSize(),
+              verified.height() + 1,
+              "the source ends here, but the log has %d instructions in %d blocks"
+                  .formatted(logEnd.logSize(), logEnd.height()));
+    }
     return new Report(
-        audit.violation() == null && damagedRanges.isEmpty(),
+        violation == null && damagedRanges.isEmpty(),
+        firstHeight,
+        violation == null && logEnd != null,
         verified.epoch(),
         verified.height(),
         verified.timestampMs(),
@@ -200,7 +245,7 @@ final class AuditCommand implements Callable<Integer> {
         verified.logRoot().toHex(),
         verified.executedHeight(),
         verified.stateDigest().toHex(),
-        audit.violation(),
+        violation,
         damagedRanges);
   }
 
@@ -235,7 +280,9 @@ final class AuditCommand implements Callable<Integer> {
           "FAILED near index %d: stored bytes are damaged, though no verified instruction needs them"
               .formatted(report.damagedRanges().getFirst().logSize()));
     } else {
-      lines.add("PASSED");
+      lines.add(
+          "PASSED for blocks %d to %d".formatted(report.firstHeight(), report.height())
+              + (report.endConfirmed() ? "" : "; the log may have later ones"));
     }
     return String.join("\n", lines);
   }

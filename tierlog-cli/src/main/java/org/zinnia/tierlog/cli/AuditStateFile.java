@@ -2,13 +2,12 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.core.audit.AuditState;
 import org.zinnia.tierlog.core.audit.Auditor;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 
@@ -44,13 +43,8 @@ final class AuditStateFile {
     if (state == null) {
       return;
     }
-    Path draft = Path.of(file + ".draft");
     try {
-      Files.write(draft, state.toBytes().toArray());
-      try (FileChannel channel = FileChannel.open(draft)) {
-        channel.force(true);
-      }
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      SmallFiles.replaceFile(file, state.toBytes().toArray());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -37,6 +37,7 @@ record ClusterStatus(
 
   static final String ACTIVE = "active";
   private static final String BACKFILLING = "backfilling";
+  private static final String LANE_RECOVERING = "lane_recovering";
 
   /** One replica's answer, and the local Unix time of its arrival. */
   record Answer(GetStatusResponse response, Checkpoint checkpoint, long receivedAtMs) {}
@@ -58,7 +59,7 @@ record ClusterStatus(
   private record Leadership(long round, int leader) {}
 
   /**
-   * {@code state} is active, backfilling, recovering, behind or unreachable.
+   * {@code state} is active, backfilling, lane_recovering, recovering, behind or unreachable.
    *
    * @param lagMs how long it has not committed, or how far its last block trails the others; null
    *     before its first
@@ -93,9 +94,8 @@ record ClusterStatus(
                         answer.response().getTopLayerLeader()))
             .stream()
             .max(Comparator.comparingLong(Leadership::round));
-    int activeCount = countActive(replicas.stream());
-    int completeCount =
-        (int) replicas.stream().filter(replica -> replica.state().equals(ACTIVE)).count();
+    int activeCount = countStates(replicas.stream(), ACTIVE, BACKFILLING, LANE_RECOVERING);
+    int completeCount = countStates(replicas.stream(), ACTIVE);
     int quorum = validators.getQuorum();
     return new ClusterStatus(
         epoch.getNumber(),
@@ -121,8 +121,8 @@ record ClusterStatus(
     return reports.selectAnswers(answer -> answer.response().getEpoch() == epoch.getNumber());
   }
 
-  private static int countActive(Stream<Replica> replicas) {
-    return (int) replicas.map(Replica::state).filter(Set.of(ACTIVE, BACKFILLING)::contains).count();
+  private static int countStates(Stream<Replica> replicas, String... states) {
+    return (int) replicas.map(Replica::state).filter(Set.of(states)::contains).count();
   }
 
   private static Replica describeReplica(
@@ -139,10 +139,12 @@ record ClusterStatus(
             response.getCommitAgeMs(),
             clockOffsetMs == null ? 0 : clockOffsetMs - getClockOffsetMs(answer));
     String state = ACTIVE;
-    if (!response.getActive() || !response.getLaneActive()) {
+    if (!response.getActive()) {
       state = "recovering";
     } else if (height == 0 || lagMs > MAX_LAG_MS) {
       state = "behind";
+    } else if (!response.getLaneActive()) {
+      state = LANE_RECOVERING;
     } else if (response.getMissingBlockCount() > 0) {
       state = BACKFILLING;
     }
@@ -163,7 +165,9 @@ record ClusterStatus(
     Reports<Answer> reports = selectEpoch(Reports.collect(epoch.getValidators(), answers), epoch);
     Reports<Answer> stallReports =
         reports.selectAnswers(answer -> answer.response().getStalledLanesList().contains(lane));
-    int activeCount = countActive(replicas.stream().filter(replica -> replica.lane() == lane));
+    int activeCount =
+        countStates(
+            replicas.stream().filter(replica -> replica.lane() == lane), ACTIVE, BACKFILLING);
     String state = "ok";
     if (reports
         .selectAnswers(answer -> answer.response().getSuspendedLanesList().contains(lane))

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import com.google.common.base.Throwables;
 import java.io.FileNotFoundException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import picocli.CommandLine;
 import picocli.CommandLine.IExecutionExceptionHandler;
@@ -29,7 +31,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
   public int handleParseException(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
     PrintWriter err = command.getErr();
-    err.println("tierlog: " + exception.getMessage());
+    err.println(PrintableText.escapeMessage("tierlog: " + exception.getMessage()));
     if (!command.getSubcommands().isEmpty()) {
       command.usage(err);
     } else if (!UnmatchedArgumentException.printSuggestions(exception, err)) {
@@ -42,11 +44,28 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
   public int handleExecutionException(
       Exception exception, CommandLine command, ParseResult result) {
     Report report = createReport(unwrapException(exception));
-    command.getErr().println("tierlog: " + report.message());
+    command.getErr().println("tierlog: " + PrintableText.escapeMessage(report.message()));
     if (System.getenv("TIERLOG_DEBUG") != null) {
-      exception.printStackTrace(command.getErr());
+      command
+          .getErr()
+          .println(
+              PrintableText.escapeMessage(
+                  Throwables.getStackTraceAsString(exception).stripTrailing()));
     }
     return report.exitCode();
+  }
+
+  /** Runs the command, which has failed if standard output lacks a part of its result. */
+  int executeCommand(ParseResult result) {
+    int exitCode = new CommandLine.RunLast().execute(result);
+    CommandLine command = result.asCommandLineList().getLast();
+    if (!Output.hasWriteFailed(command.getOut())) {
+      return exitCode;
+    }
+    command
+        .getErr()
+        .println("tierlog: cannot write to standard output, so the result is incomplete");
+    return ExitCodes.FAILURE;
   }
 
   static Throwable findRootCause(Throwable exception) {

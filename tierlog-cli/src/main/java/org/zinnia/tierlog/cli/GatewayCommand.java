@@ -141,6 +141,7 @@ final class GatewayCommand implements Callable<Integer> {
   private List<Bytes> readClientSecrets() throws IOException {
     List<Bytes> secrets = new ArrayList<>();
     secrets.add(KeyFile.read(client.resolveKeyFile(), KeyFile.Kind.CLIENT));
+    secrets.addAll(KeyFile.readPreviousClientKeys(client.resolveKeyFile().resolveSibling("")));
     for (Path file : previousKeyFiles) {
       secrets.add(KeyFile.read(file, KeyFile.Kind.CLIENT));
     }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -110,7 +111,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
                 result.protocolVersion(),
                 result.quorum(),
                 result.committeeCount(),
-                result.parameters())
+                PrintableText.escapeLine(result.parameters().toString()))
         + result.members().stream()
             .map(
                 row ->
@@ -124,6 +125,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
                             row.clientAddress(),
                             row.clientKeyIndexes(),
                             row.hasGovernanceKey() ? "" : "  no governance key"))
+            .map(PrintableText::escapeLine)
             .collect(Collectors.joining("\n"));
   }
 }

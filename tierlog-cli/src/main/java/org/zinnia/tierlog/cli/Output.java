@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.json.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,13 +27,15 @@ public final class Output {
   /** Prints {@code result} as JSON with snake_case fields, or else the text. */
   public void printResult(Object result, Supplier<String> text) {
     PrintWriter out = getOut();
-    out.println(isJson ? Json.formatDocument(result) : text.get().stripTrailing());
+    out.println(
+        PrintableText.escapeDocument(
+            isJson ? Json.formatDocument(result) : text.get().stripTrailing()));
     out.flush();
   }
 
   public void printProgress(String message) {
     PrintWriter err = command.commandLine().getErr();
-    err.println(message);
+    err.println(PrintableText.escapeDocument(message));
     err.flush();
   }
 
@@ -43,6 +46,12 @@ public final class Output {
       lastProgressNs = nowNs;
       printProgress(message.get());
     }
+  }
+
+  /** Flushes the command's standard output, and returns whether any write to it has failed. */
+  public static boolean hasWriteFailed(PrintWriter out) {
+    // System.out hides its errors from a writer that wraps it.
+    return out.checkError() || System.out.checkError();
   }
 
   /** Returns standard output, for a result that is streamed. The caller flushes it. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
@@ -33,8 +34,14 @@ record ProposalSummary(
    */
   static ProposalSummary create(ProposalFile file, Epoch epoch) {
     GovernanceProposal proposal = file.proposal();
-    proposal.verify(epoch);
     Configuration current = epoch.getConfiguration();
+    // The file holds bare members, which have not passed the checks of a descriptor.
+    proposal.changedMembers().forEach(change -> MemberDescriptor.checkText(change.member()));
+    String leaderRegion = proposal.parameters().leaderRegion();
+    if (!leaderRegion.isEmpty() && !leaderRegion.equals(current.parameters().leaderRegion())) {
+      MemberDescriptor.checkName(leaderRegion);
+    }
+    proposal.verify(epoch);
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {
       boolean isNew = change.id() >= current.memberships().size();
@@ -83,7 +90,7 @@ record ProposalSummary(
 
   /** Text that a proposer chooses is quoted, so that it cannot imitate other lines. */
   private static String formatValue(Object value) {
-    return Json.MAPPER.writeValueAsString(value);
+    return PrintableText.escapeLine(Json.MAPPER.writeValueAsString(value));
   }
 
   private static Map<String, Object> describeMember(Member member) {

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +59,7 @@ final class ReadCommand implements Callable<Integer> {
     }
   }
 
-  record LookUpReport(@Nullable Row entry, long logSize) {}
+  record LookUpReport(@Nullable Row entry, long logSize, @Nullable String outcome) {}
 
   record OutcomeReport(long index, String outcome) {}
 
@@ -133,7 +135,8 @@ final class ReadCommand implements Callable<Integer> {
         client.setReadReplica(replica);
       }
       if (id != null) {
-        return printInstruction(client, InstructionId.parse(id));
+        return printInstruction(
+            client, new ReceiptWriter(context.getVerifier()), InstructionId.parse(id));
       }
       if (idFile != null) {
         InstructionStatuses statuses = InstructionStatuses.readStatuses(client, idFile);
@@ -150,21 +153,35 @@ final class ReadCommand implements Callable<Integer> {
     }
   }
 
-  private int printInstruction(TierlogClient client, InstructionId instructionId)
-      throws IOException {
+  private int printInstruction(
+      TierlogClient client, ReceiptWriter writer, InstructionId instructionId) throws IOException {
     Receipt receipt = client.lookUp(instructionId).join().orElse(null);
     if (receipt == null) {
       output.printResult(
-          new LookUpReport(null, client.getFloor()), () -> instructionId + " is not in the log");
+          new LookUpReport(null, client.getFloor(), null),
+          () -> instructionId + " is not in the log");
       return ExitCodes.FAILURE;
     }
-    if (receiptFile != null) {
-      (waitsForOutcome ? client.proveOutcome(receipt).join() : receipt).toFile().write(receiptFile);
+    if (waitsForOutcome) {
+      receipt = client.proveOutcome(receipt).join();
     }
+    if (receiptFile != null) {
+      Checks.checkArgument(
+          writer.tryWriteFile(receiptFile, receipt, /* isSelfContained= */ true),
+          "--receipt %s exists, and is not a receipt of %s",
+          receiptFile,
+          instructionId);
+    }
+    Optional<Outcome> outcome = receipt.getOutcome();
+    outcome.ifPresent(
+        proven -> output.printProgress("The outcome is " + proven.formatName() + "."));
     Row row = new Row(receipt.getEntry());
     output.printResult(
-        new LookUpReport(row, client.getFloor()), () -> CSV_HEADER + "\n" + row.formatCsv());
-    return ExitCodes.SUCCESS;
+        new LookUpReport(row, client.getFloor(), outcome.map(Outcome::formatName).orElse(null)),
+        () -> CSV_HEADER + "\n" + row.formatCsv());
+    return outcome.orElse(Outcome.SETTLED) == Outcome.SETTLED
+        ? ExitCodes.SUCCESS
+        : ExitCodes.FAILURE;
   }
 
   private void printBalance(TierlogClient client, AccountId accountId) {
@@ -198,7 +215,12 @@ final class ReadCommand implements Callable<Integer> {
       return;
     }
     try (JsonGenerator json =
-        Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).createGenerator(out)) {
+        Json.MAPPER
+            .writer()
+            .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            // A failed read must not leave a complete document.
+            .without(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+            .createGenerator(out)) {
       json.writeStartObject().writeArrayPropertyStart("entries");
       readEntries(client, startIndex, maxCount, json::writePOJO, json::flush);
       json.writeEndArray()
@@ -223,8 +245,7 @@ final class ReadCommand implements Callable<Integer> {
                       startIndex + offset, Math.clamp(maxCount - offset, 1, Integer.MAX_VALUE));
       long readCount = 0;
       CompletableFuture<LogPage> nextPage = fetchPage.apply(0);
-      // An error on standard output means that the reading end of a pipe has closed.
-      while (nextPage != null && !System.out.checkError()) {
+      while (nextPage != null && !Output.hasWriteFailed(output.getOut())) {
         LogPage page = nextPage.join();
         List<LogEntry> entries =
             page.entries().subList(0, (int) Math.min(maxCount - readCount, page.entries().size()));

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,23 +16,30 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse.BlockPart;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
-/** Downloads one replica's blocks, up to the height that it reports in its first answer. */
+/**
+ * Downloads one replica's blocks, up to the first height of at least {@code minHeight} that it
+ * reports, or else to its end.
+ */
 final class ReplicaBlockSource implements BlockSource {
   private static final long TIMEOUT_MS = 60_000;
+  private static final int MAX_LAG_S = 10;
 
   /** Far above what a valid cut orders, and a bound on what a faulty replica can make this hold. */
   private static final long MAX_BLOCK_BYTES = 1L << 30;
 
   private final TierlogClient client;
   private final int replica;
+  private final long minHeight;
   private final Deque<BlockPart> parts = new ArrayDeque<>();
   private long nextHeight;
   private long lastHeight = Long.MAX_VALUE;
 
-  ReplicaBlockSource(TierlogClient client, int replica, long firstHeight) {
+  ReplicaBlockSource(TierlogClient client, int replica, long firstHeight, long minHeight) {
+    this.minHeight = minHeight;
     this.nextHeight = firstHeight;
     this.client = client;
     this.replica = replica;
@@ -37,7 +47,7 @@ final class ReplicaBlockSource implements BlockSource {
 
   @Override
   public @Nullable OrderedBlock readNextBlock() {
-    if (nextHeight > lastHeight) {
+    if (nextHeight > lastHeight && !awaitMinHeight()) {
       return null;
     }
     List<Bytes> batches = new ArrayList<>();
@@ -57,6 +67,20 @@ final class ReplicaBlockSource implements BlockSource {
           replica,
           nextHeight);
     }
+  }
+
+  /** Lets a replica that lags a little catch up. Returns whether there are more blocks to read. */
+  private boolean awaitMinHeight() {
+    for (int attempt = 0; lastHeight < minHeight && attempt < MAX_LAG_S; attempt++) {
+      ByteString checkpoint = client.fetchReplicaStatus(replica, TIMEOUT_MS).join().getCheckpoint();
+      long height = WireBytes.decodeField(checkpoint, Checkpoint::decode).height();
+      if (height >= minHeight) {
+        lastHeight = height;
+        return true;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+    return false;
   }
 
   private BlockPart takePart(int skippedCount) {

@@ -78,9 +78,13 @@ final class StatementCommand implements Callable<Integer> {
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
       long endIndex =
-          end == null ? client.getFloor() : StatementReader.resolveIndex(client, "--as-of", end);
+          end == null
+              ? client.getFloor()
+              : StatementReader.resolveIndex(client, clientOptions.member, "--as-of", end);
       long firstIndex =
-          start == null ? endIndex : StatementReader.resolveIndex(client, "--since", start);
+          start == null
+              ? endIndex
+              : StatementReader.resolveIndex(client, clientOptions.member, "--since", start);
       Checks.checkRange("index of --as-of", endIndex, 0, client.getFloor());
       Checks.checkRange("index of --since", firstIndex, 0, endIndex);
       if (output.isJson) {

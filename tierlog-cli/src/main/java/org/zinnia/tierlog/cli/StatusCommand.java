@@ -151,7 +151,9 @@ final class StatusCommand implements Callable<Integer> {
                 status.spareCount() < 0 ? "NO QUORUM" : status.spareCount() + " spare"),
         "",
         lanes.formatText(),
-        listsActive || status.activeCount() < status.replicas().size()
+        listsActive
+                || status.replicas().stream()
+                    .anyMatch(row -> !row.state().equals(ClusterStatus.ACTIVE))
             ? replicas.formatText()
             : "");
   }

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
-import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.PreparedSubmission;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
@@ -122,8 +121,12 @@ final class SubmitCommand implements Callable<Integer> {
         files.isEmpty() ? transferOptions.createTransfer(clientOptions.member) : null;
     List<Bytes> instructions = transfer == null ? readInstructions() : List.of(transfer.toBytes());
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
-    try (StreamLock lock = lockStream(firstToken);
+    try (StreamLock lock =
+            StreamLock.acquireFirstFree(resolveLockFile(), listCandidateStreams(firstToken));
         ClientContext context = clientOptions.createContext()) {
+      UnfinishedRuns unfinishedRuns =
+          new UnfinishedRuns(
+              resolveLockFile(), context.getGenesis().computeClusterId(), instructions, transfer);
       ClientBuilder builder = clientOptions.newClient(context).setStreams(lock.getStream(), 1);
       // An unusable directory must show before anything is submitted.
       Files.createDirectories(receiptDirectory);
@@ -137,24 +140,24 @@ final class SubmitCommand implements Callable<Integer> {
       }
       List<Submission> submissions =
           firstToken == null
-              ? submitAll(client, instructions)
+              ? submitAll(client, instructions, lock, unfinishedRuns)
               : retryAll(client, instructions, firstToken);
-      String printedToken = submissions.getFirst().retryToken().toString();
+      RetryToken token = submissions.getFirst().retryToken();
       output.printProgress("Submitted.");
 
       long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(clientOptions.timeoutS);
-      EpochChainFile chain =
-          new EpochChainFile(
-              EpochChainFile.resolvePath(
-                  receiptDirectory, context.getGenesis().computeClusterId()));
+      ReceiptWriter writer = new ReceiptWriter(context.getVerifier());
       List<Result> results = new ArrayList<>();
       for (Submission submission : submissions) {
-        results.add(awaitResult(client, chain, submission, deadlineNs));
+        results.add(awaitResult(client, writer, submission, deadlineNs));
       }
       output.printResult(
-          new Report(printedToken, results),
+          new Report(token.toString(), results),
           () ->
               results.stream().map(SubmitCommand::formatResult).collect(Collectors.joining("\n")));
+      if (results.stream().allMatch(this::isFinal) && !Output.hasWriteFailed(output.getOut())) {
+        unfinishedRuns.removeRun(token);
+      }
       return results.stream().allMatch(this::isSuccess) ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
   }
@@ -168,12 +171,10 @@ final class SubmitCommand implements Callable<Integer> {
     return retryToken == null ? null : RetryToken.parse(retryToken);
   }
 
-  private StreamLock lockStream(@Nullable RetryToken firstToken) throws IOException {
-    Path file =
-        lockFile != null
-            ? lockFile
-            : Path.of(clientOptions.resolveKeyFile().toRealPath() + ".lock");
-    return StreamLock.acquireFirstFree(file, listCandidateStreams(firstToken));
+  private Path resolveLockFile() throws IOException {
+    return lockFile != null
+        ? lockFile
+        : Path.of(clientOptions.resolveKeyFile().toRealPath() + ".lock");
   }
 
   private List<Integer> listCandidateStreams(@Nullable RetryToken firstToken) {
@@ -216,12 +217,19 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   /** Nothing is sent before the token that repeats the run is stored and printed. */
-  private List<Submission> submitAll(TierlogClient client, List<Bytes> instructions)
+  private List<Submission> submitAll(
+      TierlogClient client,
+      List<Bytes> instructions,
+      StreamLock lock,
+      UnfinishedRuns unfinishedRuns)
       throws IOException {
     List<PreparedSubmission> prepared = instructions.stream().map(client::prepare).toList();
     RetryToken firstToken = prepared.getFirst().getRetryToken();
     if (tokenFile != null) {
       TokenFile.storeToken(tokenFile, firstToken);
+    } else {
+      unfinishedRuns.checkNoneEnded(lock);
+      unfinishedRuns.addRun(lock, firstToken);
     }
     printToken(firstToken);
     return prepared.stream()
@@ -245,8 +253,8 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private Result awaitResult(
-      TierlogClient client, EpochChainFile chain, Submission submission, long deadlineNs)
-      throws IOException, InterruptedException, ExecutionException {
+      TierlogClient client, ReceiptWriter writer, Submission submission, long deadlineNs)
+      throws InterruptedException, ExecutionException {
     String id = submission.id().toString();
     Receipt receipt;
     try {
@@ -260,17 +268,20 @@ final class SubmitCommand implements Callable<Integer> {
         throw e;
       }
       output.printProgress(Objects.toString(conflict.getMessage()));
+      if (conflict.getWinner().getRetryToken().equals(submission.retryToken())) {
+        output.printProgress(
+            "The run with this token has saved that instruction. Check its receipt before you submit again.");
+      }
       return new Result(
-          id, "conflict", null, null, writeReceipt(chain, conflict.getWinner(), ".conflict.json"));
+          id, "conflict", null, null, writeReceipt(writer, conflict.getWinner(), ".conflict"));
     }
-    String file = writeReceipt(chain, receipt, ".json");
+    String file = writeReceipt(writer, receipt, "");
     Receipt executed = waitsForOutcome ? awaitOutcome(client, receipt) : null;
     if (executed == null) {
       return new Result(id, "saved", receipt.getIndex(), null, file);
     }
     String outcome = executed.getOutcome().orElseThrow().formatName();
-    return new Result(
-        id, "saved", receipt.getIndex(), outcome, writeReceipt(chain, executed, ".json"));
+    return new Result(id, "saved", receipt.getIndex(), outcome, writeReceipt(writer, executed, ""));
   }
 
   /** Returns null on a failure, which must not hide that the instruction is saved. */
@@ -285,15 +296,24 @@ final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private String writeReceipt(EpochChainFile chain, Receipt receipt, String suffix)
-      throws IOException {
-    Path file = receiptDirectory.resolve(receipt.getId().toString().replace(':', '-') + suffix);
-    (isSelfContained ? receipt.toFile() : chain.compactReceipt(receipt)).write(file);
-    return file.toString();
+  /** Returns null on a failure, which must not hide what became of the instruction. */
+  private @Nullable String writeReceipt(ReceiptWriter writer, Receipt receipt, String suffix) {
+    try {
+      return writer.addToDirectory(receiptDirectory, suffix, receipt, isSelfContained).toString();
+    } catch (IOException | IllegalArgumentException e) {
+      output.printProgress("Cannot write the receipt of " + receipt.getId() + ": " + e);
+      return null;
+    }
+  }
+
+  private boolean isFinal(Result result) {
+    return result.receipt() != null
+        && (result.index() == null || !waitsForOutcome || result.outcome() != null);
   }
 
   private boolean isSuccess(Result result) {
     return result.index() != null
+        && result.receipt() != null
         && (!waitsForOutcome || Outcome.SETTLED.formatName().equals(result.outcome()));
   }
 

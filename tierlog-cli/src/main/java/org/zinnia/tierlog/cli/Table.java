@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.PrintableText;
 
 /** Text in left-aligned columns. A null cell is a dash. */
 public final class Table {
@@ -17,7 +18,10 @@ public final class Table {
   }
 
   public void addRow(@Nullable Object... cells) {
-    rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toList());
+    rows.add(
+        Arrays.stream(cells)
+            .map(cell -> PrintableText.escapeLine(Objects.toString(cell, "-")))
+            .toList());
   }
 
   public String formatText() {

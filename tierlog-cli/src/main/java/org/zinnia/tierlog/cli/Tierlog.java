@@ -100,6 +100,7 @@ public final class Tierlog {
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Address.class, Tierlog::parseAddress)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(reporter::executeCommand)
         .setParameterExceptionHandler(reporter)
         .setExecutionExceptionHandler(reporter);
   }

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.gateway.iso20022.StoredMessage;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -87,12 +88,18 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ReceiptVerifier verifier = new ReceiptVerifier(cluster.readGenesis(), Crypto.createNative());
+    Genesis genesis = cluster.readGenesis();
+    ReceiptVerifier verifier = new ReceiptVerifier(genesis, Crypto.createNative());
+    // A pattern for a directory of receipts also matches their chain.
+    Path chainName = EpochChainFile.resolvePath(Path.of(""), genesis.computeClusterId());
+    List<Path> proofFiles = files.stream().filter(file -> !file.endsWith(chainName)).toList();
+    Checks.checkArgument(
+        !proofFiles.isEmpty(), "%s is an epoch chain, expected a receipt", chainName);
     Bytes expected = instructionFile == null ? null : InstructionFiles.readFile(instructionFile);
 
     List<ReceiptResult> results = new ArrayList<>();
     List<EvidenceResult> evidence = new ArrayList<>();
-    for (Path file : files) {
+    for (Path file : proofFiles) {
       switch (ProofFile.read(file)) {
         case ReceiptFile content ->
             results.add(verifyReceipt(verifier, file, expandReceipt(file, content), expected));
@@ -138,9 +145,9 @@ final class VerifyCommand implements Callable<Integer> {
           messageFile == null || hasAttachment(receipt, messageFile),
           "the receipt is not of a payment with the --message file attached");
       if (exportDirectory != null) {
-        content.write(
-            Files.createDirectories(exportDirectory)
-                .resolve(receipt.getId().toString().replace(':', '-') + ".json"));
+        new ReceiptWriter(verifier)
+            .addToDirectory(
+                Files.createDirectories(exportDirectory), "", receipt, /* isSelfContained= */ true);
       }
       return ReceiptResult.createValid(file, receipt);
     } catch (InvalidProofException e) {

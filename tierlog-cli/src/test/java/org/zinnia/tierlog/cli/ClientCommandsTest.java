@@ -3,8 +3,6 @@ package org.zinnia.tierlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,53 +10,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.client.FakeCluster;
-import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.KeyFile;
-import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import tools.jackson.databind.JsonNode;
 
 /** Runs submit, read and verify against in-process replicas. */
-@Timeout(60)
-class ClientCommandsTest {
-  private record Execution(int exitCode, String out, String err) {
-    JsonNode parseJson() {
-      return Json.MAPPER.readTree(out);
-    }
-  }
-
-  private static final String TRANSFER = "--from 0:0 --to 1:0 --amount 5";
-
-  @TempDir Path directory;
-  private FakeCluster cluster;
-
-  @BeforeEach
-  void startCluster() throws Exception {
-    cluster = new FakeCluster();
-    GenesisFile.write(directory.resolve("genesis.json"), cluster.getGenesis());
-    KeyFile.write(
-        directory.resolve("client.key"), KeyFile.Kind.CLIENT, FakeCluster.getClientSecret(0));
-    Files.writeString(directory.resolve("a"), "a");
-    Files.writeString(directory.resolve("b"), "b");
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
-  }
-
+class ClientCommandsTest extends ClientCommandsTestBase {
   @Test
   void transferGetsAnOutcomeAndAReceiptThatVerifiesOffline() throws IOException {
     Execution submit = submit("--from 0:0 --to 1:0 --amount 5 --wait-outcome --json");
@@ -225,59 +186,5 @@ class ClientCommandsTest {
     cluster.close();
 
     assertExit(submit("--timeout-s 1 @a"), 1, "no verified answer within 1000 ms");
-  }
-
-  private static void assertExit(Execution execution, int exitCode, String text) {
-    assertThat(execution.out() + execution.err()).contains(text);
-    assertThat(execution.exitCode()).isEqualTo(exitCode);
-  }
-
-  private Execution submit(String arguments) {
-    return execute(formatSubmit("client.key", arguments));
-  }
-
-  private static String formatSubmit(String keyFile, String arguments) {
-    return "submit --genesis @genesis.json --member 0 --receipts @receipts --key @%s %s"
-        .formatted(keyFile, arguments);
-  }
-
-  /** Starts a run on its own thread, and returns once it has assigned its identifiers. */
-  private Future<Execution> startSubmit(String keyFile, String arguments)
-      throws InterruptedException {
-    StringWriter err = new StringWriter();
-    FutureTask<Execution> run =
-        new FutureTask<>(() -> execute(formatSubmit(keyFile, arguments), err));
-    Thread.ofPlatform().daemon().start(run);
-    while (!run.isDone() && !err.toString().contains("Submitted.")) {
-      Thread.sleep(10);
-    }
-    return run;
-  }
-
-  private Execution read(String arguments) {
-    return execute("read --genesis @genesis.json --member 0 --key @client.key " + arguments);
-  }
-
-  private Execution execute(String commandLine) {
-    return execute(commandLine, new StringWriter());
-  }
-
-  /** An argument that starts with @ names a file in the test's directory. */
-  private Execution execute(String commandLine, StringWriter err) {
-    String[] arguments =
-        Stream.of(commandLine.split(" ", -1))
-            .map(
-                argument ->
-                    argument.startsWith("@")
-                        ? directory.resolve(argument.substring(1)).toString()
-                        : argument)
-            .toArray(String[]::new);
-    StringWriter out = new StringWriter();
-    int exitCode =
-        Tierlog.createCommandLine()
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(arguments);
-    return new Execution(exitCode, out.toString(), err.toString());
   }
 }

@@ -46,7 +46,7 @@ class ClusterStatusTest {
   void unreachableRecoveringAndLaggingReplicasDoNotCount() {
     List<Integer> committee = EPOCH.getCommittees().get(1).getMembers();
     answers.remove(committee.get(0));
-    setAnswer(committee.get(1), 50, NOW_MS, createResponse().setLaneActive(false));
+    setAnswer(committee.get(1), 50, NOW_MS, createResponse().setActive(false));
     setAnswer(committee.get(2), 5, NOW_MS - 11_000, createResponse());
     ClusterStatus status = ClusterStatus.create(EPOCH, answers);
 
@@ -54,6 +54,21 @@ class ClusterStatusTest {
         .containsExactly("unreachable", "recovering", "behind", "active");
     assertThat(status.lanes()).map(ClusterStatus.Lane::state).containsExactly("ok", "no_quorum");
     assertThat(status.spareCount()).isEqualTo(-1);
+  }
+
+  /** Bug 28. */
+  @Test
+  void aReplicaThatRecoversOnlyInItsLaneCountsInTier2() {
+    List<Integer> committee = EPOCH.getCommittees().get(1).getMembers();
+    answers.remove(committee.get(0));
+    answers.remove(committee.get(1));
+    setAnswer(committee.get(2), 50, NOW_MS, createResponse().setLaneActive(false));
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(status.spareCount()).isZero();
+    assertThat(status.replicas().get(committee.get(2)).state()).isEqualTo("lane_recovering");
+    assertThat(status.lanes()).map(ClusterStatus.Lane::activeCount).containsExactly(4, 1);
+    assertThat(status.lanes()).map(ClusterStatus.Lane::state).containsExactly("ok", "no_quorum");
   }
 
   @Test

@@ -53,6 +53,7 @@ final class GovernanceCluster implements AutoCloseable {
   private final Set<Integer> usedPorts = new HashSet<>();
   private final Map<Integer, ReplicaServer> servers = new TreeMap<>();
   private volatile Predicate<PeerMessage> messageFilter = _ -> true;
+  private volatile int isolatedMember = -1;
   private int proposalCount;
 
   GovernanceCluster(Path directory) throws IOException {
@@ -129,7 +130,7 @@ final class GovernanceCluster implements AutoCloseable {
         new ServerHooks() {
           @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
-            return messageFilter.test(message.getMessage());
+            return member != isolatedMember && messageFilter.test(message.getMessage());
           }
         };
     servers.put(member, ReplicaServer.start(config, hooks));
@@ -142,6 +143,11 @@ final class GovernanceCluster implements AutoCloseable {
   /** Has every replica ignore the messages that {@code filter} rejects. */
   void setMessageFilter(Predicate<PeerMessage> filter) {
     messageFilter = filter;
+  }
+
+  /** Has one replica ignore every message of its peers. */
+  void isolateReplica(int member) {
+    isolatedMember = member;
   }
 
   void stopReplica(int member) {

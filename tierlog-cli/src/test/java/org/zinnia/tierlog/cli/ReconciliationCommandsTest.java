@@ -70,6 +70,63 @@ class ReconciliationCommandsTest {
     runAs(1, "statement --as-of 2999-01-01T00:00Z").assertInvalidInput("the log has only reached");
   }
 
+  /** Bug 25. */
+  @Test
+  void readWithWaitOutcomeFailsForARejectedPayment() throws IOException {
+    cluster = new GovernanceCluster(directory);
+    pay("--amount 5000");
+
+    CommandResult read =
+        runAs(0, "read --id 0:7:0 --wait-outcome --receipt " + directory.resolve("receipt"));
+
+    assertThat(read.exitCode()).isEqualTo(ExitCodes.FAILURE);
+    assertThat(read.err()).contains("insufficient_funds");
+  }
+
+  /** Bug 27. */
+  @Test
+  void aMemberHasNoMoneyBeforeItJoins() throws IOException {
+    cluster = new GovernanceCluster(directory);
+    String timeBeforeJoining =
+        verifyReceipt(pay("--amount 1"), "").parseJson().at("/receipts/0/time").stringValue();
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+
+    assertThat(runAs(4, "statement --as-of 0").assertSuccess().out()).contains("4:0,0,0");
+    assertThat(runAs(4, "statement --since 0").assertSuccess().out()).contains("4:0,0,1000");
+    assertThat(runAs(4, "statement --since 1").assertSuccess().out()).contains("4:0,1000,1000");
+    runAs(4, "statement --as-of " + timeBeforeJoining).assertInvalidInput("member 4 joined");
+  }
+
+  /** Bug 28. */
+  @Test
+  void aReplicaIsAuditedToAFreshCheckpointAfterItHasRotatedItsKeys() throws Exception {
+    cluster = new GovernanceCluster(directory);
+    pay("--amount 1");
+    cluster.updateMember(2, "--rotate replica");
+    cluster.waitUntilActive(2);
+
+    JsonNode report = runAs(0, "audit --replica 2 --json").parseJson();
+
+    assertThat(report.get("log_size").intValue()).isOne();
+    assertThat(report.get("end_confirmed").booleanValue()).isTrue();
+  }
+
+  /** Bug 28. */
+  @Test
+  void anAuditFailsIfTheReplicaEndsBeforeTheLog() throws Exception {
+    cluster = new GovernanceCluster(directory);
+    pay("--amount 1");
+    cluster.waitUntilActive(2);
+    cluster.isolateReplica(2);
+    pay("--amount 2");
+
+    CommandResult audit = runAs(0, "audit --replica 2");
+
+    assertThat(audit.out()).contains("FAILED at index 1", "the source ends");
+    assertThat(audit.exitCode()).isEqualTo(ExitCodes.FAILURE);
+  }
+
   private void checkExport(JsonNode rejected) throws IOException {
     Path compact =
         Files.copy(Path.of(rejected.get("receipt").stringValue()), directory.resolve("alone.json"));

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.ArchiveLocation;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Audits member 0's archive, and then its whole log from the state that this has left. */
 class ResumedAuditTest {
@@ -33,8 +34,10 @@ class ResumedAuditTest {
     ArchiveLocation location = config.archive().location();
     location.openArchive(location.selectLogId(null)).deleteFile("00000000.log");
 
-    assertThat(runAudit("--json --data " + config.dataDirectory()).parseJson())
-        .isEqualTo(Json.MAPPER.readTree(directory.resolve("expected/audit-0.json")));
+    ObjectNode report = runAudit("--json --data " + config.dataDirectory()).parseJson().asObject();
+    assertThat(report.remove("first_height").longValue()).isGreaterThan(1);
+    assertThat(report.remove("end_confirmed").booleanValue()).isFalse();
+    assertThat(report).isEqualTo(Json.MAPPER.readTree(directory.resolve("expected/audit-0.json")));
 
     assertThat(runAudit("").out())
         .contains("FAILED", "does not have the block that the earlier audit ended at");

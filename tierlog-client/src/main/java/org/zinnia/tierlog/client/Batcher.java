@@ -221,7 +221,7 @@ final class Batcher {
       cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
     }
     CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-    draft.appendInstruction(instruction, receipt);
+    draft.appendInstruction(instruction.copy(), receipt);
     bufferedBytes += Draft.getCharge(instruction);
     return receipt;
   }
@@ -290,7 +290,7 @@ final class Batcher {
   }
 
   private HeldInstruction assignIdentifier(StreamState stream, Bytes instruction) {
-    HeldInstruction held = new HeldInstruction(createNextToken(stream), instruction);
+    HeldInstruction held = new HeldInstruction(createNextToken(stream), instruction.copy());
     stream.heldInstructions.add(held);
     stream.nextSequence++;
     bufferedBytes += Draft.getCharge(instruction);

@@ -24,7 +24,7 @@ public final class LogFollower implements AutoCloseable {
   private final Consumer<LogFollower> onClose;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private long nextIndex;
-  private long lastHeight;
+  private Checkpoint lastCheckpoint = Checkpoint.GENESIS;
   private @Nullable CompletableFuture<LogPage> nextPage;
   private @Nullable FollowCall call;
 
@@ -181,15 +181,19 @@ public final class LogFollower implements AutoCloseable {
       LogPage page =
           LogPage.verifySlices(
               replica, checkpoint, response.getSlicesList(), nextIndex, Integer.MAX_VALUE);
+      if (checkpoint.height() < lastCheckpoint.height()) {
+        // Both have the floor's log size, so the later one covers the same entries.
+        page = new LogPage(replica, lastCheckpoint, page.entries());
+      }
       // A repeated checkpoint is no sign of life: a replica that is cut off can repeat it for ever.
-      if (!page.entries().isEmpty() || checkpoint.height() > lastHeight) {
+      if (!page.entries().isEmpty() || checkpoint.height() > lastCheckpoint.height()) {
         if (!Objects.requireNonNull(nextPage).complete(page)) {
           // The caller has abandoned the future, so these entries belong to its next request.
           heldResponse = response;
           return;
         }
         nextIndex += page.entries().size();
-        lastHeight = Math.max(lastHeight, checkpoint.height());
+        lastCheckpoint = page.checkpoint();
         minIndex = checkpoint.logSize();
         deliveredPageCount++;
       }

@@ -1,8 +1,9 @@
 package org.zinnia.tierlog.client;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import org.zinnia.tierlog.protocol.SmallFiles;
 
 /** A file that a third party can verify from the genesis alone. Reading it verifies nothing. */
 public sealed interface ProofFile permits ReceiptFile, EvidenceFile {
@@ -23,8 +24,8 @@ public sealed interface ProofFile permits ReceiptFile, EvidenceFile {
 
   String formatJson();
 
-  /** Creates or replaces the file. */
+  /** Creates or replaces the file, atomically and durably. */
   default void write(Path file) throws IOException {
-    Files.writeString(file, formatJson());
+    SmallFiles.replaceFile(file, formatJson().getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.zinnia.tierlog.protocol.PrintableText;
 
 /** Why a client stops using a replica. */
 record ReplicaFailure(Kind kind, String cause) {
@@ -16,6 +17,10 @@ record ReplicaFailure(Kind kind, String cause) {
     STALLED,
     /** The replica gave an answer that no correct replica gives. */
     INVALID
+  }
+
+  ReplicaFailure {
+    cause = PrintableText.escapeLine(cause);
   }
 
   /** Classifies the failure of a call, or of the verification of its answer. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -40,8 +41,8 @@ public final class StatementReader {
 
   /**
    * Passes the member's payments from {@code firstIndex} to {@code endIndex}, exclusive, to {@code
-   * paymentSink}, and returns all of its accounts. It blocks, so it must not run in a client's
-   * callback.
+   * paymentSink}, and returns all of its accounts. Before it joined, their balances are 0. It
+   * blocks, so it must not run in a client's callback.
    *
    * @throws IllegalArgumentException if the log has not reached {@code endIndex}
    */
@@ -74,13 +75,14 @@ public final class StatementReader {
         new StatementReader(client, member, firstIndex, endIndex, accountCount);
     reader.readBalances();
     reader.readPayments(paymentSink, onPage);
+    long joinIndex = client.findJoiningBoundary(member).logSize();
     return IntStream.range(0, accountCount)
         .mapToObj(
             index ->
                 new AccountStatement(
                     new AccountId(member, index),
-                    reader.openingBalances[index],
-                    reader.closingBalances[index]))
+                    firstIndex < joinIndex ? 0 : reader.openingBalances[index],
+                    endIndex < joinIndex ? 0 : reader.closingBalances[index]))
         .toList();
   }
 
@@ -88,9 +90,11 @@ public final class StatementReader {
    * Returns the index that {@code value} is, or the size of the log as of the time that it is. It
    * blocks.
    *
-   * @throws IllegalArgumentException naming {@code name}, also if the log has not passed the time
+   * @throws IllegalArgumentException naming {@code name}, also if the log has not passed the time,
+   *     or if {@code member} joined later but before the next instruction, which no index can
+   *     express
    */
-  public static long resolveIndex(TierlogClient client, String name, String value) {
+  public static long resolveIndex(TierlogClient client, int member, String name, String value) {
     if (value.matches("[0-9]{1,18}")) {
       return Long.parseLong(value);
     }
@@ -102,7 +106,16 @@ public final class StatementReader {
         name,
         value,
         Instant.ofEpochMilli(logTimeMs));
-    return client.findBlockAfter(timeMs).join().firstIndex();
+    long index = client.findBlockAfter(timeMs).join().firstIndex();
+    Checkpoint joining = client.findJoiningBoundary(member);
+    Checks.checkArgument(
+        timeMs >= joining.timestampMs() || index < joining.logSize(),
+        "%s is %s, but member %d joined at %s",
+        name,
+        value,
+        member,
+        Instant.ofEpochMilli(joining.timestampMs()));
+    return index;
   }
 
   private void readBalances() {

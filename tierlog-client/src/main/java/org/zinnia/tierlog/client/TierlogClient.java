@@ -33,7 +33,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
  * and a replica that fails, stalls or lies is replaced. Reads never go backwards. Thread-safe.
  *
  * <p>No method blocks. Futures complete on an event loop that other clients share, so their
- * callbacks must not block either.
+ * callbacks must not block either. Every method copies the lists and instructions that it keeps.
  */
 public final class TierlogClient implements AutoCloseable {
   private final ClientContext context;
@@ -148,14 +148,15 @@ public final class TierlogClient implements AutoCloseable {
       RetryToken firstToken, List<Bytes> instructions) {
     int member = cluster.getCredentials().member();
     Checks.checkRange("member of the identifier", firstToken.id().member(), member, member);
+    List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
     List<CompletableFuture<Receipt>> receipts =
-        Stream.generate(CompletableFuture<Receipt>::new).limit(instructions.size()).toList();
+        Stream.generate(CompletableFuture<Receipt>::new).limit(copies.size()).toList();
     var _ =
         runOnLoop(
                 () -> {
                   submitters.sendBundle(
                       new PendingBundle(
-                          cluster.getCredentials(), firstToken, instructions, receipts, _ -> {}));
+                          cluster.getCredentials(), firstToken, copies, receipts, _ -> {}));
                   return CompletableFuture.completedFuture(true);
                 })
             .exceptionally(
@@ -171,9 +172,10 @@ public final class TierlogClient implements AutoCloseable {
    * and to follow every instruction below the {@link #getFloor floor}.
    */
   public CompletableFuture<List<Long>> getNextSequences(List<Integer> streamNumbers) {
-    streamNumbers.forEach(
+    List<Integer> copy = List.copyOf(streamNumbers);
+    copy.forEach(
         stream -> Checks.checkRange("stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1));
-    return runOnLoop(() -> reader.getNextSequences(streamNumbers));
+    return runOnLoop(() -> reader.getNextSequences(copy));
   }
 
   /**
@@ -283,6 +285,15 @@ public final class TierlogClient implements AutoCloseable {
 
   CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account, long minIndex) {
     return runOnLoop(() -> reader.getBalancePage(account, minIndex));
+  }
+
+  /** Returns the boundary that opened a known member's accounts, or the genesis for a founder. */
+  Checkpoint findJoiningBoundary(int member) {
+    return context.getVerifier().listBoundaries().stream()
+        .filter(
+            boundary ->
+                member >= cluster.getEpochs().getEpoch(boundary.epoch()).getMembers().size())
+        .reduce(Checkpoint.GENESIS, (_, later) -> later);
   }
 
   CompletableFuture<Integer> getAccountCount(int member) {

@@ -169,6 +169,16 @@ public final class FakeCluster implements AutoCloseable {
     log.endEpoch(GovernanceRecord.assemble(epoch, proposal, signatures));
   }
 
+  /** Leaves only replicas that refuse every call with {@code errorText}. */
+  public void refuseCalls(String errorText) {
+    replicas.forEach(replica -> replica.errorText = errorText);
+    setBehaviorOfAll(FakeReplica.Behavior.REFUSING);
+  }
+
+  public void endEpoch() {
+    log.endEpoch();
+  }
+
   void stopReplica(int member) throws InterruptedException {
     servers.get(member).shutdownNow().awaitTermination();
   }

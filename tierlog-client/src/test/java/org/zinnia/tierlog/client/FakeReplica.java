@@ -62,6 +62,8 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   enum Behavior {
     CORRECT,
     NOT_ACTIVE,
+    /** Reports a healthy status and refuses every other call. */
+    REFUSING,
     /** Accepts calls and answers none. */
     PAUSED,
     /** Reports a healthy status and drops every bundle. */
@@ -100,9 +102,14 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger remainingRefusals = new AtomicInteger();
   volatile int retryAfterMs;
+  volatile long maxFollowedCount = Long.MAX_VALUE;
+  volatile String errorText = "not active";
   volatile boolean isLogStalled;
   volatile boolean isLogOverloaded;
   volatile Behavior behavior = Behavior.CORRECT;
+
+  /** If set, the replica is cut off, and has nothing later. */
+  volatile Snapshot lastSnapshot;
 
   private final FakeLog log;
 
@@ -274,7 +281,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
             Snapshot snapshot = getSnapshot();
             long logSize = snapshot.order.checkpoint().logSize();
             responses.onNext(
-                createRange(snapshot, nextIndex.getAndAccumulate(logSize, Math::max), logSize));
+                createRange(
+                    snapshot,
+                    nextIndex.getAndAccumulate(logSize, Math::max),
+                    Math.min(logSize, maxFollowedCount)));
           }
         };
     synchronized (log) {
@@ -349,10 +359,11 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   private boolean admitCall(StreamObserver<?> responses) {
     Behavior current = behavior;
-    if (current == Behavior.NOT_ACTIVE) {
-      responses.onError(Status.UNAVAILABLE.withDescription("not active").asRuntimeException());
+    boolean isRefused = current == Behavior.NOT_ACTIVE || current == Behavior.REFUSING;
+    if (isRefused) {
+      responses.onError(Status.UNAVAILABLE.withDescription(errorText).asRuntimeException());
     }
-    return current != Behavior.NOT_ACTIVE && current != Behavior.PAUSED;
+    return !isRefused && current != Behavior.PAUSED;
   }
 
   private <R> void answerRead(StreamObserver<R> responses, Function<Snapshot, R> createAnswer) {
@@ -368,6 +379,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   }
 
   private Snapshot getSnapshot() {
+    if (lastSnapshot != null) {
+      return lastSnapshot;
+    }
     return behavior == Behavior.STALE ? log.getFirst() : log.getLatest();
   }
 

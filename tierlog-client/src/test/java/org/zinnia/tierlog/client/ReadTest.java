@@ -227,4 +227,22 @@ class ReadTest extends ClientTestBase {
     }
     return entries;
   }
+
+  /** Bug 27. */
+  @Test
+  void followerKeepsItsCheckpointAtAReplicaThatIsCutOff() throws Exception {
+    TierlogClient client = connectReader();
+    cluster.getReplica(1).lastSnapshot = cluster.getLog().getLatest();
+    cluster.getLog().commitBlock(List.of());
+    getOwnReplica().maxFollowedCount = 1;
+    LogFollower follower = client.follow(0);
+    LogPage first = follower.readNextPage().get();
+
+    client.setReadReplica(1);
+    LogPage second = follower.readNextPage().get();
+
+    assertThat(second.replica()).isOne();
+    assertThat(getTexts(second.entries())).isEqualTo(TEXTS.subList(2, 7));
+    assertThat(second.checkpoint()).isEqualTo(first.checkpoint());
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -354,5 +355,34 @@ class SubmitTest extends ClientTestBase {
                 .getCheckpoint()
                 .epoch())
         .isEqualTo(2);
+  }
+
+  /** Bug 3. */
+  @Test
+  void aCallerMayReuseItsListsAndArraysOnceTheCallHasReturned() throws Exception {
+    cluster.commitBundle("0:7:0", "earlier");
+    TierlogClient client = connectFifoClient();
+    CompletableFuture<Boolean> loopRelease = new CompletableFuture<>();
+    context.selectEventLoop().execute(loopRelease::join);
+    byte[] array = {'a'};
+    List<Bytes> instructions = new ArrayList<>(List.of(Bytes.wrap(array)));
+    List<Integer> streams = new ArrayList<>(List.of(7));
+
+    List<CompletableFuture<Receipt>> receipts =
+        List.of(
+            client.submitBundle(FakeCluster.createToken("0:9:0"), instructions).getFirst(),
+            client.retry(FakeCluster.createToken("0:0:0"), Bytes.wrap(array)));
+    PreparedSubmission prepared = client.prepare(Bytes.wrap(array));
+    CompletableFuture<List<Long>> sequences = client.getNextSequences(streams);
+    array[0] = 'b';
+    instructions.set(0, Bytes.encodeUtf8("c"));
+    streams.set(0, 8);
+    loopRelease.complete(true);
+
+    assertThat(receipts)
+        .map(receipt -> receipt.join().getInstruction())
+        .containsOnly(Bytes.encodeUtf8("a"));
+    assertThat(prepared.send().get().getInstruction()).isEqualTo(Bytes.encodeUtf8("a"));
+    assertThat(sequences.get()).containsExactly(1L);
   }
 }

@@ -7,9 +7,11 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Reads and creates the files that operators handle, each in one piece. A {@code label} names the
@@ -48,7 +50,33 @@ public final class SmallFiles {
   /** Creates a file that must not exist, and syncs its content but not its name. */
   public static void createFile(Path file, String text, FileAttribute<?>... attributes)
       throws IOException {
-    ByteBuffer content = StandardCharsets.UTF_8.encode(text);
+    writeNewFile(file, StandardCharsets.UTF_8.encode(text), attributes);
+  }
+
+  /**
+   * Creates or replaces a file durably. After a failure or a crash it has its old content, or all
+   * of the new. It keeps the permissions, and follows a symbolic link.
+   */
+  public static void replaceFile(Path file, byte[] content) throws IOException {
+    boolean exists = Files.exists(file);
+    Checks.checkArgument(!exists || Files.isRegularFile(file), "%s is not a regular file", file);
+    Path target = exists ? file.toRealPath() : file;
+    // Shell patterns skip what a crash leaves under this name.
+    Path draft = target.resolveSibling(".draft-" + UUID.randomUUID());
+    try {
+      writeNewFile(draft, ByteBuffer.wrap(content));
+      if (exists) {
+        Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(target));
+      }
+      Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+    syncParentDirectory(target);
+  }
+
+  private static void writeNewFile(Path file, ByteBuffer content, FileAttribute<?>... attributes)
+      throws IOException {
     try (FileChannel channel =
         FileChannel.open(
             file, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), attributes)) {

@@ -181,9 +181,9 @@ public final class GatewayService {
     long endIndex =
         asOf == null
             ? awaitResult(floorRefreshes.requestRead(), deadlineNs).logSize()
-            : StatementReader.resolveIndex(client, "as_of", asOf);
+            : StatementReader.resolveIndex(client, owner, "as_of", asOf);
     long firstIndex =
-        since == null ? endIndex : StatementReader.resolveIndex(client, "since", since);
+        since == null ? endIndex : StatementReader.resolveIndex(client, owner, "since", since);
     try (Quota.Lease _ = statements.acquireLease(1)) {
       return new MemberStatement(
           firstIndex,

@@ -85,8 +85,7 @@ final class LogCommand {
       PrintWriter out = command.commandLine().getOut();
       out.append(rows);
       rows.setLength(0);
-      Checks.checkState(
-          !out.checkError() && !System.out.checkError(), "cannot write to standard output");
+      Checks.checkState(!Output.hasWriteFailed(out), "cannot write to standard output");
     }
   }
 

@@ -23,11 +23,20 @@ public record MemberDescriptor(Member member, Bytes signature) {
   private static final List<String> WILDCARD_HOSTS = List.of("0.0.0.0", "::", "[::]");
 
   public MemberDescriptor {
-    for (String name : List.of(member.name(), member.region())) {
-      Checks.checkArgument(
-          NAME.matcher(name).matches(),
-          "invalid name or region: expected 1 to 64 of A-Z a-z 0-9 . _ -, starting with a letter or digit");
-    }
+    checkText(member);
+  }
+
+  /** Rejects text that is not valid as the name of a member or a region. */
+  public static void checkName(String name) {
+    Checks.checkArgument(
+        NAME.matcher(name).matches(),
+        "invalid name or region: expected 1 to 64 of A-Z a-z 0-9 . _ -, starting with a letter or digit");
+  }
+
+  /** Rejects a member whose name, region or addresses no descriptor may have. */
+  public static void checkText(Member member) {
+    checkName(member.name());
+    checkName(member.region());
     for (Address address : List.of(member.peerAddress(), member.clientAddress())) {
       Checks.checkArgument(
           HOST.matcher(address.host()).matches(),

@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.protocol.crypto;
 
+import com.google.common.collect.ImmutableList;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -19,6 +23,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  */
 public final class KeyFile {
   private static final String PREFIX = "tierlog-key/1";
+  private static final String PREVIOUS_CLIENT_KEY_PREFIX = "previous-client-";
   private static final int MAX_FILE_BYTES = 1024;
   private static final Pattern LINE =
       Pattern.compile(
@@ -50,6 +55,29 @@ public final class KeyFile {
   }
 
   private KeyFile() {}
+
+  /** Returns the secrets of the earlier client keys that a key directory holds, oldest first. */
+  public static List<Bytes> readPreviousClientKeys(Path keyDirectory) throws IOException {
+    List<Bytes> secrets = new ArrayList<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(keyDirectory, PREVIOUS_CLIENT_KEY_PREFIX + "*.key")) {
+      for (Path file : ImmutableList.sortedCopyOf(files)) {
+        secrets.add(read(file, Kind.CLIENT));
+      }
+    }
+    return secrets;
+  }
+
+  /** Adds the secrets of earlier client keys to a new key directory. */
+  public static void writePreviousClientKeys(Path keyDirectory, List<Bytes> secrets)
+      throws IOException {
+    for (int index = 0; index < secrets.size(); index++) {
+      write(
+          keyDirectory.resolve(PREVIOUS_CLIENT_KEY_PREFIX + "%03d.key".formatted(index + 1)),
+          Kind.CLIENT,
+          secrets.get(index));
+    }
+  }
 
   /** Creates the file with mode 600 and syncs it. It never replaces an existing key. */
   public static void write(Path file, Kind kind, Bytes secret) throws IOException {

@@ -69,12 +69,14 @@ public final class KeyGenerator {
     secrets.put(Kind.REPLY, generateSecret());
     Bytes certificate = generateTlsIdentity(profile, secrets);
     List<Bytes> clientKeys = List.of(generateClientKey(secrets, crypto));
-    return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
+    return writeKeyDirectory(
+        keyDirectory, profile, secrets, List.of(), certificate, clientKeys, crypto);
   }
 
   /**
    * Creates the successor of {@code sourceDirectory}, which stays unchanged. Keys that are not
-   * rotated are copied, except for a client key that is kept elsewhere. A new client host needs a
+   * rotated are copied, except for a client key that is kept elsewhere. Earlier client keys are
+   * copied too, since nothing else decrypts the messages of their time. A new client host needs a
    * new TLS key, since the certificate names the host.
    */
   public static Member updateMember(
@@ -99,15 +101,19 @@ public final class KeyGenerator {
       secrets.put(Kind.TLS, readKey(sourceDirectory, Kind.TLS));
     }
     List<Bytes> clientKeys = new ArrayList<>(source.clientKeys());
-    if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
-      clientKeys.add(generateClientKey(secrets, crypto));
-    } else if (Files.exists(Kind.CLIENT.resolveFile(sourceDirectory))) {
+    List<Bytes> previousSecrets = new ArrayList<>(KeyFile.readPreviousClientKeys(sourceDirectory));
+    if (Files.exists(Kind.CLIENT.resolveFile(sourceDirectory))) {
       secrets.put(Kind.CLIENT, readKey(sourceDirectory, Kind.CLIENT));
+    }
+    if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
+      Optional.ofNullable(secrets.get(Kind.CLIENT)).ifPresent(previousSecrets::add);
+      clientKeys.add(generateClientKey(secrets, crypto));
     }
     if (changes.contains(KeyChange.RETIRE_CLIENT_KEYS)) {
       clientKeys = List.of(clientKeys.getLast());
     }
-    return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
+    return writeKeyDirectory(
+        keyDirectory, profile, secrets, previousSecrets, certificate, clientKeys, crypto);
   }
 
   /** Returns the public key's file in the directory of a governance key. */
@@ -131,6 +137,7 @@ public final class KeyGenerator {
       Path keyDirectory,
       MemberProfile profile,
       Map<Kind, Bytes> secrets,
+      List<Bytes> previousClientSecrets,
       Bytes certificate,
       List<Bytes> clientKeys,
       Crypto crypto)
@@ -159,6 +166,7 @@ public final class KeyGenerator {
     for (Map.Entry<Kind, Bytes> secret : secrets.entrySet()) {
       KeyFile.write(secret.getKey().resolveFile(keyDirectory), secret.getKey(), secret.getValue());
     }
+    KeyFile.writePreviousClientKeys(keyDirectory, previousClientSecrets);
     // This also syncs the names of the keys.
     MemberDescriptorFile.write(resolveDescriptorFile(keyDirectory), descriptor);
     SmallFiles.syncParentDirectory(keyDirectory);

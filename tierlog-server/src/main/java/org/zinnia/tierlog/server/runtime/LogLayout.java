@@ -7,6 +7,7 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Pattern;
+import org.zinnia.tierlog.protocol.PrintableText;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,7 +40,8 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
     }
     if (format == LogFormat.TEXT) {
       String line = time + " " + level + " " + CONTROL_CHARACTERS.matcher(message).replaceAll(" ");
-      return line + "\n" + (stackTrace == null ? "" : stackTrace + "\n");
+      return PrintableText.escapeMessage(stackTrace == null ? line : line + "\n" + stackTrace)
+          + "\n";
     }
     ObjectNode object =
         JsonMapper.shared()
@@ -54,6 +56,6 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
     if (stackTrace != null) {
       object.put("stack_trace", stackTrace);
     }
-    return JsonMapper.shared().writeValueAsString(object) + "\n";
+    return PrintableText.escapeLine(JsonMapper.shared().writeValueAsString(object)) + "\n";
   }
 }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(60)
@@ -82,6 +84,17 @@ class LoggingTest {
     LOGGER.log(Level.WARNING, MESSAGE);
 
     assertThat(flushLog()).endsWith("Z WARNING first \"line\" second {line}\n");
+  }
+
+  /** Bug 40. */
+  @ParameterizedTest
+  @EnumSource
+  void noControlCharacterOfAMessageOrAnExceptionIsWritten(LogFormat format) {
+    String text = "\u001b[2K\u009b1A\u202e\r\nforged";
+    Logging.startServerLog(format, 7);
+    LOGGER.log(Level.ERROR, text, new IllegalStateException(text));
+
+    assertThat(flushLog()).matches("[\\p{Print}\t\n]+").doesNotContain("\nforged");
   }
 
   @Test

@@ -1,0 +1,39 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bug 18: a rotation ends by deleting the old key directory. */
+class ClientKeyRotationTest {
+  @TempDir Path directory;
+
+  @Test
+  void eachKeyDirectoryHoldsEveryEarlierClientKey() throws IOException {
+    Path keys = directory.resolve("keys");
+    runCommand("keygen --dir %s --name a --region b --peer-address a:1 --client-address a:2", keys)
+        .assertSuccess();
+    Set<String> clientKeys = new HashSet<>();
+    for (String change :
+        List.of("--rotate client", "--retire-client-keys", "--rotate client", "--rotate replica")) {
+      clientKeys.add(Files.readString(keys.resolve("client.key")));
+      Path next = Path.of(keys + ".next");
+      runCommand("keygen --from %s --dir %s %s", keys, next, change).assertSuccess();
+      keys = next;
+    }
+
+    assertThat(clientKeys).hasSize(3);
+    try (Stream<Path> files = Files.list(keys)) {
+      assertThat(files.toList()).map(file -> Files.readString(file)).containsAll(clientKeys);
+    }
+  }
+}

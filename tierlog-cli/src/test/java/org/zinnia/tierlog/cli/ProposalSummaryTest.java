@@ -1,0 +1,77 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
+
+/** Bug 40: text that a proposer chooses must not hide or imitate a change. */
+class ProposalSummaryTest extends ClientCommandsTestBase {
+  private static final Address ADDRESS = new Address("host", 1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\u009b4A", "a\u202eb", "b\u0430nk", "a\nb", "a    name: b"})
+  void aNameRegionOrHostThatADescriptorCannotHaveIsRefused(String text) {
+    for (Member member :
+        List.of(
+            changeMember(text, "region", ADDRESS),
+            changeMember("name", text, ADDRESS),
+            changeMember("name", "region", new Address(text, 1)))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> createSummary(member, ""))
+          .withMessageMatching(".*invalid (name or region|host).*");
+    }
+  }
+
+  @Test
+  void aLeaderRegionMustBeAValidName() {
+    Member member = changeMember("name", "region", ADDRESS);
+
+    assertThat(createSummary(member, "region").changes())
+        .contains("leader_region: \"\" -> \"region\"");
+    assertThatIllegalArgumentException().isThrownBy(() -> createSummary(member, "a\u009b4A"));
+  }
+
+  private Epoch getEpoch() {
+    return Epoch.createFirst(cluster.getGenesis(), Crypto.createNative());
+  }
+
+  private Member changeMember(String name, String region, Address peerAddress) {
+    Member member = getEpoch().getMember(3);
+    return new Member(
+        name,
+        region,
+        peerAddress,
+        member.clientAddress(),
+        member.voteKey(),
+        member.possessionProof(),
+        member.replyKey(),
+        member.tlsCertificate(),
+        member.clientKeys(),
+        member.accountCount(),
+        member.openingBalance());
+  }
+
+  private ProposalSummary createSummary(Member member, String leaderRegion) {
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1,
+            0,
+            List.of(new MemberChange(3, member)),
+            List.of(),
+            2,
+            getEpoch().getParameters().withLeaderRegion(leaderRegion));
+    return ProposalSummary.create(
+        new ProposalFile(getEpoch().getClusterId(), proposal, List.of()), getEpoch());
+  }
+}

@@ -1,0 +1,38 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.StringWriter;
+import java.io.Writer;
+import org.junit.jupiter.api.Test;
+
+/** Bug 33: a plain submit is run again after a run that gave no result. */
+class RepeatedSubmitTest extends ClientCommandsTestBase {
+  private static final String EXPIRY = " --expires-at 2999-01-01T00:00:00Z";
+
+  @Test
+  void anEqualPaymentIsRefusedUntilTheRunThatTimedOutHasAResult() {
+    cluster.setRefusingBundles(true);
+    Execution first = submit(TRANSFER + EXPIRY + " --timeout-s 8 --json");
+    String retry = " --retry " + first.parseJson().get("retry_token").stringValue() + EXPIRY;
+    cluster.setRefusingBundles(false);
+
+    assertExit(submit(TRANSFER + EXPIRY), 1, retry);
+    assertExit(submit(TRANSFER + " --expires-at 2998-01-01T00:00Z"), 1, retry);
+    assertExit(submit("--from 0:0 --to 1:0 --amount 6"), 0, "saved at index 0");
+    assertExit(submit(TRANSFER + " --token-file @another"), 0, "saved at index 1");
+    assertExit(submit(TRANSFER + retry), 0, "saved at index 2");
+    assertExit(submit(TRANSFER), 0, "saved at index 3");
+    assertExit(submit(TRANSFER), 0, "saved at index 4");
+  }
+
+  @Test
+  void aSavedPaymentWhoseResultWasNotDeliveredIsNotPaidAgain() throws Exception {
+    Writer closed = Writer.nullWriter();
+    closed.close();
+    execute(formatSubmit("client.key", TRANSFER), closed, new StringWriter());
+
+    assertExit(submit(TRANSFER), 1, "nothing was submitted");
+    assertThat(read("--json").parseJson().get("entries")).hasSize(1);
+  }
+}
