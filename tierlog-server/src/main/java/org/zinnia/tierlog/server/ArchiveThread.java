@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.server.config.ArchiveConfig;
@@ -18,6 +19,7 @@ final class ArchiveThread implements AutoCloseable {
   /** With one pending segment: 125 steps a second, half of which copy and half compare. */
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
   private static final System.Logger LOGGER = System.getLogger(ArchiveThread.class.getName());
@@ -35,12 +37,16 @@ final class ArchiveThread implements AutoCloseable {
     return archiver;
   }
 
-  /** Waits for the current step, since the next opening of the store must not race with it. */
+  /**
+   * Waits for the current step, since the next opening of the store must not race with it. A step
+   * that hangs in the archive is left behind: what it finishes later, the next archiver compares
+   * again.
+   */
   @Override
   public void close() {
     stopSignal.countDown();
     try {
-      thread.join();
+      thread.join(CLOSE_TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

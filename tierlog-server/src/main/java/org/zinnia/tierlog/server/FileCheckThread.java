@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -10,12 +11,18 @@ import org.zinnia.tierlog.storage.TieredDisk;
 
 /** Looks every second for files of the store that another process has deleted or changed. */
 final class FileCheckThread implements AutoCloseable {
+  private static final Duration ARCHIVE_READ_TIMEOUT = Duration.ofSeconds(10);
+
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("file-check").daemon().factory());
-  private volatile Optional<String> archiveFailure = Optional.empty();
+  private volatile Optional<String> archiveFailure;
 
   FileCheckThread(SegmentStore store, TieredDisk disk, Lifecycle lifecycle) {
+    disk.setArchiveReadRunner(new TimedArchiveReads(ARCHIVE_READ_TIMEOUT));
+    archiveFailure =
+        Optional.of("the archive has not been checked yet")
+            .filter(_ -> disk.getFirstLocalPosition() > 0);
     var _ =
         thread.scheduleWithFixedDelay(
             lifecycle.guardTask("the check of the files", () -> checkFiles(store, disk)),

@@ -15,9 +15,22 @@ public interface Archive extends FileSource {
     void abort();
   }
 
-  /** Returns whether there is any segment, which tells a lost file from a missing archive. */
+  /** Returns whether there is any segment. */
   boolean hasSegments();
 
+  /** Returns whether the archive is in place, so that a segment that it lacks is lost. */
+  default boolean isPresent() {
+    return hasSegments();
+  }
+
+  /** Prepares the archive of a new log. */
+  default void create() {}
+
+  /**
+   * Starts a file.
+   *
+   * @throws IllegalStateException if this is not the storage that the archive was created on
+   */
   Upload startUpload(String name);
 
   /** Makes the names of all visible files durable. */

@@ -28,6 +28,12 @@ public record ArchiveDirectory(Path path) implements ArchiveLocation {
   }
 
   @Override
+  public void checkMounted() {
+    Checks.checkState(
+        Files.exists(path), "archive_directory %s does not exist, or is not mounted", path);
+  }
+
+  @Override
   public String toString() {
     return path.toString();
   }

@@ -19,8 +19,18 @@ public interface ArchiveLocation {
    */
   void checkSettings();
 
+  /**
+   * Checks that a volume is in place. Unlike a setting, it may just be late.
+   *
+   * @throws IllegalStateException if it is not
+   */
+  default void checkMounted() {}
+
+  /** Returns the ids of the logs that have a segment. */
   default List<String> listLogIds() {
-    return listEntries().stream().filter(name -> name.matches("[0-9a-f]{16}")).toList();
+    return listEntries().stream()
+        .filter(name -> name.matches("[0-9a-f]{16}") && openArchive(name).hasSegments())
+        .toList();
   }
 
   /**

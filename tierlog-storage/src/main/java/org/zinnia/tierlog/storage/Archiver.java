@@ -22,7 +22,11 @@ public final class Archiver {
   private long verifiedPosition;
 
   private @Nullable Transfer transfer;
-  private volatile int pendingSegmentCount;
+  private boolean hasSetForeignCopiesAside;
+
+  /** How many segments, counted from the log's first, need no copy or have one. */
+  private volatile int copiedSegmentCount;
+
   private final AtomicLong archivedBytes = new AtomicLong();
 
   /** The work on one segment. */
@@ -64,14 +68,16 @@ public final class Archiver {
     this.local = disk.getLocal();
     this.retainedSegmentCount = retainedSegmentCount;
     this.stepBytes = stepBytes;
+    this.copiedSegmentCount = Positions.getSegmentNumber(disk.getLastLocalPosition());
   }
 
   /**
-   * Returns how many sealed segments had no copy when the last transfer started or ended. Copies
-   * that a restart compares again do not count.
+   * Returns how many sealed segments have no copy. Copies that a restart compares again do not
+   * count.
    */
   public int getPendingSegmentCount() {
-    return pendingSegmentCount;
+    return Math.max(
+        0, Positions.getSegmentNumber(disk.getLastLocalPosition()) - copiedSegmentCount);
   }
 
   /** Returns the size of the copies that this process has verified. */
@@ -112,13 +118,19 @@ public final class Archiver {
 
   /** A segment is sealed and synced before the next one is created. */
   private boolean startTransfer() {
+    if (!disk.hasLink()) {
+      // The volume is known to be in place at the start, but not when the first segment is sealed.
+      disk.prepareArchive();
+    }
     disk.writeLink();
     List<Long> starts = Positions.listSegmentStarts(local);
     List<Long> pending =
         starts.stream()
             .filter(start -> start >= verifiedPosition && start < starts.getLast())
             .toList();
-    pendingSegmentCount = pending.size();
+    disk.refreshTiers();
+    int sealedCount = Positions.getSegmentNumber(starts.getLast());
+    copiedSegmentCount = sealedCount - pending.size();
     if (starts.size() > retainedSegmentCount && starts.getFirst() < verifiedPosition) {
       return deleteOldestSegment(starts.getFirst());
     }
@@ -126,13 +138,39 @@ public final class Archiver {
       return false;
     }
     Archive archive = disk.prepareArchive();
-    pendingSegmentCount =
-        (int)
-            pending.stream()
-                .filter(start -> !archive.hasFile(Positions.getFileName(start)))
-                .count();
-    transfer = new Transfer(local, archive, pending.getFirst());
+    copiedSegmentCount =
+        sealedCount
+            - (int)
+                pending.stream()
+                    .map(Positions::getFileName)
+                    .filter(name -> archive.getSize(name) != local.getSize(name))
+                    .count();
+    long start = pending.getFirst();
+    String name = Positions.getFileName(start);
+    if (disk.isForeign(start)) {
+      local.renameFile(name, findReplacedName(local, name));
+      return true;
+    }
+    if (!hasSetForeignCopiesAside && !archive.hasFile(name)) {
+      setForeignCopiesAside(archive);
+    }
+    transfer = new Transfer(local, archive, start);
     return true;
+  }
+
+  /**
+   * Renames what another copy of the data directory has archived since the two diverged. The newest
+   * goes first, so the archive holds one log at every step.
+   */
+  private void setForeignCopiesAside(Archive archive) {
+    for (long start : Positions.listSegmentStarts(archive).reversed()) {
+      if (disk.isForeignCopy(archive, start)) {
+        setCopyAside(archive, Positions.getFileName(start));
+      } else if (start < disk.getFirstLocalPosition()) {
+        break;
+      }
+    }
+    hasSetForeignCopiesAside = true;
   }
 
   /** The copy may have been verified long ago, so it is looked for again. */
@@ -175,17 +213,33 @@ public final class Archiver {
   /**
    * An earlier copy may be the better one, or that of a log that has been rolled back: it is kept.
    */
-  private static void discardCopy(Transfer current) {
+  private void discardCopy(Transfer current) {
     if (current.isNewCopy) {
       current.archive.deleteFile(current.name);
       throw new IllegalStateException(
           "the copy of " + current.name + " in " + current.archive + " differs from the segment");
     }
+    setForeignCopiesAside(current.archive);
+    if (current.archive.hasFile(current.name)) {
+      setCopyAside(current.archive, current.name);
+    }
+  }
+
+  private static void setCopyAside(Archive archive, String name) {
+    archive.renameFile(name, findReplacedName(archive, name));
+    archive.syncNames();
+  }
+
+  private static String findReplacedName(FileSource files, String name) {
     int number = 1;
-    while (current.archive.hasFile(current.name + ".replaced-" + number)) {
+    while (files.hasFile(formatReplacedName(name, number))) {
       number++;
     }
-    current.archive.renameFile(current.name, current.name + ".replaced-" + number);
+    return formatReplacedName(name, number);
+  }
+
+  static String formatReplacedName(String name, int number) {
+    return name + ".replaced-" + number;
   }
 
   private Bytes readNextBytes(FileSource source, Transfer current) {

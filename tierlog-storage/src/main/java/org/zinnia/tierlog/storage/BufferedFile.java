@@ -22,8 +22,10 @@ final class BufferedFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final GuardedFile.WriteListener listener;
 
-  BufferedFile(Path path) {
+  BufferedFile(Path path, GuardedFile.WriteListener listener) {
+    this.listener = listener;
     this.path = path;
     this.channel = call("open", path, () -> FileChannel.open(path, CREATE, WRITE));
   }
@@ -69,6 +71,7 @@ final class BufferedFile implements DiskFile {
     while (buffer.hasRemaining()) {
       channel.write(buffer, offset + buffer.position());
     }
+    listener.onWritten(buffer, offset);
     buffer.clear();
     return byteCount;
   }

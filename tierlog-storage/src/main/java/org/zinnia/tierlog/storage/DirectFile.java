@@ -20,9 +20,16 @@ final class DirectFile implements DiskFile {
   private final Path path;
   private final AppendRing ring;
   private final FileChannel channel;
+  private final GuardedFile.WriteListener listener;
   private long size;
 
-  private DirectFile(Path path, AppendRing ring, FileChannel channel, long size) {
+  private DirectFile(
+      Path path,
+      AppendRing ring,
+      FileChannel channel,
+      long size,
+      GuardedFile.WriteListener listener) {
+    this.listener = listener;
     this.path = path;
     this.ring = ring;
     this.channel = channel;
@@ -30,17 +37,17 @@ final class DirectFile implements DiskFile {
   }
 
   /** Returns a buffered file if the file system refuses direct I/O. */
-  static DiskFile open(Disk disk, Path path, AppendRing ring) {
+  static DiskFile open(Disk disk, Path path, AppendRing ring, GuardedFile.WriteListener listener) {
     String name = path.getFileName().toString();
     long size = disk.getSize(name);
     long blockOffset = AppendRing.alignDown(size);
     Bytes lastBlock = disk.read(name, blockOffset, (int) (size - blockOffset));
     FileChannel channel = openChannel(path);
     if (channel == null) {
-      return new BufferedFile(path);
+      return new BufferedFile(path, listener);
     }
     ring.startFile(name, size, lastBlock);
-    return new DirectFile(path, ring, channel, size);
+    return new DirectFile(path, ring, channel, size, listener);
   }
 
   @Override
@@ -97,5 +104,6 @@ final class DirectFile implements DiskFile {
     while (blocks.hasRemaining()) {
       channel.write(blocks, offset + blocks.position());
     }
+    listener.onWritten(blocks, offset);
   }
 }

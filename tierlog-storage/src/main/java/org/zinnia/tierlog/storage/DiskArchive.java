@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** An archive on a file system. An upload is a draft that is synced and renamed. */
 public record DiskArchive(Disk disk) implements Archive {
+  /** Tells an archive without segments from a bare mount point. */
+  private static final String MARKER_FILE = "created";
+
   @Override
   public List<String> listFiles() {
     return disk.listFiles();
@@ -36,9 +40,20 @@ public record DiskArchive(Disk disk) implements Archive {
   }
 
   @Override
-  public Upload startUpload(String name) {
+  public boolean isPresent() {
+    return disk.hasFile(MARKER_FILE) || hasSegments();
+  }
+
+  @Override
+  public void create() {
     // Taking the lock creates the directory.
     disk.acquireLock().close();
+    disk.createEmptyFile(MARKER_FILE);
+  }
+
+  @Override
+  public Upload startUpload(String name) {
+    Checks.checkState(isPresent(), "%s is lost, or is not mounted", disk);
     String draftName = name + ".draft";
     disk.deleteFile(draftName);
     DiskFile draft = disk.openFile(draftName, Disk.Access.APPEND);

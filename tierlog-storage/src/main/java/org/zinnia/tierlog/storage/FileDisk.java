@@ -161,10 +161,14 @@ public final class FileDisk implements Disk {
   public DiskFile openFile(String name, Access access) {
     Path path = directory.resolve(name);
     if (access == Access.RANDOM) {
-      return new BufferedFile(path);
+      return new BufferedFile(path, (_, _) -> {});
     }
     return new GuardedFile(
-        path, IS_BUFFERED ? new BufferedFile(path) : DirectFile.open(this, path, ring));
+        path,
+        listener ->
+            IS_BUFFERED
+                ? new BufferedFile(path, listener)
+                : DirectFile.open(this, path, ring, listener));
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.zinnia.tierlog.storage.FileOperations.call;
 import static org.zinnia.tierlog.storage.FileOperations.run;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -24,6 +26,11 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * replaced or truncated it. The kernel reports success for writes and syncs of such a file.
  */
 final class GuardedFile implements DiskFile {
+  /** Learns of bytes that have been written, from index 0 of their buffer to its limit. */
+  interface WriteListener {
+    void onWritten(ByteBuffer bytes, long offset) throws IOException;
+  }
+
   private final Path path;
   private final DiskFile file;
   private final @Nullable Object fileKey;
@@ -33,11 +40,13 @@ final class GuardedFile implements DiskFile {
 
   private long writtenBytes;
 
-  GuardedFile(Path path, DiskFile file) {
+  /** {@code opener} returns a file that calls its argument after each write to the kernel. */
+  GuardedFile(Path path, Function<WriteListener, DiskFile> opener) {
     this.path = path;
-    this.file = file;
+    this.content = call("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
     this.fileKey = FileOperations.findFileKey(path);
-    this.content = call("open", path, () -> FileChannel.open(path, READ));
+    TruncationCheck check = call("read", path, () -> new TruncationCheck(path, content));
+    this.file = opener.apply(check::checkWrite);
   }
 
   @Override

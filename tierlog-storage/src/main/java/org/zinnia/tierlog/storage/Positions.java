@@ -25,12 +25,16 @@ final class Positions {
     return getSegmentStart(position) + (1L << 32);
   }
 
+  static int getSegmentNumber(long position) {
+    return (int) (position >>> 32);
+  }
+
   static String getFileName(long position) {
     return formatSegmentNumber(position) + ".log";
   }
 
   static String formatSegmentNumber(long position) {
-    return HexFormat.of().toHexDigits((int) (position >>> 32));
+    return HexFormat.of().toHexDigits(getSegmentNumber(position));
   }
 
   static boolean isSegmentName(String name) {

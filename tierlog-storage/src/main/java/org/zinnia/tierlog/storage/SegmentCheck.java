@@ -11,7 +11,7 @@ import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
  */
 public final class SegmentCheck {
   private static final int LOCAL_SEGMENTS_PER_STEP = 256;
-  private static final long END_RECORD_BYTES =
+  static final long END_RECORD_BYTES =
       Frame.getHeaderBytes(RecordStamp.BYTES)
           + Frame.countBytes(RecordCodec.encodeRecord(new SegmentEnd()));
 
@@ -24,6 +24,7 @@ public final class SegmentCheck {
 
   private long nextLocalStart;
   private long nextArchivedStart;
+  private boolean hasCheckedNewestArchived;
 
   SegmentCheck(Disk disk, DerivedState state, DamageIsolator isolator) {
     this.disk = disk;
@@ -46,9 +47,32 @@ public final class SegmentCheck {
     }
     nextLocalStart = start < endPosition ? start : 0;
     if (firstLocalPosition > 0) {
+      checkNewestArchivedSegments(firstLocalPosition);
       nextArchivedStart =
           checkSegment(nextArchivedStart < firstLocalPosition ? nextArchivedStart : 0);
     }
+  }
+
+  /**
+   * Checks, once, down to the first intact one. Those above it are what another copy of the data
+   * directory has replaced while this one was not in use.
+   */
+  private void checkNewestArchivedSegments(long firstLocalPosition) {
+    if (hasCheckedNewestArchived) {
+      return;
+    }
+    long start = firstLocalPosition;
+    do {
+      start = Positions.getSegmentStart(start - 1);
+    } while (start > 0 && !isInKnownHole(start) && disk.getSize(Positions.getFileName(start)) == 0);
+    while (start < firstLocalPosition) {
+      start = checkSegment(start);
+    }
+    hasCheckedNewestArchived = true;
+  }
+
+  private boolean isInKnownHole(long position) {
+    return state.queryDamage(damage -> damage.skipHole(position)) > position;
   }
 
   /** Returns the start of the next segment that does not end in a known hole. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,8 +24,15 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * random id. An empty file in the data directory, the <em>link</em>, has that id in its name. If
  * the archive starts above the first segment, as after the loss of an earlier archive, the name
  * ends with the number of its own first segment.
+ *
+ * <p>A sealed segment that is {@link OwnSegments foreign} reads as an empty file, in either tier.
  */
 public final class TieredDisk extends ForwardingDisk {
+  /** Runs a read of the archive. It reports a failure as an {@link UncheckedIOException}. */
+  public interface ReadRunner {
+    <T> T runRead(Supplier<T> read);
+  }
+
   static final String LINK_PREFIX = "archive-";
 
   private static final Pattern LINK_NAME =
@@ -34,6 +42,12 @@ public final class TieredDisk extends ForwardingDisk {
   private final @Nullable Function<String, Archive> archiveOpener;
   private volatile @Nullable Archive archive;
   private volatile @Nullable String link;
+  private final FileSource tiers = new BothTiers();
+  private final OwnSegments ownSegments;
+  private volatile ReadRunner archiveReads = Supplier::get;
+
+  /** The start of the newest segment. Those below it are sealed. */
+  private volatile long lastLocalPosition;
 
   /** Only grows. The value of a process that does not archive may be stale. */
   private volatile long firstLocalPosition;
@@ -45,21 +59,26 @@ public final class TieredDisk extends ForwardingDisk {
    * Reads which segments are where.
    *
    * @param archiveOpener returns the archive of the log with an id; null if none is configured
-   * @throws IllegalArgumentException if segments have been archived, and the archive has none.
+   * @throws IllegalStateException if segments have been archived, and the archive has none.
    *     Treating them as lost would download them all again.
    */
   public TieredDisk(Disk local, @Nullable Function<String, Archive> archiveOpener) {
     super(local);
     this.local = local;
     this.archiveOpener = archiveOpener;
+    this.ownSegments = new OwnSegments(local, tiers, this::hasOtherVersion);
     refreshTiers();
-    if (link != null) {
-      Checks.checkArgument(
-          isArchivePresent(),
-          "the log in %s has archived segments, but %s; if the archive is lost, delete the file %s, and the replica fetches that history from its peers",
-          local,
-          archive == null ? "no archive directory is configured" : archive + " has none",
-          link);
+    if (link != null && !isArchivePresent()) {
+      String message =
+          "the log in %s has archived segments, but %s; if the archive is lost, delete the file %s, and the replica fetches that history from its peers"
+              .formatted(
+                  local,
+                  archive == null ? "no archive directory is configured" : archive + " has none",
+                  link);
+      // A configured archive may be mounted later.
+      throw archive == null
+          ? new IllegalArgumentException(message)
+          : new IllegalStateException(message);
     }
   }
 
@@ -84,21 +103,43 @@ public final class TieredDisk extends ForwardingDisk {
 
   @Override
   public boolean hasFile(String name) {
-    return readTier(name, disk -> disk.hasFile(name), isFound -> isFound);
+    return tiers.hasFile(name);
   }
 
   @Override
+  public Lock acquireLock() {
+    Lock lock = super.acquireLock();
+    ownSegments.startRecording();
+    return lock;
+  }
+
+  /** Also checks anew whether a sealed segment is foreign. */
+  @Override
   public long getSize(String name) {
-    return readTier(name, disk -> disk.getSize(name), size -> size > 0);
+    return isSealed(name) && ownSegments.checkIfForeign(Positions.parseSegmentStart(name))
+        ? 0
+        : tiers.getSize(name);
   }
 
   @Override
   public Bytes read(String name, long offset, int length) {
-    return readTier(name, disk -> disk.read(name, offset, length), bytes -> !bytes.isEmpty());
+    return isSealed(name) && ownSegments.isForeign(Positions.parseSegmentStart(name))
+        ? Bytes.EMPTY
+        : tiers.read(name, offset, length);
   }
 
   @Override
   public DiskFile openFile(String name, Access access) {
+    if (access == Access.APPEND) {
+      long start = Positions.parseSegmentStart(name);
+      ownSegments.removeFrom(start);
+      if (start > firstLocalPosition) {
+        ownSegments.checkIfForeign(Positions.getSegmentStart(start - 1));
+      }
+      synchronized (this) {
+        lastLocalPosition = start;
+      }
+    }
     return local.openFile(name, access);
   }
 
@@ -127,6 +168,36 @@ public final class TieredDisk extends ForwardingDisk {
     return firstLocalPosition;
   }
 
+  public void setArchiveReadRunner(ReadRunner runner) {
+    archiveReads = runner;
+  }
+
+  long getLastLocalPosition() {
+    return lastLocalPosition;
+  }
+
+  boolean hasLink() {
+    return link != null;
+  }
+
+  /** Returns whether the file that reads of a sealed segment reach is foreign. */
+  boolean isForeign(long start) {
+    return ownSegments.checkIfForeign(start);
+  }
+
+  /** Returns whether a segment in {@code copies} is of another log, or of another branch. */
+  boolean isForeignCopy(Archive copies, long start) {
+    if (start >= lastLocalPosition) {
+      return true;
+    }
+    if (start < firstLocalPosition) {
+      return isForeign(start);
+    }
+    SegmentIdentity expected = ownSegments.findIdentity(start);
+    SegmentIdentity actual = SegmentIdentity.readIdentity(copies, start);
+    return expected != null && actual != null && !actual.equals(expected);
+  }
+
   /** Writes the link if the log has an archive and the file is missing. */
   void writeLink() {
     String name = link;
@@ -145,6 +216,7 @@ public final class TieredDisk extends ForwardingDisk {
     if (current == null) {
       String id = HexFormat.of().toHexDigits(local.drawSecret());
       current = Objects.requireNonNull(archiveOpener).apply(id);
+      current.create();
       long start = Positions.listSegmentStarts(local).getFirst();
       firstArchivedPosition = start;
       link = LINK_PREFIX + id + (start == 0 ? "" : "-" + Positions.formatSegmentNumber(start));
@@ -179,14 +251,23 @@ public final class TieredDisk extends ForwardingDisk {
     }
     // An archive that fails is not damage: the replica keeps voting, and readers ask elsewhere.
     try {
-      T result = read.apply(Objects.requireNonNull(archive));
-      if (isFound.test(result) || isArchivePresent()) {
+      T result = archiveReads.runRead(() -> read.apply(Objects.requireNonNull(archive)));
+      if (isFound.test(result) || archiveReads.runRead(this::isArchivePresent)) {
         return result;
       }
       throw HistoryUnavailableException.createForArchive(archive + " has no segments");
     } catch (UncheckedIOException e) {
       throw HistoryUnavailableException.createForArchive(String.valueOf(e.getMessage()));
     }
+  }
+
+  private boolean hasOtherVersion(long start) {
+    String name = Positions.getFileName(start);
+    return readTier(name, tier -> tier.hasFile(Archiver.formatReplacedName(name, 1)), _ -> true);
+  }
+
+  private boolean isSealed(String name) {
+    return Positions.isSegmentName(name) && Positions.parseSegmentStart(name) < lastLocalPosition;
   }
 
   private boolean isArchived(String name) {
@@ -197,13 +278,17 @@ public final class TieredDisk extends ForwardingDisk {
 
   private boolean isArchivePresent() {
     Archive current = archive;
-    return firstLocalPosition <= firstArchivedPosition
-        || (current != null && current.hasSegments());
+    return firstLocalPosition <= firstArchivedPosition || (current != null && current.isPresent());
   }
 
   /** Catches up with another process that archives. */
-  private synchronized void refreshTiers() {
+  synchronized void refreshTiers() {
     List<String> names = local.listFiles();
+    lastLocalPosition =
+        names.stream()
+            .filter(Positions::isSegmentName)
+            .mapToLong(Positions::parseSegmentStart)
+            .reduce(lastLocalPosition, Math::max);
     Matcher match =
         names.stream().map(LINK_NAME::matcher).filter(Matcher::matches).findFirst().orElse(null);
     if (match != null) {
@@ -220,6 +305,29 @@ public final class TieredDisk extends ForwardingDisk {
               .map(Positions::parseSegmentStart)
               .orElse(0L);
       firstLocalPosition = Math.max(firstLocalPosition, first);
+    }
+  }
+
+  /** The files of both tiers, foreign ones included. */
+  private final class BothTiers implements FileSource {
+    @Override
+    public List<String> listFiles() {
+      return TieredDisk.this.listFiles();
+    }
+
+    @Override
+    public boolean hasFile(String name) {
+      return readTier(name, disk -> disk.hasFile(name), isFound -> isFound);
+    }
+
+    @Override
+    public long getSize(String name) {
+      return readTier(name, disk -> disk.getSize(name), size -> size > 0);
+    }
+
+    @Override
+    public Bytes read(String name, long offset, int length) {
+      return readTier(name, disk -> disk.read(name, offset, length), bytes -> !bytes.isEmpty());
     }
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -214,6 +215,49 @@ class ArchiveTest {
     archiver.runStep();
 
     assertThat(local.hasFile(link)).isTrue();
+  }
+
+  /** Bug 13. */
+  @Test
+  void archivesNothingToABareMountPointEvenAfterARestart(@TempDir Path directory)
+      throws IOException {
+    Path mountPoint = Files.createDirectory(directory.resolve("archive"));
+    ArchiveLocation location = new ArchiveDirectory(mountPoint);
+    runUntilIdle(new Archiver(TieredDisk.open(local, location), LOCAL_SEGMENTS, STEP_BYTES));
+    Path volume = Files.move(mountPoint, directory.resolve("volume"));
+    Files.createDirectory(mountPoint);
+    appendSegments();
+    Archiver archiver = new Archiver(TieredDisk.open(local, location), LOCAL_SEGMENTS, STEP_BYTES);
+
+    assertThatThrownBy(() -> runUntilIdle(archiver)).hasMessageContaining("is not mounted");
+
+    assertThat(mountPoint).isEmptyDirectory();
+    Files.move(volume, mountPoint, StandardCopyOption.REPLACE_EXISTING);
+    runUntilIdle(archiver);
+    assertThat(Positions.listSegmentStarts(local)).hasSize(LOCAL_SEGMENTS);
+  }
+
+  /** Bug 43. Invalid input gives exit code 2, after which no service manager starts it again. */
+  @Test
+  void anArchiveThatIsLateAtAStartIsAFailureAndNotInvalidInput() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+
+    assertThatThrownBy(() -> new TieredDisk(local, _ -> new DiskArchive(new MemoryDisk())))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  /** Bug 43. */
+  @Test
+  void countsSegmentsThatAreSealedWhileAStepHangs() {
+    TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(archive));
+    Archiver archiver = new Archiver(disk, LOCAL_SEGMENTS, STEP_BYTES);
+    runUntilIdle(archiver);
+
+    model.appendSyncedRecords(openStore(disk), 70);
+
+    assertThat(archiver.getPendingSegmentCount())
+        .isEqualTo(Positions.listSegmentStarts(local).size() - 1);
   }
 
   private String findLink() {

@@ -1,18 +1,23 @@
 package org.zinnia.tierlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
@@ -55,6 +60,36 @@ class DirectFileTest {
 
       assertThat(stored.length - ones.length).isBetween(0, AppendRing.BLOCK_BYTES - 1);
       assertThat(stored).isEqualTo(Arrays.copyOf(ones, stored.length));
+    }
+  }
+
+  /** Bug 29. With a small ring, each append takes many system calls. */
+  @Test
+  void aTruncationDuringAnAppendFailsThatAppendOrTheNextSync() throws Exception {
+    byte[] ones = new byte[16 * RING_BYTES];
+    Arrays.fill(ones, (byte) 1);
+    for (long trial = 0; trial < 10; trial++) {
+      String name = Positions.getFileName(trial << 32);
+      try (DiskFile file = new FileDisk(directory, RING_BYTES).openFile(name, Disk.Access.APPEND);
+          FileChannel other = FileChannel.open(directory.resolve(name), StandardOpenOption.WRITE)) {
+        FutureTask<FileChannel> truncation =
+            new FutureTask<>(
+                () -> {
+                  while (other.size() < RING_BYTES) {
+                    Thread.onSpinWait();
+                  }
+                  return other.truncate(100);
+                });
+        Thread.ofPlatform().daemon().start(truncation);
+
+        assertThatThrownBy(
+                () -> {
+                  file.write(0, List.of(Bytes.wrap(ones)));
+                  truncation.get();
+                  file.sync();
+                })
+            .isInstanceOf(DamagedStoreException.class);
+      }
     }
   }
 

@@ -129,6 +129,7 @@ public record ReplicaConfig(
   /** Returns {@code dataDisk} together with its archive. */
   public TieredDisk openDisk(Disk dataDisk) {
     if (archive != null) {
+      archive.location().checkMounted();
       archive.location().checkSettings();
     }
     return TieredDisk.open(dataDisk, archive == null ? null : archive.location());

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.server.s3;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.storage.Archive;
@@ -12,7 +14,11 @@ final class S3Archive implements Archive {
   private final S3Prefix objects;
   private final S3Reader reader;
 
-  S3Archive(S3Prefix objects) {
+  /** Doubles after each timeout, so that a part fits into it on a slow link. */
+  private final AtomicLong partTimeoutMs;
+
+  S3Archive(S3Prefix objects, Duration firstPartTimeout) {
+    this.partTimeoutMs = new AtomicLong(firstPartTimeout.toMillis());
     this.objects = objects;
     this.reader = new S3Reader(objects);
   }
@@ -47,7 +53,7 @@ final class S3Archive implements Archive {
 
   @Override
   public Upload startUpload(String name) {
-    return new S3Upload(objects, name);
+    return new S3Upload(objects, name, partTimeoutMs);
   }
 
   /** An object is durable once it is visible. */
@@ -59,14 +65,17 @@ final class S3Archive implements Archive {
     objects.call(
         "copy",
         source,
-        client ->
-            client.copyObject(
-                request ->
-                    request
-                        .sourceBucket(objects.bucket())
-                        .sourceKey(objects.getKey(source))
-                        .destinationBucket(objects.bucket())
-                        .destinationKey(objects.getKey(target))));
+        _ ->
+            objects
+                .copyClient()
+                .get()
+                .copyObject(
+                    request ->
+                        request
+                            .sourceBucket(objects.bucket())
+                            .sourceKey(objects.getKey(source))
+                            .destinationBucket(objects.bucket())
+                            .destinationKey(objects.getKey(target))));
     deleteFile(source);
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.server.s3;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.zinnia.tierlog.storage.Archive;
 import org.zinnia.tierlog.storage.ArchiveLocation;
@@ -8,9 +9,11 @@ import software.amazon.awssdk.services.s3.model.CommonPrefix;
 
 /** The bucket that an S3 file names. Each log has a key prefix in it. */
 public record S3Location(Path file) implements ArchiveLocation {
+  private static final Duration FIRST_PART_TIMEOUT = Duration.ofSeconds(30);
+
   @Override
   public Archive openArchive(String logId) {
-    return new S3Archive(S3Settings.read(file).connect().resolveChild(logId));
+    return new S3Archive(S3Settings.read(file).connect().resolveChild(logId), FIRST_PART_TIMEOUT);
   }
 
   @Override

@@ -33,6 +33,9 @@ record S3Settings(
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A server may stay silent while it copies a whole segment. */
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(30);
+
   /**
    * Reads a TOML file that only its owner can access.
    *
@@ -61,26 +64,29 @@ record S3Settings(
 
   /** Sends no request. The client holds no thread or connection that needs closing. */
   S3Prefix connect() {
-    S3Client client =
-        S3Client.builder()
-            .endpointOverride(endpoint)
-            .forcePathStyle(true)
-            .region(Region.of(region))
-            .credentialsProvider(StaticCredentialsProvider.create(credentials))
-            // The mode AUTO, which the environment could select, asks a metadata service.
-            .defaultsMode(DefaultsMode.STANDARD)
-            .overrideConfiguration(
-                options -> options.defaultProfileFile(ProfileFile.aggregator().build()))
-            // Not every server has the optional checksums, and each copy is read back anyway.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(READ_TIMEOUT)
-                    .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
-            .build();
-    return new S3Prefix(client, bucket, prefix);
+    return new S3Prefix(
+        createClient(READ_TIMEOUT), () -> createClient(COPY_TIMEOUT), bucket, prefix);
+  }
+
+  private S3Client createClient(Duration readTimeout) {
+    return S3Client.builder()
+        .endpointOverride(endpoint)
+        .forcePathStyle(true)
+        .region(Region.of(region))
+        .credentialsProvider(StaticCredentialsProvider.create(credentials))
+        // The mode AUTO, which the environment could select, asks a metadata service.
+        .defaultsMode(DefaultsMode.STANDARD)
+        .overrideConfiguration(
+            options -> options.defaultProfileFile(ProfileFile.aggregator().build()))
+        // Not every server has the optional checksums, and each copy is read back anyway.
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .httpClientBuilder(
+            UrlConnectionHttpClient.builder()
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .socketTimeout(readTimeout)
+                .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+        .build();
   }
 
   private static S3Settings parseTable(JsonNode table, Path file) {

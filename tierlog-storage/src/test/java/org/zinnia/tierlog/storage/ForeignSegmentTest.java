@@ -1,0 +1,106 @@
+package org.zinnia.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
+import static org.zinnia.tierlog.storage.ModelReplica.openStore;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+/** Bug 12: a segment of another log, or of another branch of this one, has a valid name. */
+class ForeignSegmentTest {
+  private final ModelReplica model = new ModelReplica(new SplittableRandom(12));
+  private final MemoryDisk local = createFormattedDisk();
+  private final MemoryDisk archive = new MemoryDisk();
+
+  @Test
+  void aLocalSegmentOfAnotherLogIsRestoredAndNotArchived() {
+    MemoryDisk other = createFormattedDisk();
+    appendSegments(other, new ModelReplica(new SplittableRandom(13)), 2);
+    appendSegments(local, model, 4);
+    String name = Positions.getFileName(0);
+    TieredDisk disk = openDisk(local);
+    try (SegmentStore store = openStore(disk)) {
+      local.deleteFile(name);
+      local.openFile(name).write(0, List.of(other.read(name, 0, 1 << 20)));
+
+      restoreMissingBlocks(store, disk);
+      archiveSegments(disk);
+
+      new StoreChecker(model).checkLog(store);
+      assertThat(archive.hasFile(name)).isFalse();
+    }
+  }
+
+  @Test
+  void aRestoredDirectoryLeavesNoSegmentOfTheOtherBranchInTheArchive() {
+    MemoryDisk restored = createRestoredBranch(1);
+
+    assertThat(Positions.listSegmentStarts(archive).getLast())
+        .isLessThan(Positions.listSegmentStarts(restored).getLast());
+  }
+
+  /** Without the recorded ends, the directory is one that release 0.2.0 has written. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "1, false"})
+  void theNewerDirectoryRestoresTheSegmentsThatAnOlderOneReplaced(
+      int replacedCount, boolean hasRecordedEnds) {
+    createRestoredBranch(replacedCount);
+    if (!hasRecordedEnds) {
+      local.deleteFile("segment-ends");
+    }
+    String replacedName = Positions.getFileName(3L << 32);
+
+    TieredDisk disk = openDisk(local);
+    try (SegmentStore store = openStore(disk)) {
+      restoreMissingBlocks(store, disk);
+      archiveSegments(disk);
+
+      new StoreChecker(model).checkLog(store);
+      assertThat(archive.hasFile(replacedName)).isFalse();
+      assertThat(archive.hasFile(replacedName + ".replaced-2")).isTrue();
+    }
+  }
+
+  /** Archives 8 segments, and then lets a copy that was made in segment 3 archive its own. */
+  private MemoryDisk createRestoredBranch(int segmentCount) {
+    archiveSegments(appendSegments(local, model, 3));
+    MemoryDisk restored = local.copy();
+    ModelReplica restoredModel = model.copy();
+    archiveSegments(appendSegments(local, model, 5));
+    archiveSegments(appendSegments(restored, restoredModel, segmentCount));
+    return restored;
+  }
+
+  private TieredDisk appendSegments(MemoryDisk data, ModelReplica writer, int segmentCount) {
+    TieredDisk disk = openDisk(data);
+    try (SegmentStore store = openStore(disk)) {
+      long endPosition = Positions.getSegmentStart(store.sync()) + ((long) segmentCount << 32);
+      while (store.sync() < endPosition) {
+        writer.appendSyncedRecords(store, 1);
+      }
+      writer.writeSnapshot(store);
+    }
+    return disk;
+  }
+
+  private void restoreMissingBlocks(SegmentStore store, TieredDisk disk) {
+    Positions.listSegmentStarts(disk).forEach(_ -> store.checkFiles(disk.getFirstLocalPosition()));
+    assertThat(store.getMissingBlockCount()).isPositive();
+    model.restoreLostBlocks(store);
+    store.sync();
+  }
+
+  private TieredDisk openDisk(MemoryDisk data) {
+    return new TieredDisk(data, _ -> new DiskArchive(archive));
+  }
+
+  private static void archiveSegments(TieredDisk disk) {
+    Archiver archiver = new Archiver(disk, 2, 1 << 20);
+    while (archiver.runStep()) {}
+  }
+}
