@@ -8,8 +8,8 @@ record. Stopping another replica, or adding a member, then halted the log.
 **Cause.** Commits are applied in memory, and every check looked only at the last commit. Nothing timed a pending sync.
 
 **Fix.** `DiskMonitor` reports a disk that has completed no pending sync for 8 s, and execution that stands still for as long below a
-certified state. A pause of the process does not count. The fault reaches the health checks, `GetStatus`, the governance check, the client API and
-both engines. The lab has the fault `hang_disk`, and one simulator seed in 16 draws it. It is added by the seed's number, so that all other seeds
+certified state. A pause of the process does not count. Both faults reach the health checks, `GetStatus` and the governance check. A hung
+sync also reaches the client API and both engines. The lab has the fault `hang_disk`, and one simulator seed in 16 draws it. It is added by the seed's number, so that all other seeds
 keep their runs.
 
 The age of the last commit was measured with the wall clock, so a backward step let `/servingz` pass on a stopped log. It now uses the monotonic clock.

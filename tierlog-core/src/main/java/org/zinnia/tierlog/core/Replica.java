@@ -369,7 +369,8 @@ public final class Replica {
         ownLane,
         engine.isActive() && !isHalted(),
         runtime.isValidatorActive(ownLane) || lanes.get(ownLane).isSuspended(),
-        context.diskMonitor().findFault(),
+        context.diskMonitor().findSyncFault(),
+        context.diskMonitor().findExecutionFault(),
         context.clockMonitor().findFault(context.getLatestEpoch()),
         engine.getView(),
         engine.getLeader(),
@@ -421,6 +422,7 @@ public final class Replica {
         && topLayer.getEngine().isActive()
         && !topLayer.isCatchingUp()
         && !context.diskMonitor().isDiskHung()
+        && context.diskMonitor().findExecutionFault() == null
         && context.clockMonitor().findFault(context.getLatestEpoch()) == null
         && !isHalted();
   }

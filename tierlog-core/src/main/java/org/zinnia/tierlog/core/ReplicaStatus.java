@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.core;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.entry.LogCondition;
 import org.zinnia.tierlog.core.flow.LoadState;
@@ -14,6 +17,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param isActive whether it has recovered in tier 2, so that it votes and may serve clients
  * @param isLaneActive whether it has recovered in its committee's lane, or that lane is suspended
  * @param diskFault what hangs, if its data disk keeps it from voting and from serving clients
+ * @param executionFault why its execution keeps it from voting in tier 2, if it does
  * @param clockFault why its clock keeps it from voting in tier 2, if it does
  * @param laneLeaders by lane; for other committees' lanes it follows the relayed batches
  * @param stalledLanes lanes that were given bundles, and whose ordered tip has not moved since
@@ -29,6 +33,7 @@ public record ReplicaStatus(
     boolean isActive,
     boolean isLaneActive,
     @Nullable String diskFault,
+    @Nullable String executionFault,
     @Nullable String clockFault,
     View topLayerView,
     int topLayerLeader,
@@ -45,6 +50,11 @@ public record ReplicaStatus(
     long missingBlockCount) {
   /** Returns whether the replica counts towards the quorum of tier 2. */
   public boolean isVoting() {
-    return isActive && diskFault == null && clockFault == null;
+    return isActive && findFault().isEmpty();
+  }
+
+  /** Returns a fault of the host that keeps the replica from voting. */
+  public Optional<String> findFault() {
+    return Stream.of(diskFault, executionFault, clockFault).filter(Objects::nonNull).findFirst();
   }
 }

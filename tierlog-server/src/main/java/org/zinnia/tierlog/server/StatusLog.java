@@ -77,15 +77,16 @@ final class StatusLog {
           Map.of("active", after.isLaneActive(), "lane", lane));
     }
     logFaultChange("disk", before.diskFault(), after.diskFault());
+    logFaultChange("execution", before.executionFault(), after.executionFault());
     logFaultChange("clock", before.clockFault(), after.clockFault());
   }
 
   private static void logFaultChange(
-      String device, @Nullable String before, @Nullable String after) {
+      String component, @Nullable String before, @Nullable String after) {
     if (before == null && after != null) {
       LOGGER.log(Logger.Level.WARNING, "not voting: " + after);
     } else if (before != null && after == null) {
-      logEvent(device + "_fault_ended", "the " + device + " fault has ended", Map.of());
+      logEvent(component + "_fault_ended", "the " + component + " fault has ended", Map.of());
     }
   }
 

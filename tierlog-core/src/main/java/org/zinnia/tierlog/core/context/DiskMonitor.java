@@ -4,8 +4,9 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 
 /**
- * Notices a data disk that hangs. It reports no error, and commits are still applied in memory, but
- * the replica cannot vote: a vote needs a sync, and the state that its block certifies.
+ * Notices a data disk that hangs, and execution that lags. Neither reports an error, and commits
+ * are still applied in memory, but the replica cannot vote: a vote needs a sync, and the state that
+ * its block certifies.
  */
 public final class DiskMonitor {
   /** One sync of the store makes several of the disk, so this leaves room for a slow one. */
@@ -14,11 +15,15 @@ public final class DiskMonitor {
   /** A longer time between two polls is a pause of the whole process, and does not count. */
   private static final int POLL_INTERVAL_MS = 1000;
 
+  /** A vote needs the certified state, so the log would wait for a replica that lags by more. */
+  private static final int MAX_EXECUTION_LAG_BLOCKS = 64;
+
   private final StepClock clock;
   private final SyncQueue syncQueue;
   private final StallTimer syncStall = new StallTimer();
   private final StallTimer executionStall = new StallTimer();
   private int timeoutMs = MIN_HANG_TIMEOUT_MS;
+  private long executionLagBlocks;
 
   public DiskMonitor(StepClock clock, SyncQueue syncQueue) {
     this.clock = clock;
@@ -32,21 +37,29 @@ public final class DiskMonitor {
   public void poll(int blockTimeoutMs, long executedHeight, long certifiedHeight) {
     timeoutMs = Math.max(MIN_HANG_TIMEOUT_MS, blockTimeoutMs);
     syncStall.updateDuration(syncQueue.isSyncPending(), syncQueue.getSyncedPosition());
-    executionStall.updateDuration(executedHeight < certifiedHeight, executedHeight);
+    executionLagBlocks = certifiedHeight - executedHeight;
+    executionStall.updateDuration(executionLagBlocks > 0, executedHeight);
   }
 
   public boolean isDiskHung() {
-    return Math.max(syncStall.durationMs, executionStall.durationMs) >= timeoutMs;
+    return syncStall.durationMs >= timeoutMs;
   }
 
-  /** Returns what hangs, or null. */
-  public @Nullable String findFault() {
-    if (syncStall.durationMs >= timeoutMs) {
-      return "the data disk has completed no sync for over " + timeoutMs + " ms";
-    }
+  /** Returns why syncs keep this replica from voting, or null. */
+  public @Nullable String findSyncFault() {
     return isDiskHung()
-        ? "execution has not advanced from height %d for over %d ms"
-            .formatted(executionStall.position, timeoutMs)
+        ? "the data disk has completed no sync for over " + timeoutMs + " ms"
+        : null;
+  }
+
+  /** Returns why execution keeps this replica from voting in tier 2, or null. */
+  public @Nullable String findExecutionFault() {
+    if (executionStall.durationMs >= timeoutMs) {
+      return "execution has not advanced from height %d for over %d ms"
+          .formatted(executionStall.position, timeoutMs);
+    }
+    return executionLagBlocks > MAX_EXECUTION_LAG_BLOCKS
+        ? "execution is " + executionLagBlocks + " blocks below the certified state"
         : null;
   }
 

@@ -70,7 +70,24 @@ class HungDiskTest {
     follower.setExtraExecutionMs(600_000);
     cluster.getScheduler().runFor(DETECTION_TIMEOUT_MS);
 
-    assertThat(follower.getStatus().diskFault()).contains("execution has not advanced");
+    assertThat(follower.getStatus().executionFault()).contains("execution has not advanced");
+  }
+
+  /** Bug 100. */
+  @Test
+  void aReplicaThatExecutesItsLogAgainDoesNotCountAsVoting() {
+    cluster.getScheduler().runFor(60_000);
+    follower.killProcess();
+    follower.setExtraExecutionMs(200);
+    follower.startProcess();
+    cluster.getScheduler().runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(follower.getStatus().isActive()).isTrue();
+    assertThat(follower.getStatus().isVoting()).isFalse();
+
+    follower.setExtraExecutionMs(0);
+    assertThat(cluster.getScheduler().runUntil(() -> follower.getStatus().isVoting(), 2000))
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -95,7 +112,8 @@ class HungDiskTest {
     cluster.getScheduler().runFor(30_000);
     follower.setPaused(false);
 
-    assertThat(cluster.getScheduler().runUntil(() -> !follower.getStatus().isVoting(), 2000))
+    assertThat(
+            cluster.getScheduler().runUntil(() -> follower.getStatus().diskFault() != null, 2000))
         .isFalse();
   }
 }

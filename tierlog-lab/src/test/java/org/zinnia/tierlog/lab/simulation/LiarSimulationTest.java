@@ -194,6 +194,25 @@ class LiarSimulationTest {
     assertThat(result.computeWorstP99Ms()).isLessThan(DURATION_MS);
   }
 
+  /** Bug 60: a suspended lane commits no nonce, so its members cannot recover in it. */
+  @Test
+  void memberOfASuspendedLaneIsActiveAfterARestart() {
+    LiarSimulation simulation = createSimulation(SPEC, Lie.CERTIFY_INVALID, Placement.PACKED, SEED);
+    int lane = simulation.runLiars(DURATION_MS / 2).listEvidence().getFirst().getEngine().lane();
+    Cluster cluster = simulation.getCluster();
+    Machine member =
+        cluster
+            .getMachines()
+            .get(cluster.getEpoch(0).getCommittees().get(lane).getMembers().getLast());
+
+    member.killProcess();
+    member.startProcess();
+    cluster.getScheduler().runFor(4000);
+
+    assertThat(member.getStatus().isActive()).isTrue();
+    assertThat(member.getStatus().isLaneActive()).isTrue();
+  }
+
   @Test
   void leaderThatOmitsEvidenceIsReplaced() {
     LiarSimulation.Result result =

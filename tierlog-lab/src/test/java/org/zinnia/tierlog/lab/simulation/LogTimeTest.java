@@ -140,6 +140,16 @@ class LogTimeTest {
     assertThat(leader.getStatus().clockFault()).isNull();
   }
 
+  /** The health checks compare this time with the monotonic clock. */
+  @Test
+  void aBackwardStepDoesNotChangeTheAgeOfTheLastCommit() {
+    long caughtUpAtMs = leader.getStatus().caughtUpAtMs();
+    leader.setClockSkewMs(-MINUTE_MS);
+    runFor(2000);
+
+    assertThat(leader.getStatus().caughtUpAtMs() - caughtUpAtMs).isBetween(1000L, 3000L);
+  }
+
   private void assertProgressAtTrueTime() {
     new ProgressResumes(cluster).measureRecoveryMs();
     // The commit that one replica has reported must reach the others.

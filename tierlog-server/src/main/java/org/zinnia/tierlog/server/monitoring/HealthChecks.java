@@ -58,11 +58,8 @@ public final class HealthChecks {
       return Optional.of("the store is not open");
     }
     ReplicaStatus status = replica.getStatus();
-    if (status.diskFault() != null) {
-      return Optional.of(status.diskFault());
-    }
-    if (status.clockFault() != null) {
-      return Optional.of(status.clockFault());
+    if (status.findFault().isPresent()) {
+      return status.findFault();
     }
     if (!status.isActive()) {
       return Optional.of("recovering in tier 2 at height " + status.checkpoint().height());

@@ -240,6 +240,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         true,
         null,
         null,
+        null,
         new View(5, 2),
         3,
         List.of(1),
