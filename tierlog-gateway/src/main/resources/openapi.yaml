@@ -489,7 +489,7 @@ components:
     FeedPayment:
       type: object
       description: "`idempotency_key` is the payer's, and absent if the payer used no gateway."
-      required: [index, id, from, to, amount, attachment, outcome, time]
+      required: [index, id, from, to, amount, attachment, message_check, outcome, time]
       properties:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
@@ -498,6 +498,12 @@ components:
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
         attachment: { $ref: "#/components/schemas/Attachment" }
+        message_check:
+          type: string
+          enum: [no_message, agrees, amount_only, disagrees, unreadable]
+          description: |
+            The attachment is this payment's pacs.008 only for `agrees`, because a payer can attach
+            anything. See docs/iso20022.md.
         expires_at: { $ref: "#/components/schemas/Expiry" }
         outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }
         time: { $ref: "#/components/schemas/BlockTime" }

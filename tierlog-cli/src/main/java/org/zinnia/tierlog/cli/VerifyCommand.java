@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.StoredMessage;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
@@ -70,6 +73,12 @@ final class VerifyCommand implements Callable<Integer> {
   @Nullable Path keyFile;
 
   @Option(
+      names = "--participants",
+      paramLabel = "FILE",
+      description = "Also require the --message to name the payment's banks and currency.")
+  @Nullable Path participantsFile;
+
+  @Option(
       names = "--epochs",
       paramLabel = "FILE",
       description = "The epoch chain for receipts that lack it (default: the one beside each).")
@@ -95,6 +104,8 @@ final class VerifyCommand implements Callable<Integer> {
     List<Path> proofFiles = files.stream().filter(file -> !file.endsWith(chainName)).toList();
     Checks.checkArgument(
         !proofFiles.isEmpty(), "%s is an epoch chain, expected a receipt", chainName);
+    Checks.checkArgument(
+        participantsFile == null || messageFile != null, "--participants needs --message");
     Bytes expected = instructionFile == null ? null : InstructionFiles.readFile(instructionFile);
 
     List<ReceiptResult> results = new ArrayList<>();
@@ -141,9 +152,9 @@ final class VerifyCommand implements Callable<Integer> {
       InvalidProofException.checkProof(
           expected == null || expected.equals(receipt.getInstruction()),
           "the receipt is of other bytes than the --instruction file");
-      InvalidProofException.checkProof(
-          messageFile == null || hasAttachment(receipt, messageFile),
-          "the receipt is not of a payment with the --message file attached");
+      if (messageFile != null) {
+        checkMessage(receipt, messageFile);
+      }
       if (exportDirectory != null) {
         new ReceiptWriter(verifier)
             .addToDirectory(
@@ -155,19 +166,49 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  /** A gateway puts its own record before the caller's attachment. */
-  private boolean hasAttachment(Receipt receipt, Path file) throws IOException {
+  private void checkMessage(Receipt receipt, Path file) throws IOException {
+    Bytes message =
+        findAttachment(receipt, file)
+            .orElseThrow(
+                () ->
+                    new InvalidProofException(
+                        "the receipt is not of a payment with the --message file attached"));
+    MessageCheck check =
+        MessageCheck.checkAttachment(
+            Transfer.parse(receipt.getInstruction()),
+            message,
+            participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
+    InvalidProofException.checkProof(
+        check != MessageCheck.DISAGREES,
+        "the attached pacs.008 is ambiguous, or has another amount, currency or bank than the payment");
+    InvalidProofException.checkProof(
+        check == MessageCheck.AGREES || participantsFile == null,
+        "the attachment is not a valid pacs.008 whose agents have the payment's accounts in --participants");
+    if (check == MessageCheck.AMOUNT_ONLY) {
+      output.printProgress(
+          "The message's amount agrees. Its banks and currency are NOT CHECKED without --participants.");
+    }
+  }
+
+  /**
+   * Returns the attachment if {@code file} matches it. A gateway puts its own record before the
+   * caller's attachment.
+   */
+  private Optional<Bytes> findAttachment(Receipt receipt, Path file) throws IOException {
     Payment payment =
         GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
     if (payment != null && payment.isEncrypted()) {
       try (InputStream input = Files.newInputStream(file)) {
-        return StoredMessage.isPartOfFile(decryptMessage(payment), input);
+        return Optional.of(decryptMessage(payment))
+            .filter(message -> StoredMessage.isPartOfFile(message, input));
       }
     }
-    Bytes message = InstructionFiles.readFile(file);
-    return Transfer.parseHeader(receipt.getInstruction()) != null
-        && (Transfer.parse(receipt.getInstruction()).attachment().equals(message)
-            || (payment != null && payment.transfer().attachment().equals(message)));
+    return Optional.of(InstructionFiles.readFile(file))
+        .filter(
+            message ->
+                Transfer.parseHeader(receipt.getInstruction()) != null
+                    && (Transfer.parse(receipt.getInstruction()).attachment().equals(message)
+                        || (payment != null && payment.transfer().attachment().equals(message))));
   }
 
   private Bytes decryptMessage(Payment payment) throws IOException {

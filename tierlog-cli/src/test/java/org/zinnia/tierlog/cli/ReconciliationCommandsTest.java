@@ -127,6 +127,39 @@ class ReconciliationCommandsTest {
     assertThat(audit.exitCode()).isEqualTo(ExitCodes.FAILURE);
   }
 
+  /** Bug 23. */
+  @Test
+  void verifiesAMessageOnlyIfItAgreesWithItsPayment() throws IOException {
+    cluster = new GovernanceCluster(directory);
+    Path message =
+        Files.writeString(
+            directory.resolve("message"),
+            """
+            <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+            <GrpHdr><MsgId>1</MsgId><CreDtTm>2026-03-02T09:30:00Z</CreDtTm><NbOfTxs>1</NbOfTxs>
+            <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+            <CdtTrfTxInf><PmtId><EndToEndId>1</EndToEndId></PmtId>
+            <IntrBkSttlmAmt Ccy="EUR">1.00</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr/>
+            <DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>
+            <CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt><Cdtr/>
+            </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>
+            """);
+    String accounts =
+        """
+        {"version": 1, "currency": "EUR", "accounts": {"AAAADEFF": "0:0", "BBBBFRPP": "1:1"}}
+        """;
+    Path participants = Files.writeString(directory.resolve("participants"), accounts);
+    String options = "--message " + message + " --participants " + participants;
+    JsonNode payment = pay("--amount 100 --attachment " + message);
+
+    assertThat(
+            verifyReceipt(pay("--amount 1 --attachment " + message), "--message " + message).out())
+        .contains("another amount");
+    verifyReceipt(payment, options).assertSuccess();
+    Files.writeString(participants, accounts.replace("1:1", "2:0"));
+    assertThat(verifyReceipt(payment, options).out()).contains("or bank than the payment");
+  }
+
   private void checkExport(JsonNode rejected) throws IOException {
     Path compact =
         Files.copy(Path.of(rejected.get("receipt").stringValue()), directory.resolve("alone.json"));

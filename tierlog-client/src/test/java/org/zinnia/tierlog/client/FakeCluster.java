@@ -140,20 +140,10 @@ public final class FakeCluster implements AutoCloseable {
   public void replaceClientKey(int member, Bytes secret) {
     Epoch epoch = log.getLatest().epoch;
     Configuration current = epoch.getConfiguration();
-    Member old = current.getMember(member);
     Member changed =
-        new Member(
-            old.name(),
-            old.region(),
-            old.peerAddress(),
-            old.clientAddress(),
-            old.voteKey(),
-            getKeys(member).possessionProof(),
-            old.replyKey(),
-            old.tlsCertificate(),
-            List.of(CRYPTO.ed25519().createSigner(secret).getPublicKey()),
-            1,
-            0);
+        current
+            .getMember(member)
+            .withClientKeys(List.of(CRYPTO.ed25519().createSigner(secret).getPublicKey()));
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,
@@ -183,7 +173,7 @@ public final class FakeCluster implements AutoCloseable {
     servers.get(member).shutdownNow().awaitTermination();
   }
 
-  int countArrivals() {
+  public int countArrivals() {
     return replicas.stream().mapToInt(replica -> replica.arrivals.size()).sum();
   }
 

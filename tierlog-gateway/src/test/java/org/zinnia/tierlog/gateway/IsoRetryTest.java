@@ -15,12 +15,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A transaction that is sent again gets its first status, and no other transaction does. */
@@ -110,6 +112,50 @@ class IsoRetryTest {
       assertThat(postFile(upgraded, createFile("run", sent.toArray(String[]::new))))
           .extracting(status -> status.getTxSts() + status.getClrSysRef())
           .isEqualTo(expected);
+    }
+  }
+
+  /**
+   * Bug 19. No gateway can tell a delayed attempt from a later one, so the test sends it later: to
+   * the writer, and to a successor that rebuilds its key table.
+   */
+  @Test
+  void neverSettlesATransactionThatAnotherGatewayHasRejected() throws Exception {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
+    try (Gateway standby =
+        fixture.startGateway(
+            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+      assertRejected(postFile(standby, file).getFirst(), "RC01", "BBBBFRPP");
+    }
+
+    assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "earlier rejection");
+    fixture.gateway.close();
+    try (Gateway successor = fixture.startGateway(0, directory.resolve("successor"));
+        Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
+      assertRejected(
+          postFile(standby, file.replace("run", "other")).getFirst(), "RC01", "earlier rejection");
+      assertThat(new HttpCaller(successor).sendGet("/v1/payments/key").statusCode()).isEqualTo(404);
+      assertThat(postFile(standby, file.replace("BBBBFRPP", "AAAADEFF")).getFirst().getTxSts())
+          .isEqualTo("ACSC");
+    }
+  }
+
+  /** Bug 19. */
+  @Test
+  void repeatsTheFirstStatusAtAGatewayWithAnotherParticipantsFile() throws Exception {
+    String file =
+        createFile(
+            "run",
+            createKeyedTransaction("removed", ""),
+            createKeyedTransaction("moved", "").replace("BBBBFRPP", "AAAADEFF"));
+    var first = postFile(fixture.gateway, file);
+    Participants changed = new Participants("EUR", Map.of("AAAADEFF", "0:1"));
+
+    try (Gateway standby =
+        fixture.startGateway(
+            0, directory.resolve("standby"), changed, FakeCluster.getClientSecret(0))) {
+      assertThat(postFile(standby, file)).isEqualTo(first);
     }
   }
 

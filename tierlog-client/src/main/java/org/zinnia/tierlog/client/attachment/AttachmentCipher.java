@@ -3,13 +3,14 @@ package org.zinnia.tierlog.client.attachment;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
@@ -17,6 +18,7 @@ import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -42,10 +44,12 @@ public final class AttachmentCipher {
   private static final ThreadLocal<Cipher> AES_GCM =
       ThreadLocal.withInitial(AttachmentCipher::createCipher);
 
-  /** {@code recipients} holds {@code key}, wrapped once for each client key. */
-  private record ContentKey(SecretKey key, Bytes recipients) {}
+  /** {@code recipients} holds {@code key}, wrapped once for each of {@code clientKeys}. */
+  private record ContentKey(SecretKey key, Bytes recipients, List<Bytes> clientKeys) {}
 
-  private final Map<Bytes, Bytes> secretsByKeyId = new HashMap<>();
+  /** Different keys may have the same id. */
+  private final ListMultimap<Bytes, Bytes> secretsByKeyId = ArrayListMultimap.create();
+
   private final LoadingCache<List<Bytes>, ContentKey> contentKeysByClientKeys =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CACHED_KEYS)
@@ -67,15 +71,16 @@ public final class AttachmentCipher {
 
   /**
    * Returns the attachment of {@code transfer}, encrypted for the keys in {@code configuration}.
+   *
+   * @throws IllegalArgumentException unless {@link #canEncryptFor} its payee
    */
   public Bytes encryptAttachment(Transfer transfer, Configuration configuration) {
-    List<Bytes> clientKeys =
-        Stream.of(transfer.payer().member(), transfer.payee().member())
-            .distinct()
-            .filter(configuration::isActive)
-            .flatMap(member -> configuration.getMember(member).clientKeys().stream())
-            .toList();
-    ContentKey content = contentKeysByClientKeys.getUnchecked(clientKeys);
+    Checks.checkArgument(
+        canEncryptFor(transfer, configuration),
+        "the payee's member %d has no usable client key in configuration %d",
+        transfer.payee().member(),
+        configuration.number());
+    ContentKey content = getContentKey(transfer, configuration);
     Bytes nonce = Bytes.wrap(generateBytes(NONCE_BYTES));
     byte[] compressed = AttachmentCompression.compressBytes(transfer.attachment());
     try {
@@ -91,6 +96,19 @@ public final class AttachmentCipher {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot encrypt " + compressed.length + " bytes", e);
     }
+  }
+
+  /**
+   * Returns false if {@code transfer} could settle although its payee cannot decrypt it, as when
+   * that member joins later. A removed member receives nothing.
+   */
+  public boolean canEncryptFor(Transfer transfer, Configuration configuration) {
+    int payee = transfer.payee().member();
+    return configuration.isRemoved(payee)
+        || (configuration.isActive(payee)
+            && !Collections.disjoint(
+                getContentKey(transfer, configuration).clientKeys(),
+                configuration.getMember(payee).clientKeys()));
   }
 
   /** Returns empty if the attachment is invalid, or is not encrypted for one of the secrets. */
@@ -114,38 +132,49 @@ public final class AttachmentCipher {
     }
   }
 
+  private ContentKey getContentKey(Transfer transfer, Configuration configuration) {
+    return contentKeysByClientKeys.getUnchecked(
+        Stream.of(transfer.payer().member(), transfer.payee().member())
+            .distinct()
+            .filter(configuration::isActive)
+            .flatMap(member -> configuration.getMember(member).clientKeys().stream())
+            .toList());
+  }
+
   private Optional<SecretKey> readContentKey(Decoder decoder) {
-    Bytes ownRecipient = null;
+    Optional<SecretKey> key = Optional.empty();
     for (int count = decoder.readByte(); count > 0; count--) {
       Bytes recipient = decoder.readFixedBytes(RECIPIENT_BYTES);
-      if (secretsByKeyId.containsKey(recipient.slice(0, KEY_ID_BYTES))) {
-        ownRecipient = recipient;
+      if (key.isEmpty() && secretsByKeyId.containsKey(recipient.slice(0, KEY_ID_BYTES))) {
+        key = keysByRecipient.getUnchecked(recipient.copy());
       }
     }
-    return ownRecipient == null
-        ? Optional.empty()
-        : keysByRecipient.getUnchecked(ownRecipient.copy());
+    return key;
   }
 
   private Optional<SecretKey> unwrapKey(Bytes recipient) {
-    Bytes secret = Objects.requireNonNull(secretsByKeyId.get(recipient.slice(0, KEY_ID_BYTES)));
-    return KeyWrapping.unwrapKey(
-            recipient.slice(KEY_ID_BYTES, KeyWrapping.WRAPPED_KEY_BYTES), secret)
+    Bytes wrapped = recipient.slice(KEY_ID_BYTES, KeyWrapping.WRAPPED_KEY_BYTES);
+    return secretsByKeyId.get(recipient.slice(0, KEY_ID_BYTES)).stream()
+        .flatMap(secret -> KeyWrapping.unwrapKey(wrapped, secret).stream())
+        .findFirst()
         .map(key -> new SecretKeySpec(key, "AES"));
   }
 
   private static ContentKey createContentKey(List<Bytes> clientKeys) {
     byte[] key = generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
     Encoder recipients = new Encoder();
+    List<Bytes> usableKeys = new ArrayList<>();
     for (Bytes clientKey : clientKeys) {
       KeyWrapping.wrapKey(key, clientKey)
           .ifPresent(
-              wrapped ->
-                  recipients
-                      .writeFixedBytes(clientKey.slice(0, KEY_ID_BYTES))
-                      .writeFixedBytes(wrapped));
+              wrapped -> {
+                recipients
+                    .writeFixedBytes(clientKey.slice(0, KEY_ID_BYTES))
+                    .writeFixedBytes(wrapped);
+                usableKeys.add(clientKey);
+              });
     }
-    return new ContentKey(new SecretKeySpec(key, "AES"), recipients.toBytes());
+    return new ContentKey(new SecretKeySpec(key, "AES"), recipients.toBytes(), usableKeys);
   }
 
   /** Binds the accounts and the amount, so that a copy in another transfer does not decrypt. */

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -71,6 +73,54 @@ class AttachmentCipherTest {
   void keepsTheDictionaryThatStoredAttachmentsNeed() {
     assertThat(Hashing.sha256().hashBytes(AttachmentCompression.DICTIONARY))
         .hasToString("46d5299159b28e094f0579c9612fba3fb844c9198a70d538c12f7efca632cfbf");
+  }
+
+  /** Bug 17. The public keys of these two secrets start with the same four bytes. */
+  @Test
+  void decryptsWithEitherOfTwoKeysThatShareAnId() {
+    List<Bytes> secrets =
+        List.of(FakeCluster.getClientSecret(29165), FakeCluster.getClientSecret(76020));
+    List<Bytes> keys =
+        secrets.stream()
+            .map(secret -> Crypto.createNative().ed25519().createSigner(secret).getPublicKey())
+            .toList();
+    assertThat(keys.get(0).slice(0, 4)).isEqualTo(keys.get(1).slice(0, 4));
+    Configuration first = replaceKey(configuration, 0, keys.get(0));
+    Transfer forFirst =
+        createTransfer(5, createCipher(0).encryptAttachment(createTransfer(5, MESSAGE), first));
+    Transfer forBoth =
+        createTransfer(
+            5,
+            createCipher(0)
+                .encryptAttachment(createTransfer(5, MESSAGE), replaceKey(first, 1, keys.get(1))));
+
+    for (Bytes secret : secrets) {
+      assertThat(new AttachmentCipher(List.of(secret)).decryptAttachment(forBoth))
+          .hasValue(MESSAGE);
+    }
+    assertThat(new AttachmentCipher(secrets).decryptAttachment(forFirst)).hasValue(MESSAGE);
+  }
+
+  /** Bug 17: the member could join before the transfer is ordered. */
+  @Test
+  void refusesAPayeeThatTheConfigurationLacks() {
+    Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(8, 0), 5, MESSAGE);
+
+    assertThatThrownBy(() -> createCipher(0).encryptAttachment(transfer, configuration))
+        .hasMessageContaining("member 8 has no usable client key");
+  }
+
+  private static Configuration replaceKey(Configuration current, int member, Bytes key) {
+    MemberChange change =
+        new MemberChange(member, current.getMember(member).withClientKeys(List.of(key)));
+    return current.applyProposal(
+        new GovernanceProposal(
+            current.number() + 1,
+            0,
+            List.of(change),
+            List.of(),
+            current.committeeCount(),
+            current.parameters()));
   }
 
   private static Bytes encryptMessage(Bytes message) {

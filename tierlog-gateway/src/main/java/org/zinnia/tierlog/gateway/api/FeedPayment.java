@@ -1,10 +1,13 @@
 package org.zinnia.tierlog.gateway.api;
 
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
@@ -28,14 +31,18 @@ public record FeedPayment(
     AccountId to,
     long amount,
     Bytes attachment,
+    MessageCheck messageCheck,
     @Nullable Instant expiresAt,
     Outcome outcome,
     Instant time) {
-  static FeedPayment fromExecuted(ExecutedPayment executed, MessageCipher cipher) {
+  static FeedPayment fromExecuted(
+      ExecutedPayment executed, MessageCipher cipher, @Nullable Participants participants) {
     LogEntry entry = executed.entry();
     Transfer transfer = executed.transfer();
     Payment payment =
         GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
+    Optional<Bytes> attachment =
+        payment == null ? Optional.of(transfer.attachment()) : cipher.readAttachment(payment);
     return new FeedPayment(
         entry.index(),
         entry.id(),
@@ -43,9 +50,10 @@ public record FeedPayment(
         transfer.payer(),
         transfer.payee(),
         transfer.amount(),
-        payment == null
-            ? transfer.attachment()
-            : cipher.readAttachment(payment).orElse(Bytes.EMPTY),
+        attachment.orElse(Bytes.EMPTY),
+        attachment
+            .map(bytes -> MessageCheck.checkAttachment(transfer, bytes, participants))
+            .orElse(MessageCheck.UNREADABLE),
         transfer.expiresAtMs() == Transfer.NO_EXPIRY
             ? null
             : Instant.ofEpochMilli(transfer.expiresAtMs()),

@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.TierlogClient;
@@ -21,6 +23,7 @@ import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -32,6 +35,9 @@ public final class FileSettlement {
   /** Leaves the writer room for other callers' payments. */
   private static final int MAX_BATCHES_IN_FLIGHT = 50;
 
+  /** A batch goes to the writer only with a configuration that was proven current so recently. */
+  private static final Duration MAX_CONFIGURATION_AGE = Duration.ofSeconds(2);
+
   private final Quota memory =
       new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");
   private final Participants participants;
@@ -39,6 +45,7 @@ public final class FileSettlement {
   private final MessageCipher cipher;
   private final WriterRouter router;
   private final TierlogClient client;
+  private final FreshCheckpoints checkpoints;
   private final Duration timeout;
 
   FileSettlement(
@@ -53,6 +60,7 @@ public final class FileSettlement {
     this.cipher = cipher;
     this.router = router;
     this.client = client;
+    this.checkpoints = new FreshCheckpoints(client);
     this.timeout = timeout;
   }
 
@@ -64,8 +72,10 @@ public final class FileSettlement {
   public void settleFile(
       InputStream input, @Nullable Charset charset, long expiresAtMs, Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
+      long startNs = System.nanoTime();
       long logTimeMs =
-          awaitResult(client.refreshFloor(), System.nanoTime() + timeout.toNanos()).timestampMs();
+          checkpoints.fetchCheckpoint(startNs, startNs + timeout.toNanos()).timestampMs();
+      long configurationNumber = cipher.getConfigurationNumber();
       PaymentFile file =
           PaymentFile.read(
               input,
@@ -73,38 +83,83 @@ public final class FileSettlement {
               new PaymentFile.Context(participants, member, cipher, logTimeMs, expiresAtMs),
               lease::acquireMore);
       router.checkExpiries(file.listPayments());
-      long deadlineNs = System.nanoTime() + timeout.toNanos();
-      Map<String, SubmitResult> results = new HashMap<>();
-      splitBatches(file.listPayments()).stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  MAX_BATCHES_IN_FLIGHT, batch -> router.submitUntilAccepted(batch, deadlineNs)))
-          .flatMap(List::stream)
-          .forEach(result -> results.put(result.idempotencyKey(), result));
-      List<String> rejectedKeys =
-          file.transactions().stream()
-              .map(FileTransaction::key)
-              .filter(key -> key != null && !results.containsKey(key))
-              .toList();
-      results.putAll(findConflicts(rejectedKeys, deadlineNs));
-      Map<Integer, LogResult> logResults =
-          new RetryResolver(client, cipher, deadlineNs).resolveResults(file, results);
-      sink.accept(
-          new StatusReport(file, logResults, fetchOutcomes(logResults.values(), deadlineNs)));
+      ApiException.runAfterSubmission(
+          () -> sink.accept(settleTransactions(file, configurationNumber)));
     }
   }
 
-  /** A gateway of another version, or with another participants file, may have paid a key. */
-  private Map<String, SubmitResult> findConflicts(List<String> keys, long deadlineNs) {
-    Map<String, SubmitResult> conflicts = new HashMap<>();
-    router
-        .findPayments(keys, deadlineNs)
-        .forEach(
-            (key, saved) ->
-                conflicts.put(
-                    key,
-                    new SubmitResult(
-                        key, SubmitResult.Status.CONFLICT, saved.id(), saved.index())));
+  /** The messages are encrypted for {@code configurationNumber}, or a later configuration. */
+  private StatusReport settleTransactions(PaymentFile file, long configurationNumber) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    Map<String, SubmitResult> resultsByKey = new HashMap<>();
+    splitBatches(file.listPayments()).stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_BATCHES_IN_FLIGHT,
+                batch ->
+                    router.submitUntilAccepted(
+                        batch.size(),
+                        () -> encryptForCurrentKeys(batch, configurationNumber, deadlineNs),
+                        deadlineNs)))
+        .flatMap(List::stream)
+        .forEach(result -> resultsByKey.put(result.idempotencyKey(), result));
+    Map<Integer, SubmitResult> results = new HashMap<>();
+    List<FileTransaction> rejected = new ArrayList<>();
+    for (FileTransaction transaction : file.transactions()) {
+      SubmitResult result = resultsByKey.get(transaction.key());
+      // Another transaction's conflict may be with a rejection, which leaves the key free.
+      if (result != null
+          && (transaction.payment() != null || result.status() != SubmitResult.Status.CONFLICT)) {
+        results.put(transaction.position(), result);
+      } else {
+        rejected.add(transaction);
+      }
+    }
+    results.putAll(finalizeRejections(rejected, deadlineNs));
+    Map<Integer, LogResult> logResults =
+        new RetryResolver(client, cipher, deadlineNs).resolveResults(file, results);
+    return new StatusReport(file, logResults, fetchOutcomes(logResults.values(), deadlineNs));
+  }
+
+  /** An upload, a takeover or a pause may outlast a governance record that replaces a key. */
+  private List<Payment> encryptForCurrentKeys(
+      List<Payment> payments, long configurationNumber, long deadlineNs) {
+    checkpoints.fetchCheckpoint(System.nanoTime() - MAX_CONFIGURATION_AGE.toNanos(), deadlineNs);
+    return cipher.getConfigurationNumber() == configurationNumber
+        ? payments
+        : payments.stream()
+            .map(payment -> cipher.encryptAgain(payment, UnaryOperator.identity()))
+            .toList();
+  }
+
+  /**
+   * An earlier attempt may have paid a key, or may still try to: at another time, or through a
+   * gateway with another participants file. So this first forbids such payments, and then returns a
+   * conflict, by position, for each key that is in use.
+   */
+  private Map<Integer, SubmitResult> finalizeRejections(
+      List<FileTransaction> transactions, long deadlineNs) {
+    transactions.stream()
+        .flatMap(transaction -> transaction.createRejectionRecord().stream())
+        .gather(Gatherers.windowFixed(PaymentStore.MAX_PAYMENTS_PER_CALL))
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_BATCHES_IN_FLIGHT, batch -> router.saveRejections(batch, deadlineNs)))
+        .forEach(_ -> {});
+    Map<String, SavedPayment> payments =
+        router.findPayments(
+            transactions.stream().map(FileTransaction::key).filter(Objects::nonNull).toList(),
+            deadlineNs);
+    Map<Integer, SubmitResult> conflicts = new HashMap<>();
+    for (FileTransaction transaction : transactions) {
+      String key = transaction.key();
+      SavedPayment saved = payments.get(key);
+      if (key != null && saved != null) {
+        conflicts.put(
+            transaction.position(),
+            new SubmitResult(key, SubmitResult.Status.CONFLICT, saved.id(), saved.index()));
+      }
+    }
     return conflicts;
   }
 

@@ -78,7 +78,7 @@ public final class GatewayService {
             ? null
             : new FileSettlement(participants, member, cipher, router, client, timeout);
     this.timeout = timeout;
-    this.feeds = new LogFeeds(identity, cipher, client, timeout);
+    this.feeds = new LogFeeds(identity, cipher, participants, client, timeout);
   }
 
   /** Returns why a payment could not be saved now, or empty if it could. */

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
 import org.zinnia.tierlog.client.PaymentReader;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
@@ -57,13 +59,20 @@ public final class LogFeeds {
 
   private final MemberIdentity identity;
   private final MessageCipher cipher;
+  private final @Nullable Participants participants;
   private final TierlogClient client;
   private final Duration timeout;
   private final Quota feeds = new Quota(MAX_FEEDS, "followers");
 
-  LogFeeds(MemberIdentity identity, MessageCipher cipher, TierlogClient client, Duration timeout) {
+  LogFeeds(
+      MemberIdentity identity,
+      MessageCipher cipher,
+      @Nullable Participants participants,
+      TierlogClient client,
+      Duration timeout) {
     this.identity = identity;
     this.cipher = cipher;
+    this.participants = participants;
     this.client = client;
     this.timeout = timeout;
   }
@@ -92,7 +101,7 @@ public final class LogFeeds {
           List<FeedPayment> payments =
               reader.selectPayments(entries).stream()
                   .filter(payment -> filter.selectsPayment(member, payment))
-                  .map(payment -> FeedPayment.fromExecuted(payment, cipher))
+                  .map(payment -> FeedPayment.fromExecuted(payment, cipher, participants))
                   .toList();
           sink.accept(new PaymentPage(payments, nextIndex));
         });

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -47,11 +49,12 @@ final class RetryResolver {
     this.deadlineNs = deadlineNs;
   }
 
-  /** Returns the results by position, given the writer's by key. */
-  Map<Integer, LogResult> resolveResults(PaymentFile file, Map<String, SubmitResult> resultsByKey) {
+  /** Returns what the log holds, given the writer's results. Both maps are by position. */
+  Map<Integer, LogResult> resolveResults(
+      PaymentFile file, Map<Integer, SubmitResult> writerResults) {
     Map<Integer, LogResult> results = new HashMap<>();
     for (FileTransaction transaction : file.transactions()) {
-      SubmitResult result = resultsByKey.get(transaction.key());
+      SubmitResult result = writerResults.get(transaction.position());
       if (result == null) {
         continue;
       }
@@ -98,11 +101,23 @@ final class RetryResolver {
   }
 
   private LogResult compareEntry(FileTransaction transaction, LogEntry entry) {
-    Payment saved =
-        GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
+    Optional<GatewayRecord> parsed = GatewayRecord.parse(entry.instruction());
+    RejectionRecord rejection = parsed.map(GatewayRecord::rejection).orElse(null);
+    if (rejection != null) {
+      return new StatusReport.Rejected(entry.index(), rejection.reasonCode());
+    }
+    Payment saved = parsed.map(GatewayRecord::payment).orElse(null);
+    if (saved == null || !saved.idempotencyKey().equals(transaction.key())) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "index "
+              + entry.index()
+              + " does not hold the key "
+              + transaction.key()
+              + "; repeat the same request");
+    }
     Payment payment = transaction.payment();
-    if (saved == null
-        || !saved.isEncrypted()
+    if (!saved.isEncrypted()
         || (payment != null && payment.transfer().amount() != saved.transfer().amount())) {
       return new StatusReport.Conflict(entry.index());
     }

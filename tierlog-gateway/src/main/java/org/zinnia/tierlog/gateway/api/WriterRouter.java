@@ -13,8 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
@@ -51,7 +54,8 @@ public final class WriterRouter {
 
   /** Fails as {@code INVALID} or {@code OVERLOADED} only if it has submitted nothing. */
   public List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
-    Submission submission = new Submission(payments, deadlineNs);
+    checkExpiries(payments);
+    Submission submission = new Submission(payments.size(), () -> payments, deadlineNs);
     List<SubmitResult> results = submission.fetchResults();
     if (submission.hasAmbiguousReplay) {
       throw new ApiException(
@@ -64,14 +68,25 @@ public final class WriterRouter {
 
   /**
    * Like {@link #submitPayments}, but waits while the writer is overloaded, and may report a
-   * payment that it has saved as replayed.
+   * payment that it has saved as replayed. The caller has called {@link #checkExpiries}.
+   *
+   * @param payments returns the same {@code count} payments for each attempt, perhaps encrypted
+   *     anew
    */
-  List<SubmitResult> submitUntilAccepted(List<Payment> payments, long deadlineNs) {
-    Submission submission = new Submission(payments, deadlineNs);
+  List<SubmitResult> submitUntilAccepted(
+      int count, Supplier<List<? extends KeyedRecord>> payments, long deadlineNs) {
+    Submission submission = new Submission(count, payments, deadlineNs);
     submission.isRefusable = false;
     List<SubmitResult> results = submission.fetchResults();
     metrics.recordResults(results);
     return results;
+  }
+
+  /** Returns once the log holds each of {@code rejections}, whichever request saved it. */
+  List<SubmitResult> saveRejections(List<RejectionRecord> rejections, long deadlineNs) {
+    Submission submission = new Submission(rejections.size(), () -> rejections, deadlineNs);
+    submission.isRefusable = false;
+    return submission.fetchResults();
   }
 
   /** Omits a key only if no gateway had saved it before this call. */
@@ -139,7 +154,7 @@ public final class WriterRouter {
 
   /** The attempts of one request. */
   private final class Submission {
-    private final List<Payment> payments;
+    private final Supplier<List<? extends KeyedRecord>> payments;
     private final long deadlineNs;
 
     /** No payment that this request saves has a lower index. */
@@ -155,17 +170,16 @@ public final class WriterRouter {
     /** Whether a failed attempt may have saved a payment that a later one found as replayed. */
     private boolean hasAmbiguousReplay;
 
-    Submission(List<Payment> payments, long deadlineNs) {
+    Submission(int count, Supplier<List<? extends KeyedRecord>> payments, long deadlineNs) {
       this.payments = payments;
       this.deadlineNs = deadlineNs;
-      this.unsavedPositions = IntStream.range(0, payments.size()).boxed().toList();
+      this.unsavedPositions = IntStream.range(0, count).boxed().toList();
     }
 
     /**
      * A receipt proves a saved payment. Any other result counts only after a proof of ownership.
      */
     List<SubmitResult> fetchResults() {
-      checkExpiries(payments);
       return callWriter(
           store -> {
             submitUnsaved(store);
@@ -179,11 +193,12 @@ public final class WriterRouter {
     }
 
     private void submitUnsaved(PaymentStore store) {
+      List<? extends KeyedRecord> records = payments.get();
       List<SubmitResult> answers;
       try {
         answers =
             awaitUnlessRefused(
-                store.submitPayments(unsavedPositions.stream().map(payments::get).toList()));
+                store.submitPayments(unsavedPositions.stream().map(records::get).toList()));
       } catch (ApiException e) {
         hasFailedAttempt = true;
         throw e;

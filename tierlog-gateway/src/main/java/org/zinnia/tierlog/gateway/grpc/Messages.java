@@ -21,6 +21,7 @@ import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
+import org.zinnia.tierlog.gateway.v1.MessageCheck;
 import org.zinnia.tierlog.gateway.v1.Outcome;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
@@ -121,6 +122,7 @@ final class Messages {
               .setId(payment.id().toString())
               .setOutcome(Outcome.valueOf("OUTCOME_" + payment.outcome()))
               .setTime(payment.time().toString())
+              .setMessageCheck(MessageCheck.valueOf("MESSAGE_CHECK_" + payment.messageCheck()))
               .getPaymentBuilder()
               .setIdempotencyKey(Objects.requireNonNullElse(payment.idempotencyKey(), ""))
               .setFrom(payment.from().toString())

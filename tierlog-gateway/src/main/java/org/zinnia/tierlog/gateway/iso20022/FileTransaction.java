@@ -1,8 +1,11 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -19,14 +22,17 @@ public record FileTransaction(
     @Nullable String key,
     ContentDigest digest,
     Hash agentsDigest,
+    Bytes rejectionId,
     @Nullable Payment payment,
     @Nullable Rejection rejection) {
   FileTransaction withRejection(Rejection cause) {
-    return new FileTransaction(position, identification, key, digest, agentsDigest, null, cause);
+    return new FileTransaction(
+        position, identification, key, digest, agentsDigest, rejectionId, null, cause);
   }
 
   FileTransaction withPayment(Payment other) {
-    return new FileTransaction(position, identification, key, digest, agentsDigest, other, null);
+    return new FileTransaction(
+        position, identification, key, digest, agentsDigest, rejectionId, other, null);
   }
 
   /**
@@ -40,6 +46,14 @@ public record FileTransaction(
             || (payment != null
                 && payment.transfer().payer().equals(saved.payer())
                 && payment.transfer().payee().equals(saved.payee())));
+  }
+
+  /** Returns the record that makes the rejection final, unless every attempt repeats it anyway. */
+  public Optional<RejectionRecord> createRejectionRecord() {
+    return Optional.ofNullable(rejection)
+        .map(Rejection::getReason)
+        .filter(reason -> reason != Rejection.Reason.INVALID_FORMAT)
+        .map(reason -> new RejectionRecord(rejectionId, reason.code));
   }
 
   /** Returns the size of the parts whose length the caller chose. */

@@ -1,7 +1,11 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import com.google.common.base.Ascii;
+import java.math.BigDecimal;
 import java.util.List;
 import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
@@ -65,6 +69,22 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
       encoder.writeString(Participants.normalizeAgent(agent.memberId()));
     }
     return Hash.compute(encoder.toBytes());
+  }
+
+  /** Covers every value for which one gateway, or one time, may reject what another accepts. */
+  Bytes computeRejectionId(String key) {
+    BigDecimal amount = getAmount().parseDecimal();
+    SettlementTimes times = getTimes();
+    Encoder encoder = new Encoder().write(digestAgents());
+    List.of(
+            key,
+            Ascii.toUpperCase(getAmount().getCurrency()),
+            amount == null ? "" : amount.stripTrailingZeros().toPlainString(),
+            times.date(),
+            times.fromTime(),
+            times.rejectTime())
+        .forEach(encoder::writeString);
+    return Hash.compute(encoder.toBytes()).toBytes().slice(0, RejectionRecord.ID_BYTES);
   }
 
   private Node getInherited(String name) {

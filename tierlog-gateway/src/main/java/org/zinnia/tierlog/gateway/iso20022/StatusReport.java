@@ -45,6 +45,9 @@ public final class StatusReport {
   /** Another payment with the transaction's key is at {@code index}. */
   public record Conflict(long index) implements LogResult {}
 
+  /** An earlier attempt was rejected for {@code reasonCode}, by the record at {@code index}. */
+  public record Rejected(long index, String reasonCode) implements LogResult {}
+
   /**
    * Creates the report.
    *
@@ -113,17 +116,25 @@ public final class StatusReport {
       } else {
         addReason(
             status,
-            Reason.DUPLICATE,
+            Reason.DUPLICATE.code,
             "it repeats transaction " + firstPosition + ", the payment at index " + index);
       }
       return status;
     }
     if (result instanceof Conflict(long index)) {
-      addReason(status, Reason.DUPLICATE, "the key belongs to the payment at index " + index);
+      addReason(status, Reason.DUPLICATE.code, "the key belongs to the payment at index " + index);
+    }
+    if (result instanceof Rejected(long index, String reasonCode)) {
+      addReason(
+          status,
+          reasonCode,
+          "an earlier rejection at index "
+              + index
+              + " is final; send the payment with a new UETR or TxId");
     }
     Rejection rejection = transaction.rejection();
     if (rejection != null) {
-      addReason(status, rejection.getReason(), String.valueOf(rejection.getMessage()));
+      addReason(status, rejection.getReason().code, String.valueOf(rejection.getMessage()));
     }
     return status;
   }
@@ -140,12 +151,12 @@ public final class StatusReport {
           case EXPIRED -> Reason.EXPIRED;
           default -> Reason.NARRATIVE;
         };
-    addReason(status, reason, "the outcome is " + outcome.formatName());
+    addReason(status, reason.code, "the outcome is " + outcome.formatName());
   }
 
-  private static void addReason(PaymentTransaction110 status, Reason reason, String message) {
+  private static void addReason(PaymentTransaction110 status, String reasonCode, String message) {
     StatusReasonInformation12 information =
-        new StatusReasonInformation12().setRsn(new StatusReason6Choice().setCd(reason.code));
+        new StatusReasonInformation12().setRsn(new StatusReason6Choice().setCd(reasonCode));
     splitText(message, MAX_INFORMATION_LENGTH).forEach(information::addAddtlInf);
     status.setTxSts(REJECTED).addStsRsnInf(information);
   }

@@ -64,6 +64,7 @@ final class TransactionMapper {
     String uetr = parsed.getIdentifier("UETR").toLowerCase(Locale.ROOT);
     String identifier = uetr.isEmpty() ? parsed.getIdentifier("TxId") : uetr;
     String key = null;
+    Bytes rejectionId = parsed.computeRejectionId(identifier);
     Payment payment = null;
     Rejection rejection = null;
     try {
@@ -75,7 +76,7 @@ final class TransactionMapper {
       }
       Checks.checkArgument(
           !identifier.isEmpty(), "PmtId needs UETR or TxId, by which a retry is recognised");
-      payment = createPayment(key, xml, parsed);
+      payment = context.cipher().encryptPayment(key, createTransfer(xml, parsed), rejectionId);
     } catch (Rejection e) {
       rejection = e;
     } catch (IllegalArgumentException e) {
@@ -91,6 +92,7 @@ final class TransactionMapper {
         key,
         parsed.transaction().digest(),
         parsed.digestAgents(),
+        rejectionId,
         payment,
         rejection);
   }
@@ -124,7 +126,7 @@ final class TransactionMapper {
     return StatusReport.isValidIdentifier(identifier) ? identifier : null;
   }
 
-  private Payment createPayment(String key, String xml, ParsedTransaction parsed) throws Rejection {
+  private Transfer createTransfer(String xml, ParsedTransaction parsed) throws Rejection {
     SettlementTimes times = parsed.getTimes();
     times.checkStarted(Instant.ofEpochMilli(context.logTimeMs()));
     AccountId payer = parsed.getPayer().resolveAccount(context.participants());
@@ -141,7 +143,12 @@ final class TransactionMapper {
             convertAmount(parsed.getAmount()),
             Bytes.encodeUtf8(messagePrefix + xml + MESSAGE_SUFFIX),
             Math.min(context.expiresAtMs(), times.computeExpiryMs()));
-    return context.cipher().encryptPayment(key, transfer);
+    if (!context.cipher().canEncryptFor(transfer)) {
+      throw new Rejection(
+          Reason.UNKNOWN_ACCOUNT,
+          "member " + payee.member() + " has not joined, or has no usable client key");
+    }
+    return transfer;
   }
 
   private long convertAmount(Node amount) throws Rejection {

@@ -1,13 +1,26 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A payment that is ready to be signed. Request threads create it, to spare the writer thread. */
-record EncodedPayment(String key, Bytes instruction, Bytes digest) {
-  static EncodedPayment encode(Payment payment, long timestampMs) {
-    return new EncodedPayment(
-        payment.idempotencyKey(),
-        GatewayRecord.encodePayment(payment, timestampMs),
-        payment.computeDigest());
+record EncodedPayment(String key, Bytes instruction, Bytes digest, @Nullable String rejectionKey) {
+  static EncodedPayment encode(KeyedRecord keyed, long timestampMs) {
+    return switch (keyed) {
+      case Payment payment ->
+          new EncodedPayment(
+              payment.idempotencyKey(),
+              GatewayRecord.encodePayment(payment, timestampMs),
+              payment.computeDigest(),
+              payment.rejectionId() == null
+                  ? null
+                  : RejectionRecord.formatKey(payment.rejectionId()));
+      case RejectionRecord rejection ->
+          new EncodedPayment(
+              rejection.idempotencyKey(),
+              GatewayRecord.encodeRejection(rejection, timestampMs),
+              RejectionRecord.DIGEST,
+              null);
+    };
   }
 }

@@ -20,8 +20,10 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  *
  * @param timestampMs not before the time at which the gateway created the record
  * @param payment present exactly if {@code kind} is {@link Kind#PAYMENT} or {@link Kind#MESSAGE}
+ * @param rejection present exactly if {@code kind} is {@link Kind#REJECTION}
  */
-public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payment) {
+public record GatewayRecord(
+    Kind kind, long timestampMs, @Nullable Payment payment, @Nullable RejectionRecord rejection) {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
   private static final int NONCE_BYTES = 16;
   private static final int MAX_ENVELOPE_AND_KEY_BYTES = 17 + Payment.MAX_KEY_LENGTH;
@@ -32,6 +34,8 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
     PAYMENT('P'),
     /** A payment whose attachment is an encrypted pacs.008. */
     MESSAGE('M'),
+    /** A {@link RejectionRecord}. */
+    REJECTION('X'),
     /** A process starts to write the stream. */
     CLAIM('C'),
     /** Occupies a sequence for which a predecessor may have signed a payment. */
@@ -51,7 +55,8 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
           return kind;
         }
       }
-      throw new IllegalArgumentException("record kind is " + code + ", expected P, M, C, F or R");
+      throw new IllegalArgumentException(
+          "record kind is " + code + ", expected P, M, X, C, F or R");
     }
   }
 
@@ -64,6 +69,10 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
             .writeFixedBytes(transfer.attachment())
             .toBytes();
     return transfer.withAttachment(attachment).toBytes();
+  }
+
+  static Bytes encodeRejection(RejectionRecord rejection, long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.REJECTION, timestampMs).write(rejection).toBytes();
   }
 
   /** The nonce keeps two processes from both taking one claim for their own. */
@@ -113,7 +122,8 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
         (kind == Kind.PAYMENT || kind == Kind.MESSAGE) == (transfer != null),
         "only a transfer can be of kind PAYMENT or MESSAGE");
     if (transfer == null) {
-      return new GatewayRecord(kind, timestampMs, null);
+      return new GatewayRecord(
+          kind, timestampMs, null, kind == Kind.REJECTION ? RejectionRecord.decode(decoder) : null);
     }
     String key = decoder.readString(Payment.MAX_KEY_LENGTH);
     Bytes attachment = decoder.readFixedBytes(bytes.getLength() - decoder.getOffset());
@@ -121,7 +131,11 @@ public record GatewayRecord(Kind kind, long timestampMs, @Nullable Payment payme
         kind,
         timestampMs,
         new Payment(
-            key, transfer.withAttachment(attachment), kind == Kind.MESSAGE ? Bytes.EMPTY : null));
+            key,
+            transfer.withAttachment(attachment),
+            kind == Kind.MESSAGE ? Bytes.EMPTY : null,
+            null),
+        null);
   }
 
   private static boolean hasMagicAt(Bytes bytes, int offset) {

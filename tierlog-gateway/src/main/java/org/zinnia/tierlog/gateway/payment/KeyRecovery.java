@@ -135,6 +135,10 @@ final class KeyRecovery {
 
   private Optional<KeyTable.Row> createRow(LogEntry entry, long timestampMs) {
     GatewayRecord parsed = GatewayRecord.parse(entry.instruction()).orElse(null);
+    if (parsed != null && parsed.rejection() != null) {
+      SavedPayment saved = new SavedPayment(entry.id(), entry.index(), RejectionRecord.DIGEST);
+      return Optional.of(new KeyTable.Row(parsed.rejection().idempotencyKey(), timestampMs, saved));
+    }
     if (parsed == null || parsed.payment() == null) {
       return Optional.empty();
     }

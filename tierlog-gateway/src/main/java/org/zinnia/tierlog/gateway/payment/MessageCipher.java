@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -23,20 +24,35 @@ public final class MessageCipher {
     this.configuration = configuration;
   }
 
+  /** Returns the number of the configuration for whose keys it now encrypts. */
+  public long getConfigurationNumber() {
+    return configuration.get().number();
+  }
+
+  /** See {@link AttachmentCipher#canEncryptFor}. */
+  public boolean canEncryptFor(Transfer transfer) {
+    return cipher.canEncryptFor(transfer, configuration.get());
+  }
+
   /** The attachment of {@code transfer} is the message. */
-  public Payment encryptPayment(String key, Transfer transfer) {
+  public Payment encryptPayment(String key, Transfer transfer, @Nullable Bytes rejectionId) {
     Bytes ciphertext = cipher.encryptAttachment(transfer, configuration.get());
     return new Payment(
-        key, transfer.withAttachment(ciphertext), digestTransaction(transfer.attachment()));
+        key,
+        transfer.withAttachment(ciphertext),
+        digestTransaction(transfer.attachment()),
+        rejectionId);
   }
 
   /** Returns a result of {@link #encryptPayment} with a changed message, for the current keys. */
   public Payment encryptAgain(Payment payment, UnaryOperator<Bytes> changeMessage) {
     Bytes message =
         readAttachment(payment)
-            .orElseThrow(() -> new IllegalStateException("the gateway's client key is revoked"));
+            .orElseThrow(() -> new IllegalArgumentException("the gateway's client key is revoked"));
     return encryptPayment(
-        payment.idempotencyKey(), payment.transfer().withAttachment(changeMessage.apply(message)));
+        payment.idempotencyKey(),
+        payment.transfer().withAttachment(changeMessage.apply(message)),
+        payment.rejectionId());
   }
 
   /** Returns the attachment as the payer's caller sent it, or empty if it cannot be decrypted. */
@@ -54,7 +70,7 @@ public final class MessageCipher {
       return logged;
     }
     Bytes digest = readAttachment(logged).map(MessageCipher::digestTransaction).orElse(Bytes.EMPTY);
-    return new Payment(logged.idempotencyKey(), logged.transfer(), digest);
+    return new Payment(logged.idempotencyKey(), logged.transfer(), digest, null);
   }
 
   /** Skips the group header, because a transaction may be sent again in another file. */

@@ -12,14 +12,21 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  *
  * @param messageDigest null unless the attachment is an encrypted pacs.008. Then it is the digest
  *     of the transaction, or empty if the message has not been decrypted.
+ * @param rejectionId of the {@link RejectionRecord} that would forbid this payment, if there can be
+ *     one
  */
-public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes messageDigest) {
+public record Payment(
+    String idempotencyKey,
+    Transfer transfer,
+    @Nullable Bytes messageDigest,
+    @Nullable Bytes rejectionId)
+    implements KeyedRecord {
   public static final int MAX_KEY_LENGTH = 128;
 
   /** Leaves room in an instruction for the transfer's header and the gateway's envelope. */
   static final int MAX_ATTACHMENT_BYTES = 1_000_000;
 
-  private static final int DIGEST_BYTES = 16;
+  public static final int DIGEST_BYTES = 16;
 
   public Payment {
     checkKey(idempotencyKey);
@@ -28,7 +35,7 @@ public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes 
   }
 
   public Payment(String idempotencyKey, Transfer transfer) {
-    this(idempotencyKey, transfer, null);
+    this(idempotencyKey, transfer, null, null);
   }
 
   public boolean isEncrypted() {
@@ -61,11 +68,6 @@ public record Payment(String idempotencyKey, Transfer transfer, @Nullable Bytes 
         .writeFixedBytes(digestBytes(header))
         .writeFixedBytes(messageDigest)
         .toBytes();
-  }
-
-  /** The digest of a saved message that the gateway's keys could not decrypt matches nothing. */
-  static boolean matchesDigest(Bytes digest, Bytes savedDigest) {
-    return digest.equals(savedDigest);
   }
 
   static Bytes digestBytes(Bytes bytes) {

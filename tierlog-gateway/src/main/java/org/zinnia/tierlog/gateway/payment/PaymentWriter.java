@@ -133,12 +133,18 @@ public final class PaymentWriter {
   }
 
   /** Does the part of {@link #trySubmit} that any thread may do, in parallel. */
-  public PreparedPayments preparePayments(List<Payment> payments) {
+  public PreparedPayments preparePayments(List<? extends KeyedRecord> payments) {
     long timestampMs = log.estimateTimeMs();
-    List<String> keys = payments.stream().map(Payment::idempotencyKey).toList();
-    return new PreparedPayments(
-        payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList(),
-        readTable(() -> lookUps.startLookUp(keys)));
+    List<EncodedPayment> encoded =
+        payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList();
+    List<String> keys = new ArrayList<>();
+    for (EncodedPayment payment : encoded) {
+      keys.add(payment.key());
+      if (payment.rejectionKey() != null) {
+        keys.add(payment.rejectionKey());
+      }
+    }
+    return new PreparedPayments(encoded, readTable(() -> lookUps.startLookUp(keys)));
   }
 
   /** Accepts all of the payments, or returns empty and accepts none if too many are pending. */
@@ -251,6 +257,9 @@ public final class PaymentWriter {
     String key = payment.key();
     Bytes digest = payment.digest();
     Optional<CompletableFuture<SavedPayment>> earlier = findPaymentIn(key, tableRows);
+    if (earlier.isEmpty() && payment.rejectionKey() != null) {
+      earlier = findPaymentIn(payment.rejectionKey(), tableRows);
+    }
     Status statusIfEqual = earlier.isPresent() ? Status.REPLAYED : Status.SAVED;
     // A conflict also waits for the earlier payment, which a crash could still discard.
     return earlier
@@ -259,7 +268,7 @@ public final class PaymentWriter {
             saved ->
                 new SubmitResult(
                     key,
-                    Payment.matchesDigest(digest, saved.digest()) ? statusIfEqual : Status.CONFLICT,
+                    digest.equals(saved.digest()) ? statusIfEqual : Status.CONFLICT,
                     saved.id(),
                     saved.index()));
   }

@@ -10,7 +10,10 @@ public record SubmitResult(String idempotencyKey, Status status, InstructionId i
     SAVED,
     /** An earlier submission saved the same payment. */
     REPLAYED,
-    /** An earlier submission saved another payment, so this one is not in the log. */
+    /**
+     * An earlier submission saved another payment or a {@link RejectionRecord}, so this one is not
+     * in the log.
+     */
     CONFLICT
   }
 }

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
-import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -65,7 +65,8 @@ final class LocalWriter implements PaymentStore {
   }
 
   @Override
-  public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
+  public CompletableFuture<List<SubmitResult>> submitPayments(
+      List<? extends KeyedRecord> payments) {
     return startCall(
         call ->
             CompletableFuture.completedFuture(payments)

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.gateway.writer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 
@@ -12,7 +12,7 @@ public interface PaymentStore {
   int MAX_PAYMENTS_PER_CALL = 1000;
 
   /** Fails with {@link WriterOverloadedException}, and submits nothing, if too many are pending. */
-  CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments);
+  CompletableFuture<List<SubmitResult>> submitPayments(List<? extends KeyedRecord> payments);
 
   /** Returns the payments of those {@code keys} that the writer knows, once they are saved. */
   CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys);

@@ -10,7 +10,9 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -44,16 +46,37 @@ final class PeerMessages {
     return decoder.readString(Payment.MAX_KEY_LENGTH);
   }
 
-  static void encodePayment(Encoder encoder, Payment payment) {
-    encoder.writeString(payment.idempotencyKey()).writeBytes(payment.transfer().toBytes());
-    encoder.writeBytes(Objects.requireNonNullElse(payment.messageDigest(), Bytes.EMPTY));
+  static void encodePayment(Encoder encoder, KeyedRecord keyed) {
+    encoder.writeString(keyed.idempotencyKey());
+    switch (keyed) {
+      case RejectionRecord rejection -> encoder.write(rejection);
+      case Payment payment ->
+          encoder
+              .writeBytes(payment.transfer().toBytes())
+              .writeBytes(
+                  new Encoder()
+                      .writeFixedBytes(
+                          Objects.requireNonNullElse(payment.messageDigest(), Bytes.EMPTY))
+                      .writeFixedBytes(
+                          Objects.requireNonNullElse(payment.rejectionId(), Bytes.EMPTY))
+                      .toBytes());
+    }
   }
 
-  static Payment decodePayment(Decoder decoder) {
+  static KeyedRecord decodePayment(Decoder decoder) {
     String key = decodeKey(decoder);
+    if (RejectionRecord.isRejectionKey(key)) {
+      return RejectionRecord.decode(decoder);
+    }
     Transfer transfer = Transfer.parse(decoder.readBytes(MAX_MESSAGE_BYTES));
-    Bytes messageDigest = decoder.readBytes(MAX_MESSAGE_BYTES);
-    return new Payment(key, transfer, messageDigest.isEmpty() ? null : messageDigest);
+    Bytes digests = decoder.readBytes(Payment.DIGEST_BYTES + RejectionRecord.ID_BYTES);
+    return new Payment(
+        key,
+        transfer,
+        digests.isEmpty() ? null : digests.slice(0, Payment.DIGEST_BYTES),
+        digests.getLength() <= Payment.DIGEST_BYTES
+            ? null
+            : digests.slice(Payment.DIGEST_BYTES, RejectionRecord.ID_BYTES));
   }
 
   static void encodeResult(Encoder encoder, SubmitResult result) {

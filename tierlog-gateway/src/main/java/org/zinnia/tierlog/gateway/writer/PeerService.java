@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
@@ -53,7 +53,7 @@ final class PeerService extends WriterGrpc.WriterImplBase {
 
   @Override
   public void submitPayments(BytesValue request, StreamObserver<BytesValue> responses) {
-    List<Payment> payments = decodeList(request, PeerMessages::decodePayment);
+    List<KeyedRecord> payments = decodeList(request, PeerMessages::decodePayment);
     sendResponse(
         responses,
         getWriter()

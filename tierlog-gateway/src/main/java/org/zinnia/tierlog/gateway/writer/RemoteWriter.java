@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
@@ -85,7 +85,8 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
+  public CompletableFuture<List<SubmitResult>> submitPayments(
+      List<? extends KeyedRecord> payments) {
     return adaptFuture(
         stub.submitPayments(encodeList(payments, PeerMessages::encodePayment)),
         response -> decodeList(response, PeerMessages::decodeResult));

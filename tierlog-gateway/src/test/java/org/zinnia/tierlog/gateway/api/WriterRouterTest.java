@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -134,7 +135,8 @@ class WriterRouterTest {
     }
 
     @Override
-    public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
+    public CompletableFuture<List<SubmitResult>> submitPayments(
+        List<? extends KeyedRecord> payments) {
       return answers.remove();
     }
 

@@ -392,7 +392,8 @@ class FinalAnswersTest {
       }
 
       @Override
-      public CompletableFuture<List<SubmitResult>> submitPayments(List<Payment> payments) {
+      public CompletableFuture<List<SubmitResult>> submitPayments(
+          List<? extends KeyedRecord> payments) {
         if (hasFaults && random.nextInt(8) == 0) {
           return CompletableFuture.failedFuture(new WriterOverloadedException());
         }

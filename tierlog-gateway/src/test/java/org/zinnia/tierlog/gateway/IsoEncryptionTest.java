@@ -1,0 +1,125 @@
+package org.zinnia.tierlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.gateway.IsoFiles.createFile;
+import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
+import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/** Bug 17: a message is encrypted for the keys that its banks have when it is sent. */
+@Timeout(120)
+class IsoEncryptionTest {
+  private static final Bytes NEW_SECRET = FakeCluster.getClientSecret(100);
+  private static final String FILE = createFile("run", createKeyedTransaction("key", ""));
+
+  private GatewayFixture fixture;
+
+  @BeforeEach
+  void startGateway(@TempDir Path directory) throws Exception {
+    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+  }
+
+  @AfterEach
+  void stopGateway() {
+    fixture.close();
+  }
+
+  @Test
+  void encryptsForAKeyThatWasReplacedJustBeforeTheRequest() {
+    postFile(fixture.gateway, FILE.replace("key", "earlier"));
+    fixture.cluster.replaceClientKey(1, NEW_SECRET);
+
+    postFile(fixture.gateway, FILE);
+
+    assertOnlyNewKeyDecrypts();
+  }
+
+  /** The body exceeds the buffers, so its first transaction is encrypted before the change. */
+  @Test
+  void encryptsAgainForAKeyThatIsReplacedDuringTheUpload() throws Exception {
+    String[] transactions =
+        IntStream.range(0, 50)
+            .mapToObj(
+                i ->
+                    createKeyedTransaction(i == 0 ? "key" : "key" + i, "")
+                        .replace("Dupont", "x".repeat(400_000)))
+            .toArray(String[]::new);
+    byte[] body = createFile("run", transactions).getBytes(UTF_8);
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), fixture.gateway.getHttpPort())) {
+      String headers =
+          "POST /v1/iso20022 HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/xml\r\n"
+              + "Content-Length: "
+              + body.length
+              + "\r\n\r\n";
+      socket.getOutputStream().write(headers.getBytes(UTF_8));
+      socket.getOutputStream().write(body, 0, body.length - 2);
+
+      fixture.cluster.replaceClientKey(1, NEW_SECRET);
+      fixture.connectClient(2).close();
+      socket.getOutputStream().write(body, body.length - 2, 2);
+
+      assertThat(
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
+          .contains("200");
+    }
+    assertOnlyNewKeyDecrypts();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 17: a payment that is signed before a key is replaced keeps the earlier key")
+  void encryptsForAKeyThatIsReplacedAfterThePaymentIsSigned() throws Exception {
+    fixture.cluster.setRefusingBundles(true);
+    int arrivalCount = fixture.cluster.countArrivals();
+    var statuses =
+        CompletableFuture.supplyAsync(
+            () -> postFile(fixture.gateway, FILE), Thread::startVirtualThread);
+    while (fixture.cluster.countArrivals() == arrivalCount) {
+      Thread.sleep(10);
+    }
+
+    fixture.cluster.replaceClientKey(1, NEW_SECRET);
+    fixture.cluster.setRefusingBundles(false);
+    statuses.join();
+
+    assertOnlyNewKeyDecrypts();
+  }
+
+  private void assertOnlyNewKeyDecrypts() {
+    long index =
+        HttpCaller.parseJson(new HttpCaller(fixture.gateway).sendGet("/v1/payments/key"))
+            .required("index")
+            .asLong();
+    try (TierlogClient client = fixture.connectClient(2)) {
+      Bytes instruction = client.readRange(index, 1).join().entries().getFirst().instruction();
+      Transfer transfer = GatewayRecord.parse(instruction).orElseThrow().payment().transfer();
+      assertThat(new AttachmentCipher(List.of(NEW_SECRET)).decryptAttachment(transfer)).isPresent();
+      assertThat(
+              new AttachmentCipher(List.of(FakeCluster.getClientSecret(1)))
+                  .decryptAttachment(transfer))
+          .isEmpty();
+    }
+  }
+}
