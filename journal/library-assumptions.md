@@ -77,7 +77,7 @@ grpc-java 5966d30 and Netty 5d67df6 (4.2.23), because their source jars were not
 | A unary `onNext` after a cancellation does not throw | `ServerCalls` | Holds, so `PeerService` needs no cancel handler |
 | `halfClose` and `sendMessage` throw after `cancel` | `ClientCallImpl` | Holds. The failover forgets a failed call |
 | `RESOURCE_EXHAUSTED` from a gateway's writer means overload | `MessageDeframer` also uses it for a message over the limit | Holds: a request has about 4 MiB at most, of 8 allowed, and a response 1,000 short rows |
-| A server bounds its connections | `NettyServerBuilder`: by default neither idle time nor calls are limited | Holds for replicas, by `ClientConnections`. **Open** for a gateway's port for standbys, which needs a firewall |
+| A server bounds its connections | `NettyServerBuilder`: by default neither idle time nor calls are limited | Holds for replicas, by `ClientConnections`. Holds for a gateway's ports since [bug 53](bug-53-gateway-grpc-memory.md) |
 
 ## File system
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -211,6 +212,12 @@ class GrpcApiTest {
 
   @Test
   void reportsMistakesByStatusCode() {
+    assertThatThrownBy(
+            () ->
+                submitPayments(
+                    Collections.nCopies(2_000_000, Payment.getDefaultInstance())
+                        .toArray(Payment[]::new)))
+        .hasMessage("INVALID_ARGUMENT: the request has more than 200000 elements");
     assertThatThrownBy(() -> submitPayments(createPayment("", "1:0", 0)))
         .hasMessageStartingWith("INVALID_ARGUMENT: payments[0]: idempotency key length is 0");
     assertThatThrownBy(() -> submitPayments(createPayment("big", "1:0", 1_000_001)))

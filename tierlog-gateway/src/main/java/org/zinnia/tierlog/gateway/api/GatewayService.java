@@ -26,6 +26,7 @@ import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -44,10 +45,17 @@ public final class GatewayService {
   /** Each reads the log from its start to the present. */
   private static final int MAX_STATEMENTS = 4;
 
+  /** An account takes up to 400 B until it is sent, and statements may use half of the heap. */
+  private static final int MAX_STATEMENT_ACCOUNTS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 800, 0, Limits.MAX_ACCOUNTS);
+
+  private final Quota statementAccounts =
+      new Quota(MAX_STATEMENT_ACCOUNTS, "accounts of statements in progress");
   private final Quota statements = new Quota(MAX_STATEMENTS, "statements in progress");
   private final Quota requestKeys = new Quota(MAX_KEYS_IN_PROGRESS, "keys of requests in progress");
   private final ReadLimiter reads = new ReadLimiter();
   private final CoalescedRead<Checkpoint> floorRefreshes;
+  private final MemberIdentity identity;
   private final int member;
   private final TierlogClient client;
   private final WriterElection election;
@@ -66,6 +74,7 @@ public final class GatewayService {
       MessageCipher cipher,
       @Nullable Participants participants,
       Duration timeout) {
+    this.identity = identity;
     this.member = identity.member();
     this.client = client;
     this.floorRefreshes = new CoalescedRead<>(client::refreshFloor);
@@ -184,7 +193,8 @@ public final class GatewayService {
             : StatementReader.resolveIndex(client, owner, "as_of", asOf);
     long firstIndex =
         since == null ? endIndex : StatementReader.resolveIndex(client, owner, "since", since);
-    try (Quota.Lease _ = statements.acquireLease(1)) {
+    try (Quota.Lease _ = statements.acquireLease(1);
+        Quota.Lease _ = statementAccounts.acquireLease(countAccounts(owner, deadlineNs))) {
       return new MemberStatement(
           firstIndex,
           endIndex,
@@ -214,6 +224,21 @@ public final class GatewayService {
     long deadlineNs = createDeadlineNs();
     awaitResult(floorRefreshes.requestRead(), deadlineNs);
     return reads.runRead(1, () -> client.getBalance(account), deadlineNs);
+  }
+
+  private int countAccounts(int owner, long deadlineNs) {
+    if (owner >= identity.getConfiguration().memberships().size()) {
+      awaitResult(floorRefreshes.requestRead(), deadlineNs);
+    }
+    Checks.checkRange("member", owner, 0, identity.getConfiguration().memberships().size() - 1);
+    int accountCount = identity.getConfiguration().getMember(owner).accountCount();
+    Checks.checkArgument(
+        accountCount <= MAX_STATEMENT_ACCOUNTS,
+        "member %d has %d accounts, and this gateway's heap holds a statement of %d",
+        owner,
+        accountCount,
+        MAX_STATEMENT_ACCOUNTS);
+    return accountCount;
   }
 
   private SavedPayment findPayment(String key, long deadlineNs) {

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.grpc;
 
+import io.grpc.ServerInterceptors;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -27,7 +28,8 @@ public final class GrpcListener implements AutoCloseable {
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .addStreamTracerFactory(uploads)
             .intercept(uploads)
-            .addService(new GrpcApi(admission));
+            .addService(
+                ServerInterceptors.useInputStreamMessages(new GrpcApi(admission).bindService()));
     if (tls != null) {
       builder.sslContext(GrpcSslContexts.configure(tls.createContextBuilder()).build());
     }

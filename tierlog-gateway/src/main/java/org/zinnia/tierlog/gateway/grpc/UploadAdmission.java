@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.grpc;
 
+import com.google.protobuf.CodedInputStream;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -8,6 +9,9 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
@@ -15,9 +19,13 @@ import org.zinnia.tierlog.gateway.api.Quota;
 
 /**
  * Charges a request's bytes as they arrive. gRPC would buffer all of them before a method sees any.
+ * The service must {@link io.grpc.ServerInterceptors#useInputStreamMessages use streams}.
  */
 final class UploadAdmission extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final Context.Key<Upload> UPLOAD = Context.key("upload");
+
+  /** Twice that of the largest valid request. Short fields take far more memory than bytes. */
+  private static final int MAX_FIELD_COUNT = 200_000;
 
   private final Admission admission;
 
@@ -38,12 +46,40 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
     upload.attachCall(call);
     return new SimpleForwardingServerCallListener<>(listener) {
       @Override
+      public void onMessage(Q message) {
+        if (hasTooManyFields((InputStream) message)) {
+          upload.refuseCall(
+              Status.INVALID_ARGUMENT.withDescription(
+                  "the request has more than " + MAX_FIELD_COUNT + " elements"));
+        } else {
+          super.onMessage(message);
+        }
+      }
+
+      @Override
       public void onHalfClose() {
         if (upload.finishUpload()) {
           super.onHalfClose();
         }
       }
     };
+  }
+
+  private static boolean hasTooManyFields(InputStream message) {
+    try {
+      message.mark(Admission.MAX_REQUEST_BYTES + 1);
+      CodedInputStream fields = CodedInputStream.newInstance(message);
+      int fieldCount = 0;
+      while (fieldCount <= MAX_FIELD_COUNT
+          && !fields.isAtEnd()
+          && fields.skipField(fields.readTag())) {
+        fieldCount++;
+      }
+      message.reset();
+      return fieldCount > MAX_FIELD_COUNT;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -89,6 +125,12 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
       chargeBytes();
     }
 
+    synchronized void refuseCall(Status status) {
+      if (finishUpload()) {
+        refusal.complete(status);
+      }
+    }
+
     /** Returns false if the upload had already finished. */
     synchronized boolean finishUpload() {
       if (isFinished) {
@@ -107,8 +149,7 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
           chargedBytes = totalBytes;
         }
       } catch (ApiException e) {
-        finishUpload();
-        refusal.complete(Status.RESOURCE_EXHAUSTED.withDescription(e.getMessage()));
+        refuseCall(Status.RESOURCE_EXHAUSTED.withDescription(e.getMessage()));
       }
     }
   }
