@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -87,6 +88,7 @@ public final class PaymentWriter {
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final KeyWaiters waiters = new KeyWaiters();
   private long pendingBytes;
   private long unsentBytes;
   private boolean isStopping;
@@ -166,7 +168,7 @@ public final class PaymentWriter {
   /** Returns empty for an unknown key. The future is incomplete while the payment is pending. */
   public Optional<CompletableFuture<SavedPayment>> findPayment(String key) {
     checkRunning();
-    return findPaymentIn(key, readTable(() -> table.findPayments(List.of(key))));
+    return findPaymentIn(key, readTable(() -> table.findPayments(List.of(key))), saved -> saved);
   }
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
@@ -187,6 +189,7 @@ public final class PaymentWriter {
    * would not notice otherwise. Called every few seconds.
    */
   public void runMaintenance() {
+    waiters.removeAbandoned();
     // Replicas that do not answer show nothing, so a failure of the read is ignored.
     var _ = proveOwnership();
   }
@@ -224,6 +227,7 @@ public final class PaymentWriter {
   /** Signs nothing more and fails the pending payments, which may still be ordered. */
   public void fail(Throwable cause) {
     termination.completeExceptionally(cause);
+    waiters.failAll(cause);
     pendingPayments.values().forEach(pending -> pending.saved().completeExceptionally(cause));
   }
 
@@ -240,12 +244,13 @@ public final class PaymentWriter {
     }
   }
 
-  private Optional<CompletableFuture<SavedPayment>> findPaymentIn(
-      String key, Map<String, SavedPayment> tableRows) {
-    PendingPayment pending = pendingPayments.get(key);
-    return pending != null
-        ? Optional.of(pending.saved())
-        : Optional.ofNullable(tableRows.get(key)).map(CompletableFuture::completedFuture);
+  private <T> Optional<CompletableFuture<T>> findPaymentIn(
+      String key, Map<String, SavedPayment> tableRows, Function<SavedPayment, T> toResult) {
+    return pendingPayments.containsKey(key)
+        ? Optional.of(waiters.addWaiter(key, toResult))
+        : Optional.ofNullable(tableRows.get(key))
+            .map(toResult)
+            .map(CompletableFuture::completedFuture);
   }
 
   private long getCutoffMs() {
@@ -256,21 +261,24 @@ public final class PaymentWriter {
       EncodedPayment payment, Map<String, SavedPayment> tableRows) {
     String key = payment.key();
     Bytes digest = payment.digest();
-    Optional<CompletableFuture<SavedPayment>> earlier = findPaymentIn(key, tableRows);
-    if (earlier.isEmpty() && payment.rejectionKey() != null) {
-      earlier = findPaymentIn(payment.rejectionKey(), tableRows);
-    }
-    Status statusIfEqual = earlier.isPresent() ? Status.REPLAYED : Status.SAVED;
     // A conflict also waits for the earlier payment, which a crash could still discard.
-    return earlier
-        .orElseGet(() -> enqueuePayment(payment))
-        .thenApply(
-            saved ->
-                new SubmitResult(
-                    key,
-                    digest.equals(saved.digest()) ? statusIfEqual : Status.CONFLICT,
-                    saved.id(),
-                    saved.index()));
+    Function<SavedPayment, SubmitResult> toResult =
+        earlier ->
+            new SubmitResult(
+                key,
+                digest.equals(earlier.digest()) ? Status.REPLAYED : Status.CONFLICT,
+                earlier.id(),
+                earlier.index());
+    return findPaymentIn(key, tableRows, toResult)
+        .or(
+            () ->
+                Optional.ofNullable(payment.rejectionKey())
+                    .flatMap(rejectionKey -> findPaymentIn(rejectionKey, tableRows, toResult)))
+        .orElseGet(
+            () ->
+                enqueuePayment(payment)
+                    .thenApply(
+                        saved -> new SubmitResult(key, Status.SAVED, saved.id(), saved.index())));
   }
 
   private CompletableFuture<SavedPayment> enqueuePayment(EncodedPayment payment) {
@@ -342,6 +350,7 @@ public final class PaymentWriter {
       pendingPayments.remove(pending.payment().key());
       pendingBytes -= pending.getChargedBytes();
       pending.saved().complete(rows.get(i).saved());
+      waiters.completeKey(pending.payment().key(), rows.get(i).saved());
     }
     table.raiseAnchor(TableAnchor.fromEntry(entries.getLast(), times.getLast()));
     // The callers need not wait for this: a table that lacks the rows is completed from the log.

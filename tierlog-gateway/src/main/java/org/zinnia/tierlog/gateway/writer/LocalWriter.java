@@ -1,14 +1,16 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import com.google.common.collect.Maps;
 import java.lang.System.Logger;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -76,7 +78,7 @@ final class LocalWriter implements PaymentStore {
                       Checks.checkState(!call.isDone(), "the call was cancelled");
                       List<CompletableFuture<SubmitResult>> results =
                           writer.trySubmit(prepared).orElseThrow(WriterOverloadedException::new);
-                      return combineFutures(results)
+                      return combineFutures(results, call)
                           .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
                     },
                     thread));
@@ -85,9 +87,9 @@ final class LocalWriter implements PaymentStore {
   @Override
   public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
     return startCall(
-        _ ->
+        call ->
             CompletableFuture.completedFuture(keys)
-                .thenComposeAsync(this::collectPayments, thread));
+                .thenComposeAsync(_ -> collectPayments(keys, call), thread));
   }
 
   @Override
@@ -149,16 +151,14 @@ final class LocalWriter implements PaymentStore {
     return call;
   }
 
-  private CompletableFuture<Map<String, SavedPayment>> collectPayments(List<String> keys) {
-    Map<String, SavedPayment> payments = new HashMap<>();
-    List<CompletableFuture<Void>> insertions = new ArrayList<>();
+  private CompletableFuture<Map<String, SavedPayment>> collectPayments(
+      List<String> keys, CompletableFuture<?> call) {
+    Map<String, CompletableFuture<SavedPayment>> payments = new HashMap<>();
     for (String key : keys) {
-      writer
-          .findPayment(key)
-          .map(pending -> pending.thenAccept(saved -> payments.put(key, saved)))
-          .ifPresent(insertions::add);
+      var _ = payments.computeIfAbsent(key, _ -> writer.findPayment(key).orElse(null));
     }
-    return combineFutures(insertions).thenApply(_ -> payments);
+    return combineFutures(payments.values(), call)
+        .thenApply(_ -> Map.copyOf(Maps.transformValues(payments, CompletableFuture::join)));
   }
 
   private void runOrFail(Runnable task) {
@@ -169,8 +169,18 @@ final class LocalWriter implements PaymentStore {
     }
   }
 
+  /** Abandons {@code futures} if {@code call} is cancelled, so that the writer can drop them. */
   private static CompletableFuture<Void> combineFutures(
-      List<? extends CompletableFuture<?>> futures) {
+      Collection<? extends CompletableFuture<?>> futures, CompletableFuture<?> call) {
+    var _ =
+        call.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                // Dependent futures would each wrap any other exception, with a stack trace.
+                CompletionException cause = new CompletionException(failure);
+                futures.forEach(future -> future.completeExceptionally(cause));
+              }
+            });
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }
 }

@@ -5,6 +5,7 @@ import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.BytesValue;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
@@ -56,8 +58,7 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     List<KeyedRecord> payments = decodeList(request, PeerMessages::decodePayment);
     sendResponse(
         responses,
-        getWriter()
-            .thenCompose(store -> store.submitPayments(payments))
+        callWriter(store -> store.submitPayments(payments))
             .thenApply(results -> encodeList(results, PeerMessages::encodeResult)));
   }
 
@@ -66,8 +67,7 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     List<String> keys = decodeList(request, PeerMessages::decodeKey);
     sendResponse(
         responses,
-        getWriter()
-            .thenCompose(store -> store.findPayments(keys))
+        callWriter(store -> store.findPayments(keys))
             .thenApply(rows -> encodeList(rows.entrySet(), PeerMessages::encodeRow)));
   }
 
@@ -75,22 +75,28 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   public void proveOwnership(BytesValue request, StreamObserver<BytesValue> responses) {
     sendResponse(
         responses,
-        getWriter()
-            .thenCompose(PaymentStore::proveOwnership)
-            .thenApply(_ -> BytesValue.getDefaultInstance()));
+        callWriter(PaymentStore::proveOwnership).thenApply(_ -> BytesValue.getDefaultInstance()));
   }
 
   @Override
   public void checkOwnership(BytesValue request, StreamObserver<BytesValue> responses) {
     sendResponse(
         responses,
-        getWriter()
-            .thenCompose(PaymentStore::checkOwnership)
-            .thenApply(_ -> BytesValue.getDefaultInstance()));
+        callWriter(PaymentStore::checkOwnership).thenApply(_ -> BytesValue.getDefaultInstance()));
   }
 
-  private CompletableFuture<PaymentStore> getWriter() {
-    return Objects.requireNonNullElseGet(writer, PeerService::createRefusal);
+  /** Cancels the operation when the standby cancels the current call. */
+  private <T> CompletableFuture<T> callWriter(
+      Function<PaymentStore, CompletableFuture<T>> operation) {
+    Context context = Context.current();
+    CompletableFuture<PaymentStore> store =
+        Objects.requireNonNullElseGet(writer, PeerService::createRefusal);
+    return store.thenCompose(
+        current -> {
+          CompletableFuture<T> call = operation.apply(current);
+          context.addListener(_ -> call.cancel(false), Runnable::run);
+          return call;
+        });
   }
 
   private static <T> CompletableFuture<T> createRefusal() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +55,30 @@ class PaymentWriterTest {
 
     assertThat(first.writer.trySubmit(retry).orElseThrow().getFirst())
         .isCompletedWithValueMatching(result -> result.status() == Status.REPLAYED);
+  }
+
+  /** Bug 104: each retry of a pending payment stayed in memory after its request had ended. */
+  @Test
+  void releasesACancelledRetryOfAPendingPayment() {
+    List<Payment> payment = List.of(createPayment("a", 1));
+    assertThat(first.trySubmit(payment)).isPresent();
+    CompletableFuture<SubmitResult> waiting = first.trySubmit(payment).orElseThrow().getFirst();
+    List<WeakReference<?>> cancelled =
+        List.of(
+            cancelCall(first.trySubmit(payment).orElseThrow().getFirst()),
+            cancelCall(first.writer.findPayment("a").orElseThrow()));
+
+    first.writer.runMaintenance();
+    System.gc();
+
+    assertThat(cancelled).allMatch(reference -> reference.refersTo(null));
+    first.drainSubmissions();
+    assertThat(waiting).isCompleted();
+  }
+
+  private static WeakReference<?> cancelCall(CompletableFuture<?> call) {
+    call.cancel(false);
+    return new WeakReference<>(call);
   }
 
   @Test
