@@ -29,6 +29,7 @@ final class LaneSelector {
   private final FlowControl flow;
   private final LogProgress progress;
   private final Map<StreamId, PendingStream> streams;
+  private final SlowLaneDetector slowLanes;
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
 
   /** When at most half of the lanes were last seen taking bundles. */
@@ -51,6 +52,7 @@ final class LaneSelector {
     this.flow = flow;
     this.progress = progress;
     this.streams = streams;
+    this.slowLanes = new SlowLaneDetector(context.clock(), lanes, flow);
   }
 
   /** Returns whether the lane is suspended, or holds bundles that tier 2 does not order. */
@@ -69,7 +71,18 @@ final class LaneSelector {
         .anyMatch(lane -> !lane.equals(current) && isActive(lane) && hasRoom(lane));
   }
 
+  /**
+   * Returns whether {@code current} is slow while another lane is idle. An idle lane has shown no
+   * rate, but it shows that the cluster is not overloaded.
+   */
+  boolean isSlowBesideIdleLane(Lane current) {
+    return slowLanes.isLaneSlow(current)
+        && lanes.stream()
+            .anyMatch(lane -> hasRoom(lane) && lane.getSilenceMs() > flow.getTargetDelayMs());
+  }
+
   void sampleActivity() {
+    slowLanes.sampleLanes(progress);
     if (2 * lanes.stream().filter(this::isActive).count() <= lanes.size()) {
       lastInactiveMs = context.getNowMs();
     }

@@ -212,6 +212,9 @@ final class StreamRouter {
    */
   private boolean isWorthLeaving(
       StreamId id, PendingStream stream, Lane lane, boolean isLate, boolean isStarved) {
+    if (selector.isSlowBesideIdleLane(lane) && tryChargeMove(stream, lane)) {
+      return true;
+    }
     if (!isStarved && flow.isLaneOverloaded(lane.getIndex()) && flow.isClusterOverloaded()) {
       return false;
     }
@@ -222,8 +225,11 @@ final class StreamRouter {
         isStarved
             ? selector.hasRoom(selector.chooseOtherLane(id, lane))
             : isLate && selector.hasBetterLane(lane);
-    return hasAlternative
-        && flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex())));
+    return hasAlternative && tryChargeMove(stream, lane);
+  }
+
+  private boolean tryChargeMove(PendingStream stream, Lane lane) {
+    return flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex())));
   }
 
   /**

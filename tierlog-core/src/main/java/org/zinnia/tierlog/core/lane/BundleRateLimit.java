@@ -47,6 +47,9 @@ final class BundleRateLimit {
   private final Map<Integer, TokenBucket> admittedBudgets = new HashMap<>();
   private final Map<Integer, TokenBucket> committedBudgets = new HashMap<>();
 
+  /** By member: the committed bundles against half the leader's limit. */
+  private final Map<Integer, TokenBucket> halfLimitBudgets = new HashMap<>();
+
   private View committedView = View.FIRST;
   private @Nullable View excessiveView;
 
@@ -96,6 +99,11 @@ final class BundleRateLimit {
     Set<Integer> members = new HashSet<>();
     for (HeldBatch.Slot bundle : bundles) {
       int member = bundle.header().stream().member();
+      TokenBucket halfLimit =
+          halfLimitBudgets.computeIfAbsent(member, _ -> new TokenBucket(BURST_MS));
+      if (halfLimit.hasCredit(clock.getNowMs() + BURST_MS)) {
+        chargeInterval(halfLimit, 2 * computeLaneIntervalNs(member, bundle.length()), BURST_MS);
+      }
       // A leader always admits a bundle of a member that has none queued.
       if (!members.add(member)) {
         TokenBucket budget =
@@ -110,6 +118,12 @@ final class BundleRateLimit {
   /** Returns whether the leader of {@code view} has not applied the limit. */
   boolean isExceededIn(View view) {
     return view.equals(excessiveView);
+  }
+
+  /** Returns whether a correct leader may be refusing some of the member's bundles. */
+  boolean isNearLimit(int member) {
+    TokenBucket budget = halfLimitBudgets.get(member);
+    return budget != null && !budget.hasCredit(clock.getNowMs());
   }
 
   private long computeLaneIntervalNs(int member, int byteCount) {

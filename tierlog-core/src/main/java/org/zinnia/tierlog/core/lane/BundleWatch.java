@@ -31,6 +31,7 @@ final class BundleWatch {
   private final EngineId engine;
   private final StreamCounters counters;
   private final Deadline nextForward;
+  private final StreamWatch streamWatch;
 
   /** At most one escalated bundle for each member. */
   private final Map<Integer, Watch> watches = new LinkedHashMap<>();
@@ -59,6 +60,12 @@ final class BundleWatch {
     this.engine = engine;
     this.counters = counters;
     this.nextForward = context.createDeadline();
+    this.streamWatch = new StreamWatch(context.clock(), timeoutMs, counters);
+  }
+
+  /** Returns the watch that is told of each forwarded bundle. */
+  StreamWatch getStreamWatch() {
+    return streamWatch;
   }
 
   /** Starts to watch a bundle, if it continues its stream and so can be ordered. */
@@ -141,6 +148,7 @@ final class BundleWatch {
               watch.overdue = context.createDeadline();
               watch.overdue.restart(timeoutMs);
               watch.forwardedMs = context.getNowMs();
+              streamWatch.onForwarded(watch.bundle.getHeader());
               nextForward.restart(
                   Math.ceilDiv(
                       (long) timeoutMs * watch.bundle.getByteCount(), FORWARDED_BYTES_PER_TIMEOUT));

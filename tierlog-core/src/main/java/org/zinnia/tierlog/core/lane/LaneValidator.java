@@ -188,7 +188,19 @@ final class LaneValidator extends TierHost {
     }
     BooleanSupplier isWindowFull = () -> lane.getBacklogCost() >= flow.getWindow(lane.getIndex());
     boolean isTooSlow = throughput.poll(engine.getLeader(), lane::getBacklogCost);
-    return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height()) || isTooSlow;
+    boolean isStreamOverdue =
+        watch
+            .getStreamWatch()
+            .pollOmissions(
+                engine.getLeader(),
+                lane,
+                member ->
+                    flow.isLaneOverloaded(lane.getIndex())
+                        || isWindowFull.getAsBoolean()
+                        || rateLimit.isNearLimit(member));
+    return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height())
+        || isTooSlow
+        || isStreamOverdue;
   }
 
   private void reportCommitted(ProposalRef tip) {

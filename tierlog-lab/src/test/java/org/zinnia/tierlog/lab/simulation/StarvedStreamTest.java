@@ -1,0 +1,122 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.Replica;
+import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.server.ServerHooks;
+
+/** Bug 55: liars that delay a stream or a governance record without end. */
+class StarvedStreamTest {
+  @Test
+  void theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamOfAMember() {
+    ClusterSpec spec = ClusterSpec.create(4, 1, Scenario.CONTINENTAL);
+    int leader =
+        new Cluster(spec, Fixtures.SEED)
+            .getEpoch(0)
+            .getCommittees()
+            .getFirst()
+            .getLeader(View.FIRST);
+    int victim = (leader + 1) % spec.memberCount();
+    StreamId censoredStream = new StreamId(victim, 1);
+    ServerHooks censor =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage inbound) {
+            return !(inbound.getMessage() instanceof PeerMessage.BundleForward forward
+                && forward.bundle().getStream().equals(censoredStream));
+          }
+
+          @Override
+          public Admission submitBundle(Replica replica, VerifiedBundle bundle) {
+            return new Admission.Refused("censored", 0);
+          }
+        };
+    Cluster cluster =
+        Fixtures.startCluster(
+            spec.withMachine(leader, new ClusterSpec.MachineSpec(leader, censor, false)),
+            Invariant::createSafetyInvariants);
+    cluster.addClient(new StreamId(victim, 0), 50, 0);
+    cluster.getScheduler().runFor(4000);
+    assertThat(cluster.getMachines().get(victim).getStatus().laneLeaders()).containsExactly(leader);
+    cluster.addClient(censoredStream, 500, 0);
+
+    assertThat(new ProgressResumes(cluster).waitUntilSaved())
+        .isLessThan(2L * ProgressResumes.BOUND_MS);
+  }
+
+  /** The liar commits one bundle every 380 ms, and the only other lane is idle. */
+  @Test
+  void aStreamLeavesASlowLeaderForAnIdleLane() {
+    RunResult result =
+        new Simulation(Scenario.draw(16_258, Scenario.Overrides.NONE), null).runScenario();
+
+    assertThat(result.failure()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 55: a fifth member needs all four, so one that does not confirm blocks it")
+  void aRecordIsOrderedAlthoughOneMemberDoesNotConfirmIt() {
+    ServerHooks silence =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage inbound) {
+            return !(inbound.getMessage() instanceof PeerMessage.ReadinessQuery);
+          }
+        };
+    ClusterSpec spec =
+        ClusterSpec.create(4, 1, Scenario.CONTINENTAL)
+            .withLaterMembers(1)
+            .withMachine(3, new ClusterSpec.MachineSpec(3, silence, false));
+    Cluster cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants);
+    Epoch epoch = cluster.getEpoch(0);
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1,
+            Limits.MAX_COUNTER,
+            List.of(new MemberChange(4, SimulatedKeys.createMember(spec, 4, 1))),
+            List.of(),
+            1,
+            spec.parameters());
+    Bytes message = proposal.createMessage(epoch.getClusterId());
+    Map<Integer, Bytes> signatures =
+        Stream.of(0, 1, 2)
+            .collect(
+                Collectors.toMap(
+                    signer -> signer,
+                    signer ->
+                        SimulatedKeys.findVoteSigner(signer, epoch.getConfiguration())
+                            .sign(message)));
+    cluster.getScheduler().runFor(4000);
+
+    cluster
+        .getMachines()
+        .getFirst()
+        .submitGovernance(GovernanceRecord.assemble(epoch, proposal, signatures));
+    cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+
+    assertThat(cluster.getLatestEpoch().getConfiguration().number()).isEqualTo(1);
+  }
+}
