@@ -12,8 +12,6 @@ certified state. A pause of the process does not count. Both faults reach the he
 sync also reaches the client API and both engines. The lab has the fault `hang_disk`, and one simulator seed in 16 draws it. It is added by the seed's number, so that all other seeds
 keep their runs.
 
-The age of the last commit was measured with the wall clock, so a backward step let `/servingz` pass on a stopped log. It now uses the monotonic clock.
-
 **Tests.** `HungDiskTest.aHungDiskIsReportedAndCostsTheLeadershipOfALane` and `.executionThatHangsAloneIsReported` fail without the fix.
 `.aPauseDuringASyncIsNotAHungDisk` guards against a false alarm.
 

@@ -15,7 +15,8 @@ with the nearest limit. An idle log commits at least every 6 s.
 **Rejected.** Tighter checks in the constructor of `Parameters`: existing logs and receipts would no longer decode. A longer back-off alone: it helps
 neither clients nor the retries that a round trip of 1 ms paces.
 
-**Test.** `GovernanceRecordTest.aTimeOutsideItsLimitsIsRefusedAndIsClampedIfALogHoldsIt`.
+**Test.** `GovernanceRecordTest.aTimeOutsideItsLimitsIsRefusedAndIsClampedIfALogHoldsIt`. On real processes, release 0.2.0 also ordered
+`resend_timeout_ms=2`, `block_timeout_ms=5` and `block_interval_ms=500000` on three loopback clusters. After the upgrade each saved a payment and ordered the correction.
 
 **Cost.** A cluster in one rack can no longer order timeouts below 700 ms, and one that has done so now replaces a silent leader after 700 ms. A longer
 round trip or interval may need a longer `resend_timeout_ms` in the same proposal. The parameters of a genesis are used as they are.

@@ -140,7 +140,7 @@ class LogTimeTest {
     assertThat(leader.getStatus().clockFault()).isNull();
   }
 
-  /** The health checks compare this time with the monotonic clock. */
+  /** Bug 110: the health checks compare this time with the monotonic clock. */
   @Test
   void aBackwardStepDoesNotChangeTheAgeOfTheLastCommit() {
     long caughtUpAtMs = leader.getStatus().caughtUpAtMs();
