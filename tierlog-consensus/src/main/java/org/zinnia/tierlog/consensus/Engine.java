@@ -202,6 +202,11 @@ public final class Engine {
         chain.hasReached(highest.getProposal()));
   }
 
+  /** Starts the recovery again, after the host has found that the disk is superseded. */
+  public void restartRecovery(Nonce nonce) {
+    recovery.restart(nonce);
+  }
+
   /** Follows a plan whose signatures have been verified, if it names this incarnation. */
   public void onRecoveryPlan(RecoveryPlan plan) {
     if (plan.engine().equals(validators.getEngine()) && plan.containsNonce(recovery.getNonce())) {

@@ -76,6 +76,16 @@ public interface EngineHost {
   /** Returns {@link #isDiskTrusted} of tier 2. */
   boolean isTopLayerDiskTrusted();
 
+  /** Returns whether too few peers have confirmed that no other disk has superseded this one. */
+  default boolean isDiskCheckPending() {
+    return false;
+  }
+
+  /** Returns whether a proposal that is not held yet could still cast doubt on the disk. */
+  default boolean isDiskTrustProvisional() {
+    return false;
+  }
+
   /** Durably marks the disk as old: this replica signed something that the disk does not show. */
   void onDiskRollback();
 

@@ -23,12 +23,12 @@ final class Recovery {
   private final Peers peers;
   private final SafetyRules safety;
   private final StepClock clock;
-  private final Nonce nonce;
   private final Witnesses witnesses;
   private final Endorsements endorsements;
   private final Deadline stallDeadline;
   private final Deadline nextRequest;
   private final Deadline nextEscalation;
+  private Nonce nonce;
   private RecoveryStage stage;
   private final Deadline startPeriod;
   private long resumedMs;
@@ -71,7 +71,9 @@ final class Recovery {
 
   /** Returns whether the safety state covers everything that this validator has signed. */
   boolean isRecovered() {
-    return isNonceCommitted() || (stage == RecoveryStage.RESUMED_FROM_DISK && host.isDiskTrusted());
+    return !host.isDiskCheckPending()
+        && (isNonceCommitted()
+            || (stage == RecoveryStage.RESUMED_FROM_DISK && host.isDiskTrusted()));
   }
 
   /**
@@ -162,11 +164,19 @@ final class Recovery {
    * commits.
    */
   void assumeCertificate(QuorumCertificate certificate) {
-    if (!host.isDiskTrusted() && !isCertificateAssumed()) {
+    if (!host.isDiskTrusted() && !isCertificateAssumed() && !isNonceCommitted()) {
       stage = RecoveryStage.CERTIFICATE_ASSUMED;
       safety.raiseTo(certificate);
       firstAssumedRound = getRound() + 1;
     }
+  }
+
+  /** Signs nothing more until it has recovered again, by {@code nextNonce}. */
+  void restart(Nonce nextNonce) {
+    nonce = nextNonce;
+    stage = RecoveryStage.WAITING;
+    nextRequest.expire();
+    clock.requestPoll();
   }
 
   void onViewChange() {
@@ -198,6 +208,10 @@ final class Recovery {
 
   /** Examines a committed proposal; {@code commit} commits it or a descendant. */
   void onCommitted(Proposal proposal, QuorumCertificate commit) {
+    // A corrupted committee could commit a forged certificate in its lane.
+    if (proposal.getEngine().isTopLayer()) {
+      checkForRollback(proposal.getJustify());
+    }
     if (!isNonceCommitted() && proposal.getNonces().contains(nonce)) {
       safety.raiseTo(commit);
       stage = RecoveryStage.NONCE_COMMITTED;

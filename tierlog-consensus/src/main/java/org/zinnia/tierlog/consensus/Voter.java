@@ -116,7 +116,11 @@ final class Voter {
 
   /** Answers what it can. */
   void poll(Supplier<Progress> progress, QuorumCertificate highest) {
-    if (requestedBase != null) {
+    // Like a vote, an answer waits for the proposals that could cast doubt on the disk.
+    if (requestedBase != null
+        && (!host.isDiskTrustProvisional()
+            || chain.hasReached(requestedBase.getProposal())
+            || chain.hasReached(highest.getProposal()))) {
       answerView(requestedBase, progress);
     }
     while (!pending.isEmpty()) {

@@ -6,8 +6,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.ClockMonitor;
@@ -45,11 +48,13 @@ import org.zinnia.tierlog.core.sync.SnapshotFetcher;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -82,6 +87,7 @@ public final class Replica {
   private final ReplySigner replySigner;
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
+  private final DiskVerifier diskVerifier;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
@@ -90,9 +96,13 @@ public final class Replica {
   private EpochRuntime runtime;
   private EntryReplica entry;
   private long caughtUpAtMs = Long.MIN_VALUE;
+  private @Nullable RecoveryPlan recoveryPlan;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
+
+  /** The height that the log is known to have had before such damage. */
+  private long formerTipHeight;
 
   /**
    * Resumes from what {@code store} holds.
@@ -144,6 +154,7 @@ public final class Replica {
     this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
     this.nonceRequester = new NonceRequester(context);
+    this.diskVerifier = new DiskVerifier(context, this::onDiskSuperseded);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
 
@@ -154,6 +165,7 @@ public final class Replica {
   private void resumeFromStore() {
     ReplicaStore store = context.store();
     isRestoringTip = getTipLag() > 0;
+    formerTipHeight = store.getCommittedHeight() + getTipLag();
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
     context.epochs().addVerifiedBoundaries(store.getBoundaries());
@@ -165,6 +177,7 @@ public final class Replica {
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(context, epoch, runtime.getLanes(), runtime.getFlowControl(), counters);
+    applyRecoveryPlan();
   }
 
   /** Sets the monotonic time and the Unix time for the events and the poll that follow. */
@@ -274,14 +287,51 @@ public final class Replica {
   }
 
   public RecoveryReport createRecoveryReport() {
-    return runtime.getTopLayer().getEngine().createRecoveryReport();
+    RecoveryReport report = runtime.getTopLayer().getEngine().createRecoveryReport();
+    boolean isDiskTrusted = report.isDiskTrusted() && !diskVerifier.isDoubtUnanswered();
+    if (!isRestoringTip) {
+      return new RecoveryReport(
+          report.nonce(), isDiskTrusted, report.highest(), report.holdsProposal());
+    }
+    // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
+    Optional<QuorumCertificate> lock =
+        context.store().getRecoveredState().engineStates().stream()
+            .filter(state -> state.getEngine().isTopLayer())
+            .map(EngineState::lock)
+            .findAny();
+    return new RecoveryReport(
+        report.nonce(), isDiskTrusted && lock.isPresent(), lock.orElse(report.highest()), false);
   }
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
   public void onRecoveryPlan(RecoveryCertificate certificate) {
-    if (!isRestoringTip) {
-      runtime.getTopLayer().getEngine().onRecoveryPlan(certificate.statement());
+    recoveryPlan = certificate.statement();
+    applyRecoveryPlan();
+  }
+
+  /** Gives the last plan to the engine, which a snapshot or a restored tip may have replaced. */
+  private void applyRecoveryPlan() {
+    RecoveryPlan plan = recoveryPlan;
+    if (plan == null || isRestoringTip || plan.engine().epoch() != getEpoch().getNumber()) {
+      return;
     }
+    Engine engine = runtime.getTopLayer().getEngine();
+    // A plan that the log has passed was for an earlier loss.
+    if (plan.containsNonce(engine.createRecoveryReport().nonce())
+        || (plan.intactMembers().contains(context.getSelf())
+            && !engine.getHighestCertificate().isAbove(plan.certificate()))) {
+      diskVerifier.onRecoveryPlan();
+    }
+    engine.onRecoveryPlan(plan);
+  }
+
+  private void onDiskSuperseded() {
+    context.listener().onDiskSuperseded();
+    Nonce nonce =
+        context
+            .diskTrust()
+            .selectNonce(getEpoch().getNumber(), context.getSelf(), context.random());
+    runtime.getTopLayer().getEngine().restartRecovery(nonce);
   }
 
   /** Delivers the result of {@link ReplicaStore#sync}. */
@@ -323,6 +373,7 @@ public final class Replica {
         continue;
       }
       pollMonitors();
+      diskVerifier.poll(runtime.getTopLayer().getEngine().getRecoveryStage());
       runtime.poll();
       entry.poll();
       if (entry.hasPendingBundles()) {
@@ -395,9 +446,13 @@ public final class Replica {
   }
 
   private void restoreTip() {
+    diskVerifier.poll(RecoveryStage.WAITING);
     history.poll();
     snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
     backfill.poll();
+    if (context.store().getCommittedHeight() > formerTipHeight) {
+      context.diskTrust().onPossibleReplacement();
+    }
     if (getTipLag() == 0) {
       resumeFromStore();
       context.clock().requestPoll();
@@ -475,6 +530,7 @@ public final class Replica {
    * are drawn, and clients resend their bundles.
    */
   private void installSnapshot(CertifiedSnapshot snapshot) {
+    context.diskTrust().onPossibleReplacement();
     context.store().appendSnapshot(snapshot);
     context.syncQueue().runAfterSync(() -> {});
     resumeFromStore();
@@ -531,12 +587,17 @@ public final class Replica {
   }
 
   private void dispatch(Envelope envelope) {
-    if (isRestoringTip && !(envelope.message() instanceof PeerMessage.Sync)) {
+    if (isRestoringTip
+        && !(envelope.message() instanceof PeerMessage.Sync
+            || envelope.message() instanceof PeerMessage.DiskQuery
+            || envelope.message() instanceof PeerMessage.DiskAnswer)) {
       return;
     }
     int sender = envelope.sender();
     switch (envelope.message()) {
       case PeerMessage.ReplyRequest request -> replySigner.onRequest(sender, request);
+      case PeerMessage.DiskQuery query -> diskVerifier.onQuery(sender, query);
+      case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
       case PeerMessage.Sync(SyncMessage message) -> onSyncMessage(sender, message);
       case PeerMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
       case PeerMessage.ClockQuery query -> context.clockMonitor().onQuery(sender, query);

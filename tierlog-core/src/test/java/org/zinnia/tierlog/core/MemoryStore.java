@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.DiskClaim;
+import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -27,11 +30,12 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** A store that starts empty and never crashes. It has no indexes, which only client reads use. */
-final class MemoryStore implements ReplicaStore {
+final class MemoryStore implements ReplicaStore, ClaimStore {
   private final List<BatchRecord> batches = new ArrayList<>();
   private final List<CommittedBlock> blocks = new ArrayList<>();
   private final List<OrderCertificate> boundaries = new ArrayList<>();
   private long position;
+  private DiskIdentity identity = DiskIdentity.NONE;
 
   @Override
   public RecoveredState getRecoveredState() {
@@ -71,6 +75,37 @@ final class MemoryStore implements ReplicaStore {
 
   @Override
   public void appendRecoveryMarker(RecoveryMarker marker) {
+    position++;
+  }
+
+  @Override
+  public ClaimStore getClaimStore() {
+    return this;
+  }
+
+  @Override
+  public DiskIdentity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public boolean isInDoubt() {
+    return false;
+  }
+
+  @Override
+  public void appendIdentity(DiskIdentity nextIdentity, boolean isInDoubt) {
+    position++;
+    identity = nextIdentity;
+  }
+
+  @Override
+  public Map<Integer, DiskClaim> getPeerClaims() {
+    return Map.of();
+  }
+
+  @Override
+  public void appendPeerClaim(int member, DiskClaim claim) {
     position++;
   }
 

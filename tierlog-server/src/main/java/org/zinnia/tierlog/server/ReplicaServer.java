@@ -95,8 +95,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         fetchIdentity(config, epochs, keyring);
       }
       TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
-      SegmentStore store = openStore(disk, config, firstEpoch.getClusterId());
-      epochs.addVerifiedBoundaries(store.getBoundaries());
+      SegmentStore store = openStore(disk, config, epochs);
       TlsIdentity identity = fetchIdentity(config, epochs, keyring);
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
       TransportSettings settings =
@@ -293,13 +292,17 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     return keyring.loadLatestCredentials(epochs).tls();
   }
 
-  private SegmentStore openStore(Disk disk, ReplicaConfig config, Hash clusterId)
+  /** Opens the store, and extends {@code epochs} by its boundaries. */
+  private SegmentStore openStore(Disk disk, ReplicaConfig config, EpochChain epochs)
       throws IOException {
+    Hash clusterId = epochs.getLatestEpoch().getClusterId();
     SegmentStore store =
         addResource(SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT));
-    MarkFile mark = addResource(new MarkFile(config, clusterId));
+    epochs.addVerifiedBoundaries(store.getBoundaries());
+    MarkFile mark = new MarkFile(config, clusterId);
     LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());
-    store.attachMark(mark);
+    store.attachMark(
+        mark, epochs.getEpoch(store.getBoundaries().size()).getConfiguration().version());
     store.getRepairReport().ifPresent(report -> LOGGER.log(Level.WARNING, report));
     return store;
   }

@@ -85,6 +85,14 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   @Override
+  public void onDiskSuperseded() {
+    System.getLogger(ReplicaServer.class.getName())
+        .log(
+            Level.WARNING,
+            "another data directory of this member has superseded this one; the replica catches up from its peers before it votes");
+  }
+
+  @Override
   public void requestSync() {
     syncTask.requestRun();
   }

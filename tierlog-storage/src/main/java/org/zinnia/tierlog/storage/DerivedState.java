@@ -38,6 +38,7 @@ final class DerivedState implements Encodable {
   private final UncommittedState uncommitted;
   private final DamageMap damage;
   private SafetyState safety;
+  private boolean isFromExtendedCheckpoint;
 
   /** Creates the state of an empty log. */
   DerivedState(DamageReporter reporter) {
@@ -55,6 +56,7 @@ final class DerivedState implements Encodable {
     safety = SafetyState.decode(in);
     // A checkpoint of release 0.1.0 ends here.
     if (in.hasRemaining()) {
+      isFromExtendedCheckpoint = true;
       index.decodeRelocations(in);
       damage.decodeLostBlocks(in);
     }
@@ -68,6 +70,11 @@ final class DerivedState implements Encodable {
 
   LogIndex getIndex() {
     return index;
+  }
+
+  /** Returns whether it was restored from a checkpoint that release 0.1.0 cannot have written. */
+  boolean isFromExtendedCheckpoint() {
+    return isFromExtendedCheckpoint;
   }
 
   synchronized SafetyState getSafetyState() {

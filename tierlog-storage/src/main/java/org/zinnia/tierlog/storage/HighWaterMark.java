@@ -23,12 +23,16 @@ final class HighWaterMark {
   /** The mark that names this directory, or null while none does. */
   private @Nullable Mark ownMark;
 
-  /** Compares the mark with a directory whose safety state has {@code safetyVersion}. */
-  HighWaterMark(MarkStorage storage, Disk disk, long safetyVersion) {
+  /**
+   * Compares the mark with a directory whose safety state has {@code safetyVersion}.
+   *
+   * @param predatesMark whether the directory's log shows that it has never had a mark
+   */
+  HighWaterMark(MarkStorage storage, Disk disk, long safetyVersion, boolean predatesMark) {
     this.storage = storage;
     this.disk = disk;
     Mark mark = storage.readMark();
-    this.mismatch = findMismatch(mark, safetyVersion);
+    this.mismatch = findMismatch(mark, safetyVersion, predatesMark);
     // A mark that cannot be advanced would keep matching today's backups, so it loses its id.
     this.ownMark = mismatch.isEmpty() && storage.isOverwritable() ? mark : null;
   }
@@ -46,7 +50,6 @@ final class HighWaterMark {
     if (ownMark == null && !marker.equals(RecoveryMarker.BOTH)) {
       ownMark = new Mark(storage.drawId(), safetyVersion);
       storage.writeMark(ownMark);
-      storage.sync();
       listIdFiles().forEach(disk::deleteFile);
       try (DiskFile file = disk.openFile(getIdFileName(ownMark))) {
         file.sync();
@@ -59,9 +62,10 @@ final class HighWaterMark {
   }
 
   /** A directory that has never had a mark is adopted, unless its replica has had one. */
-  private Optional<String> findMismatch(@Nullable Mark mark, long safetyVersion) {
+  private Optional<String> findMismatch(
+      @Nullable Mark mark, long safetyVersion, boolean predatesMark) {
     if (mark == null) {
-      return listIdFiles().isEmpty()
+      return predatesMark && listIdFiles().isEmpty()
           ? Optional.empty()
           : Optional.of("the high-water mark is missing");
     }

@@ -21,10 +21,8 @@ public interface MarkStorage {
   /** Returns whether {@link #writeMark} overwrites the mark that {@link #readMark} returned. */
   boolean isOverwritable();
 
-  /** Replaces the mark. The change survives the process at once, and a power cut after a sync. */
+  /** Replaces the mark durably. */
   void writeMark(Mark mark);
-
-  void sync();
 
   /** Returns an id that no earlier mark of this replica has had. */
   long drawId();

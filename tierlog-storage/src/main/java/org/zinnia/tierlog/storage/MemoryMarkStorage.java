@@ -28,9 +28,6 @@ public final class MemoryMarkStorage implements MarkStorage {
   }
 
   @Override
-  public void sync() {}
-
-  @Override
   public long drawId() {
     return ++lastId;
   }

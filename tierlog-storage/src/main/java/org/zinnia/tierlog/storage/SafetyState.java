@@ -3,6 +3,8 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.core.port.ClaimStore;
+import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -16,27 +18,63 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param version increases with each change
  * @param engineStates the last state of each engine of one epoch
+ * @param isInDoubt see {@link ClaimStore#isInDoubt}
  */
-record SafetyState(long version, RecoveryMarker marker, List<EngineState> engineStates)
+record SafetyState(
+    long version,
+    RecoveryMarker marker,
+    List<EngineState> engineStates,
+    DiskIdentity identity,
+    boolean isInDoubt)
     implements Encodable {
   /** A log counts as lost until a record, which only formatting writes at first, says otherwise. */
-  static final SafetyState INITIAL = new SafetyState(0, RecoveryMarker.BOTH, List.of());
+  static final SafetyState INITIAL =
+      new SafetyState(0, RecoveryMarker.BOTH, List.of(), DiskIdentity.NONE, false);
+
+  // Releases 0.1.0 and 0.2.0 wrote only the first flag.
+  private static final int TOP_LAYER_FLAG = 1;
+  private static final int IDENTITY_FLAG = 2;
+  private static final int DOUBT_FLAG = 4;
 
   static SafetyState decode(Decoder in) {
+    long version = in.readLong();
+    int flags = in.readByte();
+    Checks.checkRange(
+        "flags of the safety state", flags, 0, TOP_LAYER_FLAG | IDENTITY_FLAG | DOUBT_FLAG);
     return new SafetyState(
-        in.readLong(),
-        new RecoveryMarker(in.readBoolean(), in.readBoolean()),
-        in.readList(Integer.MAX_VALUE, EngineState::decode));
+        version,
+        new RecoveryMarker((flags & TOP_LAYER_FLAG) != 0, in.readBoolean()),
+        in.readList(Integer.MAX_VALUE, EngineState::decode),
+        (flags & IDENTITY_FLAG) != 0 ? DiskIdentity.decode(in) : DiskIdentity.NONE,
+        (flags & DOUBT_FLAG) != 0);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(version).writeBoolean(marker.topLayer()).writeBoolean(marker.lane());
-    out.writeList(engineStates);
+    int flags =
+        (marker.topLayer() ? TOP_LAYER_FLAG : 0)
+            | (hasIdentity() ? IDENTITY_FLAG : 0)
+            | (isInDoubt ? DOUBT_FLAG : 0);
+    out.writeLong(version).writeByte(flags).writeBoolean(marker.lane()).writeList(engineStates);
+    if (hasIdentity()) {
+      out.write(identity);
+    }
+  }
+
+  boolean hasIdentity() {
+    return !identity.equals(DiskIdentity.NONE);
+  }
+
+  boolean isUnchangedSinceFormat() {
+    return equals(INITIAL.withMarker(RecoveryMarker.NONE));
   }
 
   SafetyState withMarker(RecoveryMarker nextMarker) {
-    return new SafetyState(version + 1, nextMarker, engineStates);
+    return new SafetyState(version + 1, nextMarker, engineStates, identity, isInDoubt);
+  }
+
+  SafetyState withIdentity(DiskIdentity nextIdentity, boolean isNextInDoubt) {
+    return new SafetyState(version + 1, marker, engineStates, nextIdentity, isNextInDoubt);
   }
 
   SafetyState withEngineState(EngineState state) {
@@ -45,12 +83,13 @@ record SafetyState(long version, RecoveryMarker marker, List<EngineState> engine
     List<EngineState> states = new ArrayList<>(getEngineStates(engine.epoch()));
     states.removeIf(other -> other.getEngine().equals(engine));
     states.add(state);
-    return new SafetyState(version + 1, marker, List.copyOf(states));
+    return new SafetyState(version + 1, marker, List.copyOf(states), identity, isInDoubt);
   }
 
   /** Returns the state after the changes up to {@code lostVersion}, if known, have been lost. */
   SafetyState markLost(long lostVersion) {
-    return new SafetyState(Math.max(lostVersion, version + 1), RecoveryMarker.BOTH, engineStates);
+    return new SafetyState(
+        Math.max(lostVersion, version + 1), RecoveryMarker.BOTH, engineStates, identity, isInDoubt);
   }
 
   /** Returns the last epoch in which the replica is known to have run an engine. */

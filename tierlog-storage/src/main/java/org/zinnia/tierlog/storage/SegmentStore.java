@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
@@ -66,6 +68,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   private final SegmentWriter writer;
   private final Checkpointer checkpointer;
+  private final StoredClaims claims;
   private @Nullable HighWaterMark mark;
 
   private SegmentStore(
@@ -77,6 +80,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     LogScan scan = new LogScan(reporter, owner);
     findings = new ArrayList<>(new LogRepair(disk, scan).repairLog(options.indexBufferBytes()));
     state = scan.getState();
+    claims = new StoredClaims(disk, state, safety -> appendRecord(new SafetyEntry(safety)));
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex());
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
@@ -162,9 +166,17 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   /**
    * Sets the recovery marker unless the store matches the mark in {@code storage}, which then
    * follows each sync. A replica calls it once, before it uses the store.
+   *
+   * @param protocolVersion that of the last configuration in the store's log
    */
-  public void attachMark(MarkStorage storage) {
-    mark = new HighWaterMark(storage, disk, state.getSafetyState().version());
+  public void attachMark(MarkStorage storage, int protocolVersion) {
+    SafetyState safety = state.getSafetyState();
+    // Release 0.1.0 kept no mark, and ran only protocol version 1.
+    boolean isFromFirstRelease =
+        protocolVersion == 1 && !safety.hasIdentity() && !state.isFromExtendedCheckpoint();
+    mark =
+        new HighWaterMark(
+            storage, disk, safety.version(), safety.isUnchangedSinceFormat() || isFromFirstRelease);
     Optional<String> mismatch = mark.getMismatch();
     if (mismatch.isPresent() && !recoveredState.marker().equals(RecoveryMarker.BOTH)) {
       findings.add(mismatch.get() + "; the replica catches up from its peers before it votes");
@@ -172,6 +184,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       recoveredState = state.readRecoveredState(log);
     }
     sync();
+    // An identity makes the mark required, so it is stored after the first mark.
+    if (!safety.hasIdentity()) {
+      claims.appendIdentity(new DiskIdentity(0, 0, storage.drawId()), safety.isInDoubt());
+      sync();
+    }
   }
 
   /** Syncs the log, and returns a pass over everything that has been written. */
@@ -291,6 +308,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public ClaimStore getClaimStore() {
+    return claims;
+  }
+
+  @Override
   public long getAppendedPosition() {
     return writer.getAppendedPosition();
   }
@@ -305,6 +327,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         }
       }
       long syncedPosition = writer.sync();
+      claims.syncFile();
       if (mark != null) {
         mark.onSynced(writer.getWrittenVersion(), state.getSafetyState().marker());
       }

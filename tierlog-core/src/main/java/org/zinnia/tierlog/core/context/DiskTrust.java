@@ -1,21 +1,96 @@
 package org.zinnia.tierlog.core.context;
 
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * The current {@link RecoveryMarker}. Each change is stored before any later signature is released.
+ * The current {@link RecoveryMarker} and {@link DiskStatus}. Each change is stored before any later
+ * signature is released.
  */
 public final class DiskTrust {
+  /** The first 32 bits of a replacement's nonce are this number plus its member id. */
+  private static final long REPLACEMENT_PREFIX = 0x7265_0000;
+
   private final ReplicaStore store;
   private final SyncQueue syncQueue;
   private RecoveryMarker marker;
+  private DiskStatus status;
+  private @Nullable Nonce pendingNonce;
+  private long nonceEpoch;
 
   public DiskTrust(ReplicaStore store, SyncQueue syncQueue, RecoveryMarker marker) {
     this.store = store;
     this.syncQueue = syncQueue;
     this.marker = marker;
+    if (marker.topLayer()) {
+      status = DiskStatus.REPLACEMENT;
+    } else {
+      status = store.getClaimStore().isInDoubt() ? DiskStatus.IN_DOUBT : DiskStatus.UNCHECKED;
+    }
+  }
+
+  public DiskStatus getStatus() {
+    return status;
+  }
+
+  public void setStatus(DiskStatus next) {
+    if (status == DiskStatus.IN_DOUBT || next == DiskStatus.IN_DOUBT) {
+      ClaimStore claims = store.getClaimStore();
+      claims.appendIdentity(claims.getIdentity(), next == DiskStatus.IN_DOUBT);
+    }
+    if (next == DiskStatus.REPLACEMENT) {
+      pendingNonce = null;
+    }
+    status = next;
+  }
+
+  /**
+   * Returns the nonce by which {@code member} recovers in tier 2 of {@code epoch}. It stays the
+   * same until it commits, so a recovery plan outlasts the installation of a snapshot.
+   */
+  public Nonce selectNonce(long epoch, int member, RandomGenerator random) {
+    if (pendingNonce == null || nonceEpoch != epoch) {
+      Nonce drawn = Nonce.draw(random);
+      pendingNonce =
+          status == DiskStatus.REPLACEMENT
+              ? new Nonce(
+                  ((REPLACEMENT_PREFIX + member) << Integer.SIZE) | (drawn.high() >>> Integer.SIZE),
+                  drawn.low())
+              : drawn;
+      nonceEpoch = epoch;
+    }
+    return pendingNonce;
+  }
+
+  /** Looks for the nonce of a replacement of {@code member}, before {@code block} is appended. */
+  public void inspectBlock(Proposal block, int member) {
+    if (block.getNonces().stream()
+        .anyMatch(nonce -> nonce.high() >>> Integer.SIZE == REPLACEMENT_PREFIX + member)) {
+      onPossibleReplacement();
+    }
+  }
+
+  /** Reports that the next append may take the log past another disk's recovery. */
+  public void onPossibleReplacement() {
+    if (status == DiskStatus.UNCHECKED || status == DiskStatus.PROVISIONAL) {
+      setStatus(DiskStatus.IN_DOUBT);
+    }
+  }
+
+  /** Clears the tier's mark. A replacement keeps that of tier 2 until its claim is stored. */
+  public void onNonceCommitted(EngineId engine) {
+    if (engine.isTopLayer()) {
+      pendingNonce = null;
+    }
+    if (!engine.isTopLayer() || status != DiskStatus.REPLACEMENT) {
+      setTrusted(engine, true);
+    }
   }
 
   public boolean isTrusted(EngineId engine) {

@@ -28,7 +28,7 @@ public abstract class TierHost implements EngineHost {
     Optional<EngineState> stored =
         start.engineStates().stream().filter(state -> state.getEngine().equals(engine)).findAny();
     if (start.recoveryStage() == RecoveryStage.NONCE_COMMITTED) {
-      context.diskTrust().setTrusted(engine, true);
+      onNonceCommitted();
     } else if (stored.isEmpty() && !isTopLayerDiskTrusted()) {
       // A nonce that an earlier epoch's lane committed says nothing about votes in this epoch.
       context.diskTrust().setTrusted(engine, false);
@@ -39,7 +39,9 @@ public abstract class TierHost implements EngineHost {
         this,
         context.clock(),
         stored.orElseGet(() -> EngineState.createInitial(config.validators())),
-        Nonce.draw(context.random()),
+        engine.isTopLayer()
+            ? context.diskTrust().selectNonce(engine.epoch(), context.getSelf(), context.random())
+            : Nonce.draw(context.random()),
         start.recoveryStage());
   }
 
@@ -69,6 +71,16 @@ public abstract class TierHost implements EngineHost {
     return context.diskTrust().isTrusted(getTopLayerId());
   }
 
+  @Override
+  public final boolean isDiskCheckPending() {
+    return engine.isTopLayer() && !context.diskTrust().getStatus().maySign();
+  }
+
+  @Override
+  public final boolean isDiskTrustProvisional() {
+    return engine.isTopLayer() && context.diskTrust().getStatus() == DiskStatus.PROVISIONAL;
+  }
+
   /** Both tiers share the disk, so both lose their trust in it. */
   @Override
   public final void onDiskRollback() {
@@ -78,7 +90,7 @@ public abstract class TierHost implements EngineHost {
 
   @Override
   public final void onNonceCommitted() {
-    context.diskTrust().setTrusted(engine, true);
+    context.diskTrust().onNonceCommitted(engine);
   }
 
   @Override

@@ -5,9 +5,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.port.DiskClaim;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -380,6 +382,21 @@ public sealed interface PeerMessage extends Encodable {
 
   /** Answers a {@link ClockQuery}. Nothing proves it. */
   record ClockReply(long querySentAtMs, long wallClockMs) implements PeerMessage {}
+
+  /** Asks a replica to store the sender's claim, unless it has one of that rank or higher. */
+  record DiskQuery(Nonce nonce, DiskClaim senderClaim) implements PeerMessage {}
+
+  /**
+   * Answers the {@link DiskQuery} with {@code nonce}.
+   *
+   * @param receiverClaim the receiver's highest claim that the sender has stored durably
+   */
+  record DiskAnswer(
+      Nonce nonce,
+      @Nullable DiskClaim senderClaim,
+      @Nullable DiskClaim receiverClaim,
+      boolean isDiskTrusted)
+      implements PeerMessage {}
 
   /** A message of snapshot transfer or of backfill. */
   record Sync(SyncMessage message) implements PeerMessage {

@@ -15,8 +15,10 @@ import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.Status;
+import org.zinnia.tierlog.core.port.DiskClaim;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -66,6 +68,8 @@ public final class PeerMessageCodec {
   private static final int RELAY_ECHO = 28;
   private static final int CLOCK_QUERY = 29;
   private static final int CLOCK_REPLY = 30;
+  private static final int DISK_QUERY = 31;
+  private static final int DISK_ANSWER = 32;
 
   private PeerMessageCodec() {}
 
@@ -148,6 +152,14 @@ public final class PeerMessageCodec {
               .write(m.stream())
               .writeLong(m.sequence())
               .writeBoolean(m.isDuplicate());
+      case PeerMessage.DiskQuery m ->
+          out.writeByte(DISK_QUERY).write(m.nonce()).write(m.senderClaim());
+      case PeerMessage.DiskAnswer m ->
+          out.writeByte(DISK_ANSWER)
+              .write(m.nonce())
+              .writeOptional(m.senderClaim())
+              .writeOptional(m.receiverClaim())
+              .writeBoolean(m.isDiskTrusted());
       case ReplyRequest m -> out.writeByte(REPLY_REQUEST).writeLong(m.height());
       case ReplyDelivery m ->
           out.writeByte(REPLY_DELIVERY).writeLong(m.height()).writeFixedBytes(m.signature());
@@ -206,6 +218,13 @@ public final class PeerMessageCodec {
       case BUNDLE_REFUSAL ->
           new BundleRefusal(
               EngineId.decode(in), StreamId.decode(in), in.readLong(), in.readBoolean());
+      case DISK_QUERY -> new PeerMessage.DiskQuery(Nonce.decode(in), DiskClaim.decode(in));
+      case DISK_ANSWER ->
+          new PeerMessage.DiskAnswer(
+              Nonce.decode(in),
+              in.readOptional(DiskClaim::decode),
+              in.readOptional(DiskClaim::decode),
+              in.readBoolean());
       case REPLY_REQUEST -> new ReplyRequest(in.readLong());
       case REPLY_DELIVERY ->
           new ReplyDelivery(in.readLong(), in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));

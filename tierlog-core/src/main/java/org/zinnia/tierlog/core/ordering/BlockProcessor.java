@@ -78,6 +78,7 @@ final class BlockProcessor {
             isBoundary ? List.copyOf(path.subList(1, path.size())) : List.of(),
             log.batches(),
             log.runs());
+    context.diskTrust().inspectBlock(next, context.getSelf());
     context.store().appendCommit(block);
     chain.advanceRoot(next.getRef());
     inbox.removeReached();
@@ -185,6 +186,7 @@ final class BlockProcessor {
       return "its checkpoint differs from the recomputed one";
     }
     if (entry.source != BlockInbox.Source.STORE) {
+      context.diskTrust().inspectBlock(proposal, context.getSelf());
       context.store().appendBlock(proposal);
     }
     chain.add(proposal, log);

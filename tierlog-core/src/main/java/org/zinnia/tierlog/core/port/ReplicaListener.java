@@ -52,4 +52,7 @@ public interface ReplicaListener {
   default Supplier<OptionalInt> createCpuMeter() {
     return OptionalInt::empty;
   }
+
+  /** Reports that a peer has proved that another data directory has replaced this one. */
+  default void onDiskSuperseded() {}
 }

@@ -45,6 +45,8 @@ public interface ReplicaStore extends LogStore {
 
   void appendRecoveryMarker(RecoveryMarker marker);
 
+  ClaimStore getClaimStore();
+
   /** Returns a position that {@link #sync} reaches once everything appended so far is durable. */
   long getAppendedPosition();
 

@@ -12,6 +12,8 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.DiskClaim;
+import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.sync.SyncOptions;
@@ -92,6 +94,9 @@ final class Twin extends Behavior implements ReplicaListener {
     } else if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryAnswer _)) {
       second.onMessage(sender, inbound);
       return true;
+    } else if (message instanceof PeerMessage.DiskAnswer) {
+      second.onMessage(sender, inbound);
+      return true;
     } else if (context.isInSecondHalf(sender) || secondSideConnections.contains(connection)) {
       second.onMessage(sender, inbound);
     } else {
@@ -147,7 +152,8 @@ final class Twin extends Behavior implements ReplicaListener {
     second.onExecuted(summary);
   }
 
-  private void sendToSide(boolean isSecond, Collection<Integer> members, PeerMessage message) {
+  private void sendToSide(boolean isSecond, Collection<Integer> members, PeerMessage original) {
+    PeerMessage message = hideClaim(original);
     EngineId side = isSecond ? SECOND_SIDE : FIRST_SIDE;
     multicastExcept(
         members,
@@ -156,7 +162,9 @@ final class Twin extends Behavior implements ReplicaListener {
             ? new PeerMessage.BatchResponseEnd(side)
             : new PeerMessage.RelayPause(side, false));
     // One half may have too few witnesses, and a twin that starts late cannot split the first view.
-    boolean isQuery = message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _);
+    boolean isQuery =
+        message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _)
+            || message instanceof PeerMessage.DiskQuery;
     multicastExcept(
         members,
         member ->
@@ -165,5 +173,19 @@ final class Twin extends Behavior implements ReplicaListener {
     if (isSecond && message instanceof PeerMessage.Agreement(EngineMessage.Vote _)) {
       context.reportDeviation(Deviation.TWIN_VOTE);
     }
+  }
+
+  /** Peers never get a formatted disk's true claim, so neither replica learns of the other. */
+  private static PeerMessage hideClaim(PeerMessage message) {
+    return switch (message) {
+      case PeerMessage.DiskQuery query when query.senderClaim().identity().generation() == 0 ->
+          new PeerMessage.DiskQuery(
+              query.nonce(),
+              new DiskClaim(new DiskIdentity(0, -1, 0), 0, query.senderClaim().signature()));
+      case PeerMessage.DiskAnswer answer ->
+          new PeerMessage.DiskAnswer(
+              answer.nonce(), null, answer.receiverClaim(), answer.isDiskTrusted());
+      default -> message;
+    };
   }
 }

@@ -138,6 +138,7 @@ class DamagedDisksTest {
             .max()
             .orElseThrow();
     run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    long lostLogSize = machines.getFirst().getLog().readBlock(lostHeight).getCheckpoint().logSize();
     for (Machine machine : machines) {
       machine.damageDisk(
           disk -> {
@@ -167,7 +168,7 @@ class DamagedDisksTest {
       assertThat(indexes)
           .isEqualTo(
               LongStream.range(
-                      store.readBlock(lostHeight).getCheckpoint().logSize(),
+                      lostLogSize,
                       store.readBlock(store.getCommittedHeight()).getCheckpoint().logSize())
                   .boxed()
                   .toList());

@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -95,6 +99,58 @@ class DiskLossTest {
 
     operators.recoverTopLayer();
     assertThat(survivor.getStatus().epoch()).isPositive();
+  }
+
+  /** Bug 8. */
+  @Test
+  void noPlanIsDraftedBelowTheLockOfAReplicaThatRestoresItsTip() {
+    startCluster(4, 1);
+    getMachines(3).forEach(Machine::killProcess);
+    assertProgress();
+    Machine survivor = getMachines(0).getFirst();
+    LogStore log = survivor.getLog();
+    long firstHeight = log.getCommittedHeight() + 8;
+    cluster.getScheduler().runUntil(() -> log.getCommittedHeight() > firstHeight + 16, STALL_MS);
+    long position =
+        LongStream.iterate(firstHeight, height -> height + 1)
+            .mapToObj(log::readBlock)
+            .flatMap(block -> block.batches().stream())
+            .findFirst()
+            .orElseThrow()
+            .position();
+    survivor.damageDisk(disk -> disk.flipByte("00000000.log", position));
+    getMachines(1, 2).forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().forEach(Machine::startProcess);
+    assertStall();
+
+    assertThatThrownBy(operators::signPlan).hasMessageContaining("holds the certified block");
+  }
+
+  /** Bug 54. */
+  @ParameterizedTest(name = "isSubmittedFirst={0}")
+  @ValueSource(booleans = {false, true})
+  void aPlanOutlastsTheInstallationOfASnapshot(boolean isSubmittedFirst) {
+    SnapshotCluster run =
+        new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 1 << 20), Fixtures.SEED);
+    cluster = run.cluster;
+    operators = new SimulatedOperators(cluster);
+    run.commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    getMachines(1, 2).forEach(Machine::wipeDisk);
+    assertStall();
+    getMachines(1, 2).forEach(Machine::startProcess);
+    Runnable healPartition = Fixtures.partition(cluster, getMachines(1, 2));
+    assertStall();
+    RecoveryCertificate plan = operators.signPlan();
+    healPartition.run();
+    if (!isSubmittedFirst) {
+      assertStall();
+    }
+
+    operators.submitPlan(plan);
+
+    waitUntilActive();
+    assertThat(getMachines(1, 2)).allMatch(machine -> machine.getLog().getSpans().size() > 1);
   }
 
   @Test

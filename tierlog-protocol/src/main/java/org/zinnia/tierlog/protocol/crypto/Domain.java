@@ -32,6 +32,7 @@ public enum Domain {
   CLIENT_TOKEN,
   RECOVERY_PLAN,
   GATEWAY_TOKEN,
+  DISK_CLAIM,
   GROUP_BROADCAST;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);

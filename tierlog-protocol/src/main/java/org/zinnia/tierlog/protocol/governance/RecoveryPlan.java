@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -34,6 +35,11 @@ public record RecoveryPlan(
   public record LostReplica(int member, Nonce nonce) implements Encodable {
     static LostReplica decode(Decoder decoder) {
       return new LostReplica(decoder.readInt(), Nonce.decode(decoder));
+    }
+
+    /** Returns whether {@code report} is of another process that needs a plan too. */
+    boolean isReplacedBy(@Nullable RecoveryReport report) {
+      return report != null && !report.isDiskTrusted() && !report.nonce().equals(nonce);
     }
 
     @Override
@@ -115,10 +121,23 @@ public record RecoveryPlan(
     for (int member : intactMembers) {
       RecoveryReport report = reportsByMember.get(member);
       Checks.checkArgument(
-          report != null && report.isDiskTrusted(),
+          report != null
+              && report.isDiskTrusted()
+              && epoch.getValidators().verifyCertificate(report.highest()),
           "member %d does not confirm the trusted disk that the recovery plan relies on",
           member);
     }
+    List<Integer> restartedMembers =
+        lostReplicas.stream()
+            .filter(replica -> replica.isReplacedBy(reportsByMember.get(replica.member())))
+            .map(LostReplica::member)
+            .toList();
+    Checks.checkArgument(
+        restartedMembers.isEmpty()
+            || intactMembers.size() + lostReplicas.size() - restartedMembers.size()
+                >= epoch.getValidators().getQuorum(),
+        "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
+        restartedMembers);
   }
 
   public boolean containsNonce(Nonce nonce) {

@@ -12,8 +12,8 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
- * Proof that more than a third of a committee is faulty. A block records it, and the lane is
- * suspended for the rest of the epoch. Anyone who knows the epoch can check it.
+ * Proof that more than a third of a committee is faulty or has lost its votes. A block records it,
+ * and the lane is suspended for the rest of the epoch. Anyone who knows the epoch can check it.
  */
 public sealed interface LaneEvidence extends Encodable {
   /** Larger evidence is not recorded. The lane then only stalls, as if it had withheld its data. */

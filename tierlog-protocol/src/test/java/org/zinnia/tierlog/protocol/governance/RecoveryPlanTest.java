@@ -51,6 +51,27 @@ class RecoveryPlanTest {
         .hasMessageContaining("member 0 does not confirm");
   }
 
+  /** Bug 8. */
+  @Test
+  void aReportWithoutACertificateOfTheEpochConfirmsNoIntactDisk() {
+    RecoveryPlan plan =
+        RecoveryPlan.draft(epoch, Map.of(0, createReport(6, List.of(0, 1, 2)), 1, lost, 2, lost));
+
+    assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, createReport(9, List.of(3)))))
+        .hasMessageContaining("member 0 does not confirm");
+  }
+
+  /** Bug 54. */
+  @Test
+  void aPlanIsRefusedOnceRestartsLeaveItWithoutAQuorum() {
+    RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, lost, 1, lost, 2, lost, 3, lost));
+    RecoveryReport restarted = new RecoveryReport(new Nonce(5, 6), false, lost.highest(), true);
+
+    plan.checkReports(epoch, Map.of(0, restarted, 1, lost));
+    assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, restarted, 1, restarted)))
+        .hasMessageContaining("members [0, 1] have another nonce");
+  }
+
   @Test
   void aPlanNeedsTheSignaturesOfAQuorum() {
     RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, lost, 1, lost, 2, lost));

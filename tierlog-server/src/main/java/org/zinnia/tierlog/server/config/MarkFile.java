@@ -10,12 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,65 +21,61 @@ import org.zinnia.tierlog.storage.MarkStorage;
 /**
  * A replica's high-water mark, as a file beside its key directory. Where that is read-only the file
  * is beside the data directory, or else inside it. It records its own inode and creation time, so a
- * copy of it is invalid. Each sync replaces it by a new file, so earlier content that is written
+ * copy of it is invalid. Each write replaces it by a new file, so earlier content that is written
  * back over it is invalid too. See docs/recovery.md.
  */
-public final class MarkFile implements MarkStorage, AutoCloseable {
-  /** A vote does not wait for this file's sync, which may be on a slow disk. */
-  private static final int SYNC_INTERVAL_MS = 1000;
-
+public final class MarkFile implements MarkStorage {
   private final Path path;
 
   /** The latest mark in any of the possible locations, when this object was created. */
   private final @Nullable Content found;
 
   private final boolean isOverwritable;
-  private final ScheduledExecutorService syncThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("mark-sync").daemon().factory());
+  private final boolean usesCreationTimes;
+  private long lastGeneration;
+  private boolean hasWritten;
 
   /**
-   * The current file, and during a sync its successor. It is the lock of {@link #latestMark} too.
-   */
-  private final List<OpenFile> openFiles = new ArrayList<>();
-
-  private @Nullable Mark latestMark;
-  private @Nullable Future<?> periodicSync;
-
-  /**
-   * What a copy of a file does not keep. An inode number alone is often reused.
+   * What a copy of a file does not keep. An inode number alone is often reused. Where no creation
+   * time is recorded, the change time of an empty anchor file stands in for it: no program can set
+   * that back. The mark's own change time cannot, because writing it down would change it.
    *
-   * @param creationTimeNs 0 if the file system records none
+   * @param creationTimeNs or the negated change time of the anchor, or 0 in a mark of release 0.2.0
    */
   private record Identity(long inode, long creationTimeNs) {
     static Identity read(Path file) throws IOException {
       return new Identity(
-          (long) Files.getAttribute(file, "unix:ino"),
-          ((FileTime) Files.getAttribute(file, "creationTime")).to(TimeUnit.NANOSECONDS));
+          (long) Files.getAttribute(file, "unix:ino"), readTimeNs(file, "creationTime"));
     }
 
-    boolean matches(Identity current) {
+    boolean matches(Identity current, Path anchor) throws IOException {
+      // A power cut can undo the anchor's last change, so only a later one counts.
       return inode == current.inode
-          && (creationTimeNs == 0 || creationTimeNs == current.creationTimeNs);
+          && (creationTimeNs < 0
+              ? !Files.notExists(anchor) && readTimeNs(anchor, "unix:ctime") <= -creationTimeNs
+              : creationTimeNs == 0 || creationTimeNs == current.creationTimeNs);
     }
   }
 
   /**
    * The file's bytes. They fit one sector, so a power cut does not tear them.
    *
-   * @param generation grows with each start, and so outranks a mark in a read-only location
+   * @param generation grows with each write, and so outranks a mark in a read-only location
    */
   private record Content(long generation, Identity identity, Mark mark) {
     static final int BYTES = 5 * Long.BYTES;
 
-    static Content read(Path file) throws IOException {
+    /** Reads {@code file}, which is the mark at {@code markPath} or its draft. */
+    static Content read(Path file, Path markPath) throws IOException {
       Identity current = Identity.read(file);
       if (Files.size(file) != BYTES) {
         return new Content(0, current, Mark.INVALID);
       }
       ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
       long generation = in.getLong();
-      boolean isOriginal = new Identity(in.getLong(), in.getLong()).matches(current);
+      boolean isOriginal =
+          new Identity(in.getLong(), in.getLong())
+              .matches(current, resolveAnchor(markPath, generation));
       return new Content(
           generation, current, isOriginal ? new Mark(in.getLong(), in.getLong()) : Mark.INVALID);
     }
@@ -100,14 +91,15 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
     }
   }
 
-  private record OpenFile(FileChannel channel, Identity identity) {}
-
   /** Reads the mark of a replica that has locked its data directory. */
   public MarkFile(ReplicaConfig config, Hash clusterId) throws IOException {
-    this(config, clusterId, Files::isWritable);
+    this(config, clusterId, Files::isWritable, true);
   }
 
-  MarkFile(ReplicaConfig config, Hash clusterId, Predicate<Path> isWritable) throws IOException {
+  MarkFile(
+      ReplicaConfig config, Hash clusterId, Predicate<Path> isWritable, boolean usesCreationTimes)
+      throws IOException {
+    this.usesCreationTimes = usesCreationTimes;
     String name = "mark-" + config.member() + "-" + clusterId.toHex();
     Path keys = config.keyDirectory().toAbsolutePath().normalize();
     Path data = config.dataDirectory().toAbsolutePath().normalize();
@@ -120,14 +112,14 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
     Path latestPath = null;
     for (Path file :
         List.of(keys.resolveSibling(name), data.resolveSibling(name), data.resolve(name))) {
-      // Files.exists would report a mark that cannot be read as missing.
-      Content content = Files.notExists(file) ? null : Content.read(file);
+      Content content = readLatestContent(file);
       if (content != null && (latest == null || content.generation() > latest.generation())) {
         latest = content;
         latestPath = file;
       }
     }
     found = latest;
+    lastGeneration = latest == null ? 0 : latest.generation();
     isOverwritable = path.equals(latestPath);
   }
 
@@ -145,43 +137,28 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
     return isOverwritable;
   }
 
+  /** It takes one sync: if a power cut undoes the rename, the next start reads the draft. */
   @Override
   public void writeMark(Mark mark) {
+    Path draft = resolveDraft(path);
+    long generation = ++lastGeneration;
     try {
-      synchronized (openFiles) {
-        latestMark = mark;
-        for (OpenFile file : openFiles) {
-          writeContent(file, mark);
-        }
+      Identity identity = createDraft(generation);
+      Files.write(
+          draft,
+          new Content(generation, identity, mark).encode().array(),
+          StandardOpenOption.WRITE,
+          StandardOpenOption.SYNC);
+      publishDraft();
+      if (!hasWritten) {
+        SmallFiles.syncParentDirectory(path);
+        hasWritten = true;
       }
-      if (periodicSync == null) {
-        sync();
-        periodicSync =
-            syncThread.scheduleWithFixedDelay(
-                this::sync, SYNC_INTERVAL_MS, SYNC_INTERVAL_MS, TimeUnit.MILLISECONDS);
-      } else if (periodicSync.state() == Future.State.FAILED) {
-        throw new IOException(periodicSync.exceptionNow());
+      if (identity.creationTimeNs() < 0) {
+        touchFile(resolveAnchor(path, generation - 1));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + path + ": " + e, e);
-    }
-  }
-
-  @Override
-  public synchronized void sync() {
-    Path draft = path.resolveSibling(path.getFileName() + ".draft");
-    try {
-      OpenFile successor = createFile(draft);
-      synchronized (openFiles) {
-        openFiles.add(successor);
-        writeContent(successor, Objects.requireNonNull(latestMark, "no mark has been written"));
-      }
-      successor.channel().force(true);
-      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
-      SmallFiles.syncParentDirectory(path);
-      discardPredecessor();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot sync " + path + ": " + e, e);
     }
   }
 
@@ -190,50 +167,66 @@ public final class MarkFile implements MarkStorage, AutoCloseable {
     return new SecureRandom().nextLong();
   }
 
-  @Override
-  public void close() throws IOException {
-    syncThread.close();
-    try {
-      if (periodicSync != null) {
-        sync();
-      }
-    } finally {
-      periodicSync = null;
-      for (OpenFile file : openFiles) {
-        file.channel().close();
-      }
-    }
-  }
-
-  private void writeContent(OpenFile file, Mark mark) throws IOException {
-    long generation = found == null ? 1 : found.generation() + 1;
-    ByteBuffer bytes = new Content(generation, file.identity(), mark).encode();
-    while (bytes.hasRemaining()) {
-      file.channel().write(bytes, bytes.position());
-    }
-  }
-
-  /** Empties the replaced file, which a backup made of hard links would otherwise keep valid. */
-  private void discardPredecessor() throws IOException {
-    OpenFile predecessor;
-    synchronized (openFiles) {
-      if (openFiles.size() == 1) {
-        return;
-      }
-      predecessor = openFiles.removeFirst();
-    }
-    try (FileChannel channel = predecessor.channel()) {
-      channel.truncate(0);
-    }
-  }
-
-  private static OpenFile createFile(Path file) throws IOException {
-    Files.deleteIfExists(file);
-    Files.createFile(file);
+  private Identity createDraft(long generation) throws IOException {
+    Path draft = resolveDraft(path);
+    Files.deleteIfExists(draft);
     // Where no creation time is recorded, the JDK reports the modification time in its place.
+    touchFile(draft);
+    Identity identity = Identity.read(draft);
+    if (usesCreationTimes && identity.creationTimeNs() > 0) {
+      return identity;
+    }
+    Path anchor = resolveAnchor(path, generation);
+    touchFile(anchor);
+    return new Identity(identity.inode(), -readTimeNs(anchor, "unix:ctime"));
+  }
+
+  /**
+   * Also empties the replaced file, which a backup made of hard links would otherwise keep valid.
+   */
+  private void publishDraft() throws IOException {
+    try (FileChannel predecessor =
+        Files.isWritable(path) ? FileChannel.open(path, StandardOpenOption.WRITE) : null) {
+      Files.move(resolveDraft(path), path, StandardCopyOption.ATOMIC_MOVE);
+      if (predecessor != null) {
+        predecessor.truncate(0);
+      }
+    }
+  }
+
+  /** Returns the mark at {@code markPath}, or its draft if that is complete and is no copy. */
+  private static @Nullable Content readLatestContent(Path markPath) throws IOException {
+    // Files.exists would report a mark that cannot be read as missing.
+    if (Files.notExists(markPath)) {
+      return null;
+    }
+    Path draft = resolveDraft(markPath);
+    Content drafted = Files.notExists(draft) ? null : Content.read(draft, markPath);
+    return drafted == null || drafted.mark().equals(Mark.INVALID)
+        ? Content.read(markPath, markPath)
+        : drafted;
+  }
+
+  /**
+   * Creates {@code file} if it is missing, clears its modification time and renews its change time.
+   */
+  private static void touchFile(Path file) throws IOException {
+    Files.write(file, new byte[0], StandardOpenOption.CREATE);
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-    Identity identity = Identity.read(file);
-    return new OpenFile(FileChannel.open(file, StandardOpenOption.WRITE), identity);
+  }
+
+  private static long readTimeNs(Path file, String attribute) throws IOException {
+    return ((FileTime) Files.getAttribute(file, attribute)).to(TimeUnit.NANOSECONDS);
+  }
+
+  private static Path resolveDraft(Path markPath) {
+    return markPath.resolveSibling(markPath.getFileName() + ".draft");
+  }
+
+  /** Two anchors alternate, so that a mark stays valid until its successor is durable. */
+  private static Path resolveAnchor(Path markPath, long generation) {
+    return markPath.resolveSibling(
+        markPath.getFileName() + ".anchor-" + Math.floorMod(generation, 2));
   }
 
   /** The parent of a mount point may be a container's root, which does not outlive the process. */

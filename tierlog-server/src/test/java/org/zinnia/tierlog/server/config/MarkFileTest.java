@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +15,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.MarkStorage;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
 
@@ -25,6 +28,8 @@ import org.zinnia.tierlog.storage.StoreOptions;
 class MarkFileTest {
   @TempDir Path root;
   private Predicate<Path> isWritable = _ -> true;
+  private boolean usesCreationTimes = true;
+  private int protocolVersion = 1;
 
   @BeforeEach
   void formatStore() throws IOException {
@@ -80,6 +85,80 @@ class MarkFileTest {
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 1. */
+  @Test
+  void distrustsABackupThatExcludesTheMarkAndItsIdFile() throws IOException {
+    runReplica("host", "data");
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path :
+          paths
+              .filter(file -> file.getFileName().toString().matches("mark-.*|index-checkpoint"))
+              .toList()) {
+        Files.delete(path);
+      }
+    }
+
+    assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  /**
+   * Bug 1: release 0.2.0 stored no identity, but its checkpoint or its protocol version shows it.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, false, true", "2, false, false", "1, true, false"})
+  void adoptsAUsedDirectoryWithoutAMarkOnlyIfTheFirstReleaseCanHaveWrittenIt(
+      int version, boolean keepsCheckpoint, boolean isTrusted) throws IOException {
+    Path data = root.resolve("host/var/data");
+    try (SegmentStore store =
+        SegmentStore.open(new FileDisk(data), Hash.ZERO, 0, StoreOptions.DEFAULT)) {
+      store.appendRecoveryMarker(RecoveryMarker.NONE);
+    }
+    if (!keepsCheckpoint) {
+      Files.delete(data.resolve("index-checkpoint"));
+    }
+    protocolVersion = version;
+
+    assertThat(runReplica("host", "data"))
+        .isEqualTo(isTrusted ? RecoveryMarker.NONE : RecoveryMarker.BOTH);
+  }
+
+  /** Bug 2: the copy is from just before a crash, and the file gets its inode number again. */
+  @ParameterizedTest(name = "hasCreationTimes={0}")
+  @ValueSource(booleans = {true, false})
+  void rejectsARecentMarkThatIsWrittenBackAfterACrash(boolean hasCreationTimes)
+      throws IOException, InterruptedException {
+    usesCreationTimes = hasCreationTimes;
+    MarkFile file = openMark("host", "data");
+    file.writeMark(new MarkStorage.Mark(7, 1));
+    byte[] earlierContent = Files.readAllBytes(file.getPath());
+    // File times advance with the kernel's tick.
+    Thread.sleep(50);
+    file.writeMark(new MarkStorage.Mark(7, 2));
+    assertThat(openMark("host", "data").readMark()).isEqualTo(new MarkStorage.Mark(7, 2));
+
+    ByteBuffer.wrap(earlierContent)
+        .putLong(Long.BYTES, (long) Files.getAttribute(file.getPath(), "unix:ino"));
+    Files.write(file.getPath(), earlierContent);
+
+    assertThat(openMark("host", "data").readMark()).isEqualTo(MarkStorage.Mark.INVALID);
+  }
+
+  /** Bug 2: a power cut can undo the last rename, but not the sync of the draft. */
+  @Test
+  void readsACompleteDraftAndIgnoresATornOne() throws IOException {
+    MarkFile file = openMark("host", "data");
+    Path draft = Path.of(file.getPath() + ".draft");
+    MarkStorage.Mark mark = new MarkStorage.Mark(7, 1);
+    file.writeMark(mark);
+    Files.createFile(draft);
+    assertThat(openMark("host", "data").readMark()).isEqualTo(mark);
+
+    Files.move(file.getPath(), draft, StandardCopyOption.REPLACE_EXISTING);
+    Files.createFile(file.getPath());
+
+    assertThat(openMark("host", "data").readMark()).isEqualTo(mark);
+  }
+
   @Test
   void failsOnAMarkThatCannotBeReadInsteadOfAdoptingTheDirectory() throws IOException {
     Path mark = root.resolve("host/etc/mark-0-" + Hash.ZERO);
@@ -115,15 +194,20 @@ class MarkFileTest {
   private RecoveryMarker runReplica(String host, String dataName, RecoveryMarker finalMarker)
       throws IOException {
     Path data = root.resolve(host, "var", dataName);
-    ReplicaConfig config = new ReplicaConfig(0, root, root.resolve(host, "etc", "keys"), data);
     try (SegmentStore store =
-            SegmentStore.open(new FileDisk(data), Hash.ZERO, 0, StoreOptions.DEFAULT);
-        MarkFile mark = new MarkFile(config, Hash.ZERO, isWritable)) {
-      store.attachMark(mark);
+        SegmentStore.open(new FileDisk(data), Hash.ZERO, 0, StoreOptions.DEFAULT)) {
+      store.attachMark(openMark(host, dataName), protocolVersion);
       store.appendRecoveryMarker(finalMarker);
       store.sync();
       return store.getRecoveredState().marker();
     }
+  }
+
+  private MarkFile openMark(String host, String dataName) throws IOException {
+    ReplicaConfig config =
+        new ReplicaConfig(
+            0, root, root.resolve(host, "etc", "keys"), root.resolve(host, "var", dataName));
+    return new MarkFile(config, Hash.ZERO, isWritable, usesCreationTimes);
   }
 
   private void copyTree(String sourceName, String targetName) throws IOException {

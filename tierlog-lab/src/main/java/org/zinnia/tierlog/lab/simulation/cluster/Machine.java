@@ -110,7 +110,7 @@ public final class Machine {
               cluster.getEpoch(0).getClusterId(),
               getMember(),
               cluster.getSpec().storeOptions());
-      store.attachMark(mark);
+      store.attachMark(mark, cluster.getEpoch(0).getConfiguration().version());
       observer.onStarted(this, store);
       try {
         process = new ReplicaProcess(cluster, this, store);

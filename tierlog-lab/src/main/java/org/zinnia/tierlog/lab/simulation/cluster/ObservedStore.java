@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
@@ -62,6 +63,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public void appendRecoveryMarker(RecoveryMarker marker) {
     store.appendRecoveryMarker(marker);
+  }
+
+  @Override
+  public ClaimStore getClaimStore() {
+    return store.getClaimStore();
   }
 
   @Override

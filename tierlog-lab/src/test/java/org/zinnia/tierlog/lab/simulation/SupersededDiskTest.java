@@ -1,0 +1,165 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+
+/** Bug 2: an old disk comes back together with a high-water mark that matches it, or needs none. */
+class SupersededDiskTest {
+  private static final int STALL_MS = 10_000;
+
+  private Cluster cluster;
+
+  /** None of the replica's witnesses runs during its move, and no certificate has a later vote. */
+  @ParameterizedTest(name = "usesSnapshot={0}")
+  @ValueSource(booleans = {false, true})
+  void anEarlierHostCompletesNoQuorumButRecoversByItsNonce(boolean usesSnapshot) {
+    startCluster(usesSnapshot);
+    List<Machine> committee = getCommittee(0);
+    Machine mover = committee.getFirst();
+    committee.forEach(Machine::killProcess);
+    mover.backUpDisk();
+    commitBlocks(4);
+    mover.copyMark();
+    startAndWaitUntilActive(mover);
+    mover.killProcess();
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    committee.subList(1, 4).forEach(this::startAndWaitUntilActive);
+    getCommittee(1).forEach(Machine::killProcess);
+
+    mover.rollBackDisk();
+
+    assertAbstains(mover);
+    assertThat(mover.getLog().getSpans()).hasSize(usesSnapshot ? 2 : 1);
+    getCommittee(1).forEach(Machine::startProcess);
+    startAndWaitUntilActive(mover);
+  }
+
+  @Test
+  void aDiskThatIsFormattedOnANewHostCompletesNoQuorum() {
+    startCluster(true);
+    Machine machine = getCommittee(0).getFirst();
+    machine.killProcess();
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    getCommittee(1).forEach(Machine::killProcess);
+
+    machine.rollBackDisk();
+
+    assertAbstains(machine);
+  }
+
+  @Test
+  void aSnapshotOfARunningMachineIsExposedByAnEarlierCertificate() {
+    startCluster(false);
+    Machine machine = getCommittee(0).getFirst();
+    machine.backUpDisk();
+    getCommittee(1).forEach(Machine::killProcess);
+    commitBlocks(8);
+    machine.killProcess();
+    getCommittee(1).forEach(Machine::startProcess);
+    commitBlocks(8);
+    getCommittee(2).forEach(Machine::killProcess);
+
+    machine.rollBackDisk();
+
+    assertAbstains(machine);
+  }
+
+  @Test
+  void aReplacementThatSkipsBlocksByASnapshotCompletesABareQuorum() {
+    startCluster(true);
+    Machine machine = getCommittee(0).getFirst();
+    machine.copyMark();
+    startAndWaitUntilActive(machine);
+    commitBlocks(4);
+    machine.killProcess();
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    cluster.getMachines().forEach(Machine::cutPower);
+
+    getCommittee(0).forEach(Machine::startProcess);
+    getCommittee(2).forEach(Machine::startProcess);
+
+    new ProgressResumes(cluster).measureRecoveryMs();
+  }
+
+  /** The restarted three cannot tell this from a power cut at the time of the snapshots. */
+  @Test
+  @ExpectedToFail("Bug 2: a rollback of whole machines leaves no trace on any reachable replica")
+  void rolledBackMachinesAndALaggingReplicaDoNotForkTheLog() {
+    cluster =
+        Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 0);
+    commitBlocks(8);
+    Machine lagging = cluster.getMachines().get(3);
+    List<Machine> rolledBack = Fixtures.getMachines(cluster, 1, 2);
+    lagging.killProcess();
+    rolledBack.forEach(Machine::backUpDisk);
+    commitBlocks(8);
+    cluster.getMachines().getFirst().killProcess();
+    rolledBack.forEach(Machine::rollBackDisk);
+    cluster.getScheduler().runFor(1000);
+
+    lagging.startProcess();
+    rolledBack.forEach(Machine::startProcess);
+
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> rolledBack.getFirst().getStatus().isActive(), STALL_MS))
+        .isFalse();
+  }
+
+  /** Starts three committees of four, of which any two are a bare quorum. */
+  private void startCluster(boolean usesSnapshots) {
+    cluster =
+        usesSnapshots
+            ? new SnapshotCluster(SnapshotCluster.createSpec(12, 3, 1 << 20), Fixtures.SEED).cluster
+            : Fixtures.startCluster(
+                ClusterSpec.create(12, 3, NetworkProfile.LOCAL),
+                Invariant::createSafetyInvariants,
+                0);
+    commitBlocks(8);
+  }
+
+  private List<Machine> getCommittee(int lane) {
+    return cluster.getEpoch(0).getCommittees().get(lane).getMembers().stream()
+        .map(cluster.getMachines()::get)
+        .toList();
+  }
+
+  private void commitBlocks(int blockCount) {
+    long height = cluster.getCommittedHeight() + blockCount;
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> cluster.getCommittedHeight() >= height, SnapshotCluster.TIMEOUT_MS))
+        .isTrue();
+  }
+
+  private void startAndWaitUntilActive(Machine machine) {
+    machine.startProcess();
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> machine.getStatus().isActive(), SnapshotCluster.TIMEOUT_MS))
+        .isTrue();
+  }
+
+  private void assertAbstains(Machine machine) {
+    cluster.getScheduler().runFor(1000);
+    long height = cluster.getCommittedHeight();
+    machine.startProcess();
+    cluster.getScheduler().runFor(STALL_MS);
+    assertThat(cluster.getCommittedHeight()).isEqualTo(height);
+    assertThat(machine.getStatus().isActive()).isFalse();
+  }
+}
