@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,7 +39,10 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.server.ReplicaServer;
+import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.StagedBuild;
 
 /** Runs the procedures of docs/governance.md on replicas with real sockets, keys and disks. */
@@ -171,6 +180,27 @@ class GovernanceCommandsTest {
     cluster.submit(0, proposal, signatures).assertSuccess();
   }
 
+  /** Bug 61. */
+  @Test
+  void aNewMemberThatRunsBeforeItsRecordReplacesOneThatFailsAfterTheCheck() throws Exception {
+    cluster.generateKeys(4);
+    DataDirectory.format(cluster.getDataDirectory(4), cluster.getGenesis(), 4);
+    ReplicaConfig config =
+        new ReplicaConfig(
+            4, cluster.getGenesisFile(), cluster.getKeyDirectory(4), cluster.getDataDirectory(4));
+    FutureTask<ReplicaServer> start =
+        new FutureTask<>(() -> ReplicaServer.startOnceListed(config, ServerHooks.NONE));
+    Thread.startVirtualThread(start);
+    assertThatThrownBy(() -> start.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.stopReplica(3);
+
+    try (var _ = start.get()) {
+      assertThat(pay(connect(context, 0), 0, 1).join().getIndex()).isZero();
+    }
+  }
+
   @Test
   void theLogContinuesFromABoundaryThatOnlyTheRemovedReplicaHolds() throws Exception {
     cluster.generateKeys(4);
@@ -261,6 +291,54 @@ class GovernanceCommandsTest {
     assertThatThrownBy(cluster.getServer(0)::awaitTermination).hasMessageContaining(expected);
     cluster.stopReplica(0);
     assertThatThrownBy(() -> cluster.startReplica(0)).hasMessageStartingWith(expected);
+  }
+
+  /** Bug 51. */
+  @Test
+  void aReplicaThatMissedTheChangeOfItsAddressStartsOnTheNewOne() throws Exception {
+    Address former = cluster.getGenesis().members().get(3).peerAddress();
+    cluster.stopReplica(3);
+    cluster.updateMember(3, "--peer-address " + cluster.findFreeAddress());
+
+    try (var _ = occupyAddress(former)) {
+      cluster.startReplica(3);
+      cluster.waitUntilActive(3);
+    }
+  }
+
+  /** Bug 51. */
+  @Test
+  void aNewPeerAddressIsBoundOnceItIsFree() throws Exception {
+    Address peerAddress = cluster.findFreeAddress();
+    Address clientAddress = cluster.findFreeAddress();
+
+    try (var _ = occupyAddress(peerAddress)) {
+      cluster.updateMember(
+          0, "--peer-address " + peerAddress + " --client-address " + clientAddress);
+      waitUntilListening(clientAddress);
+    }
+
+    waitUntilListening(peerAddress);
+  }
+
+  /**
+   * Bug 51: an {@link IllegalArgumentException} gives exit code 2, which systemd never restarts.
+   */
+  @Test
+  void aReplicaThatMissedRotationsGivesUpOnlyIfAQuorumKnowsNoLaterOne() throws Exception {
+    cluster.stopReplica(3);
+    cluster.updateMember(3, "--rotate replica");
+    cluster.updateMember(3, "--rotate replica");
+    List.of(0, 1, 2).forEach(cluster::stopReplica);
+
+    assertThatThrownBy(() -> cluster.startReplica(3))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("too few peers answer");
+
+    for (int member = 0; member < 4; member++) {
+      cluster.startReplica(member);
+    }
+    cluster.waitUntilActive(3);
   }
 
   @Test
@@ -367,6 +445,22 @@ class GovernanceCommandsTest {
     private void checkCertificate(QuorumCertificate certificate) {
       isCommitted |=
           certificate.isCommit() && certificate.getCommitted().height() >= boundaryHeight;
+    }
+  }
+
+  private static ServerSocket occupyAddress(Address address) throws IOException {
+    return new ServerSocket(address.port(), 1, InetAddress.getByName(address.host()));
+  }
+
+  private static void waitUntilListening(Address address) throws IOException, InterruptedException {
+    assertThat(Polling.waitUntil(Duration.ofSeconds(60), () -> isListening(address))).isTrue();
+  }
+
+  private static boolean isListening(Address address) {
+    try (var _ = new Socket(address.host(), address.port())) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -63,14 +64,22 @@ public final class BoundaryFetcher {
    * Returns false if fewer do.
    */
   public static boolean fetchLatest(EpochChain epochs) {
+    return fetchFromMembers(epochs, memberCount -> Quorums.getFaultTolerance(memberCount) + 1);
+  }
+
+  /** Like {@link #fetchLatest}, until a quorum has answered. */
+  public static boolean fetchFromQuorum(EpochChain epochs) {
+    return fetchFromMembers(epochs, Quorums::getQuorum);
+  }
+
+  private static boolean fetchFromMembers(EpochChain epochs, IntUnaryOperator requiredCountBySize) {
     Set<Address> asked = new HashSet<>();
     Set<Address> answered = ConcurrentHashMap.newKeySet();
     while (true) {
       // Each group of answers may change the membership, and only its current members count.
       List<Address> addresses = shuffleAddresses(epochs);
       long missingCount =
-          Quorums.getFaultTolerance(addresses.size())
-              + 1
+          requiredCountBySize.applyAsInt(addresses.size())
               - addresses.stream().filter(answered::contains).count();
       addresses.removeAll(asked);
       if (missingCount <= 0 || addresses.isEmpty()) {

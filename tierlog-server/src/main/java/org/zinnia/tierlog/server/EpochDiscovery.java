@@ -1,10 +1,15 @@
 package org.zinnia.tierlog.server;
 
+import java.io.IOException;
 import java.lang.System.Logger;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
+import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 
 /**
@@ -45,12 +50,65 @@ final class EpochDiscovery {
   }
 
   /**
+   * Blocks until a record has added this member. {@code bootstrap} is asked too, if it is given.
+   */
+  void waitUntilListed(@Nullable Address bootstrap) throws InterruptedException {
+    while (!isListed(epochs.getLatestEpoch().getConfiguration())) {
+      Thread.sleep(epochs.getLatestEpoch().getParameters().blockTimeoutMs());
+      if (bootstrap != null) {
+        BoundaryFetcher.fetchBoundaries(epochs, bootstrap);
+      }
+      BoundaryFetcher.fetchOnce(epochs);
+    }
+  }
+
+  /**
+   * Returns the latest known configuration, after fetching later ones if {@code keyring} lacks its
+   * keys. It blocks.
+   *
+   * @throws IllegalArgumentException if a quorum knows of no later one, so a restart cannot help
+   * @throws IOException if a later one may list the keys
+   */
+  Configuration fetchConfiguration(ReplicaKeyring keyring) throws IOException {
+    Configuration known = epochs.getLatestEpoch().getConfiguration();
+    if (known.isRemoved(self) || keyring.findCredentials(known).isPresent()) {
+      return known;
+    }
+    boolean isConfirmed =
+        BoundaryFetcher.fetchUntil(
+                epochs,
+                later -> later.isRemoved(self) || keyring.findCredentials(later).isPresent())
+            || BoundaryFetcher.fetchFromQuorum(epochs);
+    Configuration latest = epochs.getLatestEpoch().getConfiguration();
+    if (latest.number() > known.number()) {
+      return fetchConfiguration(keyring);
+    }
+    try {
+      keyring.loadLatestCredentials(epochs);
+      return fetchConfiguration(keyring);
+    } catch (IllegalArgumentException e) {
+      if (!isListed(latest)) {
+        throw new UnlistedMemberException(e);
+      }
+      if (isConfirmed) {
+        throw e;
+      }
+      throw new IOException(
+          e.getMessage() + "; too few peers answer to rule out a later configuration", e);
+    }
+  }
+
+  /**
    * Returns whether a quorum of the remaining members has committed this one's removal. It blocks.
    */
   boolean isRemovalComplete() {
     return isRemoved()
         && BoundaryFetcher.countBoundaryHolders(epochs)
             >= epochs.getLatestEpoch().getValidators().getQuorum();
+  }
+
+  private boolean isListed(Configuration configuration) {
+    return self < configuration.memberships().size();
   }
 
   private boolean isRemoved() {

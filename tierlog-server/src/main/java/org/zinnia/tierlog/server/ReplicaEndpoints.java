@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.server.config.ReplacedKeysException;
@@ -22,6 +23,8 @@ import org.zinnia.tierlog.server.transport.Transport;
 final class ReplicaEndpoints implements AutoCloseable {
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
 
+  private static final int BIND_RETRY_INTERVAL_MS = 2000;
+
   /** Starts the gRPC server. */
   interface ClientListenerFactory {
     ClientListener createListener(Address address, TlsIdentity identity) throws IOException;
@@ -36,13 +39,12 @@ final class ReplicaEndpoints implements AutoCloseable {
   /** The transport keeps listening on each earlier address until the replica restarts. */
   private final Set<Address> peerAddresses = new LinkedHashSet<>();
 
-  private long configurationNumber;
+  private Configuration configuration;
   private TlsIdentity identity;
   private Address clientAddress;
-  private ClientListener clientListener;
+  private @Nullable ClientListener clientListener;
   private boolean isClosed;
 
-  /** Starts to listen. */
   ReplicaEndpoints(
       ReplicaConfig config,
       Configuration configuration,
@@ -55,11 +57,29 @@ final class ReplicaEndpoints implements AutoCloseable {
     this.keyring = keyring;
     this.transport = transport;
     this.listenerFactory = listenerFactory;
-    configurationNumber = configuration.number();
+    this.configuration = configuration;
     identity = keyring.loadCredentials(configuration).tls();
-    listenForPeers(configuration);
-    clientAddress = getClientAddress(configuration);
-    clientListener = listenerFactory.createListener(clientAddress, identity);
+    clientAddress = getClientAddress();
+  }
+
+  /** Listens on each of the configuration's addresses that it does not listen on yet. */
+  synchronized void bindAddresses() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    try {
+      listenForPeers();
+    } finally {
+      listenForClients(getClientAddress());
+    }
+  }
+
+  /** Keeps trying addresses that were in use, or not on this host, when a record named them. */
+  void retryAddresses() throws InterruptedException {
+    while (true) {
+      Thread.sleep(BIND_RETRY_INTERVAL_MS);
+      followAddresses(Level.DEBUG);
+    }
   }
 
   /**
@@ -67,11 +87,11 @@ final class ReplicaEndpoints implements AutoCloseable {
    *
    * @throws ReplacedKeysException if the replica lacks the keys that the configuration lists
    */
-  synchronized void applyConfiguration(Configuration configuration) {
-    if (isClosed || configuration.number() <= configurationNumber) {
+  synchronized void applyConfiguration(Configuration later) {
+    if (isClosed || later.number() <= configuration.number()) {
       return;
     }
-    configurationNumber = configuration.number();
+    configuration = later;
     if (configuration.isRemoved(config.member())) {
       LOGGER.log(
           Level.WARNING,
@@ -84,8 +104,10 @@ final class ReplicaEndpoints implements AutoCloseable {
       if (!next.equals(identity)) {
         identity = next;
         transport.setIdentity(next);
-        clientListener.close();
-        clientListener = listenerFactory.createListener(clientAddress, next);
+        if (clientListener != null) {
+          clientListener.close();
+          clientListener = listenerFactory.createListener(clientAddress, next);
+        }
       }
     } catch (IOException e) {
       throw new IllegalStateException(
@@ -95,7 +117,7 @@ final class ReplicaEndpoints implements AutoCloseable {
               + e.getMessage(),
           e);
     }
-    followAddresses(configuration);
+    followAddresses(Level.WARNING);
     LOGGER.log(
         Level.INFO,
         "configuration %d has %d members; %s"
@@ -115,26 +137,35 @@ final class ReplicaEndpoints implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    clientListener.close();
-  }
-
-  /** A new address may be that of the host that the replica is about to move to. */
-  private void followAddresses(Configuration configuration) {
-    try {
-      listenForPeers(configuration);
-      Address next = getClientAddress(configuration);
-      if (!next.equals(clientAddress)) {
-        ClientListener previous = clientListener;
-        clientListener = listenerFactory.createListener(next, identity);
-        clientAddress = next;
-        previous.close();
-      }
-    } catch (IOException e) {
-      LOGGER.log(Level.WARNING, "the replica stays on its previous address: " + e.getMessage());
+    if (clientListener != null) {
+      clientListener.close();
     }
   }
 
-  private void listenForPeers(Configuration configuration) throws IOException {
+  /** A new address may be that of the host that the replica is about to move to. */
+  private void followAddresses(Level failureLevel) {
+    try {
+      bindAddresses();
+    } catch (IOException e) {
+      LOGGER.log(
+          failureLevel,
+          "the replica stays on its previous address, and keeps trying the new one: "
+              + e.getMessage());
+    }
+  }
+
+  private void listenForClients(Address address) throws IOException {
+    ClientListener previous = clientListener;
+    if (previous == null || !address.equals(clientAddress)) {
+      clientListener = listenerFactory.createListener(address, identity);
+      clientAddress = address;
+      if (previous != null) {
+        previous.close();
+      }
+    }
+  }
+
+  private void listenForPeers() throws IOException {
     Address address =
         Objects.requireNonNullElse(
             config.peerListenAddress(), configuration.getMember(config.member()).peerAddress());
@@ -144,7 +175,7 @@ final class ReplicaEndpoints implements AutoCloseable {
     }
   }
 
-  private Address getClientAddress(Configuration configuration) {
+  private Address getClientAddress() {
     return Objects.requireNonNullElse(
         config.clientListenAddress(), configuration.getMember(config.member()).clientAddress());
   }

@@ -97,7 +97,7 @@ public final class ReplicaProcess {
         monitoring =
             new MonitoringServer(monitoringAddress, config.member(), config.dataDirectory());
       }
-      server = ReplicaServer.start(config, hooks);
+      server = ReplicaServer.startOnceListed(config, hooks);
     } catch (IllegalArgumentException e) {
       logger.log(Level.ERROR, "cannot start: " + e.getMessage());
       return EXIT_INVALID_INPUT;

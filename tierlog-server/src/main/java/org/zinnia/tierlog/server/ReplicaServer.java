@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server;
 
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
@@ -75,9 +76,24 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
    * @throws IllegalArgumentException if the genesis or a key is invalid, or does not fit the config
    */
   public static ReplicaServer start(ReplicaConfig config, ServerHooks hooks) throws IOException {
-    Crypto crypto = Crypto.createNative();
-    Epoch epoch = Epoch.createFirst(GenesisFile.read(config.genesisFile()), crypto);
-    return new ReplicaServer(config, epoch, hooks);
+    return new ReplicaServer(config, readFirstEpoch(config), hooks);
+  }
+
+  /**
+   * Like {@link #start}, but waits for the record that adds the member. A new member can thus run
+   * before it counts, and the log never waits for its operator.
+   */
+  public static ReplicaServer startOnceListed(ReplicaConfig config, ServerHooks hooks)
+      throws IOException, InterruptedException {
+    Epoch firstEpoch = readFirstEpoch(config);
+    try {
+      return new ReplicaServer(config, firstEpoch, hooks);
+    } catch (UnlistedMemberException e) {
+      LOGGER.log(Level.WARNING, "waiting: " + e.getMessage());
+      new EpochDiscovery(new EpochChain(firstEpoch), config.member())
+          .waitUntilListed(config.bootstrapAddress());
+      return new ReplicaServer(config, firstEpoch, hooks);
+    }
   }
 
   private ReplicaServer(ReplicaConfig config, Epoch firstEpoch, ServerHooks hooks)
@@ -154,10 +170,21 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   transport,
                   (address, tls) ->
                       new ClientListener(address, tls, api, loops.getBulkGroup(), clients)));
+      EpochDiscovery discovery = new EpochDiscovery(epochs, self);
+      try {
+        endpoints.bindAddresses();
+      } catch (IOException _) {
+        // The replica may have missed a change of its addresses.
+        BoundaryFetcher.fetchFromQuorum(epochs);
+        endpoints.applyConfiguration(discovery.fetchConfiguration(keyring));
+        endpoints.bindAddresses();
+      }
+      addResource(
+          new BackgroundTask("listening on a new address", lifecycle, endpoints::retryAddresses));
       Runnable update =
           lifecycle.guardTask(
               "a change of the configuration",
-              () -> endpoints.applyConfiguration(epochs.getLatestEpoch().getConfiguration()));
+              () -> updateEndpoints(endpoints, discovery, keyring));
       epochs.addListener(_ -> Thread.startVirtualThread(update));
       // The protocol thread may have committed a record meanwhile.
       update.run();
@@ -167,7 +194,6 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
               () -> protocol.getStatus().topLayerView().round(),
               transport::openControlLink)
           .startTimer(loops.getControlLoop());
-      EpochDiscovery discovery = new EpochDiscovery(epochs, self);
       addResource(
           new BackgroundTask(
               "epoch discovery", lifecycle, () -> discovery.watchProgress(protocol)));
@@ -273,6 +299,19 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     return resource;
   }
 
+  private static Epoch readFirstEpoch(ReplicaConfig config) throws IOException {
+    return Epoch.createFirst(GenesisFile.read(config.genesisFile()), Crypto.createNative());
+  }
+
+  private static void updateEndpoints(
+      ReplicaEndpoints endpoints, EpochDiscovery discovery, ReplicaKeyring keyring) {
+    try {
+      endpoints.applyConfiguration(discovery.fetchConfiguration(keyring));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Extends {@code epochs} until its latest configuration lists the replica's keys. */
   private static TlsIdentity fetchIdentity(
       ReplicaConfig config, EpochChain epochs, ReplicaKeyring keyring) throws IOException {
@@ -282,13 +321,10 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
           Level.WARNING, "no replica of this cluster answers on bootstrap_address " + bootstrap);
     }
     // The disk of a new member, or a replaced one, lacks the record that names its keys.
-    BoundaryFetcher.fetchUntil(
-        epochs,
-        known -> known.isRemoved(config.member()) || keyring.findCredentials(known).isPresent());
+    EpochDiscovery discovery = new EpochDiscovery(epochs, config.member());
+    discovery.fetchConfiguration(keyring);
     Checks.checkArgument(
-        !new EpochDiscovery(epochs, config.member()).isRemovalComplete(),
-        "member %d has been removed",
-        config.member());
+        !discovery.isRemovalComplete(), "member %d has been removed", config.member());
     return keyring.loadLatestCredentials(epochs).tls();
   }
 

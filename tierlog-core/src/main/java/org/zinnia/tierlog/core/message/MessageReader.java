@@ -175,7 +175,9 @@ public final class MessageReader {
           List.of(VerifiedBundle.verify(forward.bundle(), epoch));
       case PeerMessage.BatchDelivery delivery -> {
         List<Bundle> bundles = BatchBody.parseBundles(delivery.body());
-        if (bundles.size() > Limits.MAX_BATCH_BUNDLES) {
+        // Release 0.1.0 had no limit, and its last batches may still have to be fetched.
+        boolean mayPredateLimit = delivery.pulled() && epoch.getConfiguration().version() == 1;
+        if (bundles.size() > Limits.MAX_BATCH_BUNDLES && !mayPredateLimit) {
           throw new DecodeException(
               "batch has %d bundles, expected at most %d"
                   .formatted(bundles.size(), Limits.MAX_BATCH_BUNDLES));

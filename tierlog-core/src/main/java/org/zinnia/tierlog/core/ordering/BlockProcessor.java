@@ -142,10 +142,12 @@ final class BlockProcessor {
   /**
    * Validates the received blocks whose parent is held. The newest goes first in asking for
    * batches.
+   *
+   * @param certified the block of the highest quorum certificate
    */
-  void validateBlocks() {
+  void validateBlocks(ProposalRef certified) {
     for (BlockInbox.Entry entry : inbox.getConnectedEntries().reversed()) {
-      String fault = tryValidate(entry);
+      String fault = tryValidate(entry, certified);
       if (fault != null) {
         entry.stage = BlockInbox.Stage.INVALID;
         if (entry.source == BlockInbox.Source.LEADER) {
@@ -159,13 +161,15 @@ final class BlockProcessor {
   /**
    * Returns the block's fault, or null if it is now held or still waits for batches or execution.
    */
-  private @Nullable String tryValidate(BlockInbox.Entry entry) {
+  private @Nullable String tryValidate(BlockInbox.Entry entry, ProposalRef certified) {
     Proposal proposal = entry.proposal;
     Block block = proposal.getBlock();
     HeldBlock parent = chain.getBlock(proposal.getParent());
     if (entry.stage == BlockInbox.Stage.RECEIVED) {
       String fault = rules.findHeaderFault(parent, proposal);
-      if (fault != null) {
+      // A quorum has checked a certified header. Release 0.1.0 had another order of leaders, so the
+      // seed signature of its last boundary can fail here.
+      if (fault != null && !inbox.getPath(certified).contains(proposal)) {
         return fault;
       }
       entry.stage = BlockInbox.Stage.HEADER_VALID;

@@ -232,7 +232,7 @@ public final class TopLayer extends TierHost {
 
   public void poll() {
     if (inbox.getLowestCommit() == null) {
-      processor.validateBlocks();
+      processor.validateBlocks(engine.getHighestCertificate().getProposal());
     }
     isWorkOverdue = pollMonitor();
     engine.poll();

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -84,13 +85,20 @@ final class SimulatedOperators {
 
   /** Starts all lanes afresh, by a governance record with a change that does not matter. */
   void endEpoch() {
+    long epoch = cluster.getLatestEpoch().getNumber();
+    changeMembers(List.of());
+    waitUntilAll(status -> status.epoch() > epoch);
+  }
+
+  /** Submits a record with {@code changes} to every running replica. */
+  void changeMembers(List<MemberChange> changes) {
     Epoch epoch = cluster.getLatestEpoch();
     Configuration current = epoch.getConfiguration();
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,
             Limits.MAX_COUNTER,
-            List.of(),
+            changes,
             List.of(),
             current.committeeCount(),
             current.parameters().withEpochDurationMs(current.parameters().epochDurationMs() + 1));
@@ -98,7 +106,6 @@ final class SimulatedOperators {
         new GovernanceRecord(
             proposal, signMessage(epoch, proposal.createMessage(epoch.getClusterId())));
     cluster.getMachines().forEach(machine -> machine.submitGovernance(record));
-    waitUntilAll(status -> status.epoch() > epoch.getNumber());
   }
 
   /** Returns whether all replicas met {@code condition} together before the timeout. */

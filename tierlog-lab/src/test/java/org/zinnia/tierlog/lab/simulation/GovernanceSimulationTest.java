@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
 
 class GovernanceSimulationTest {
   private static final int SEED_COUNT = 12;
@@ -29,5 +35,25 @@ class GovernanceSimulationTest {
         .anyMatch(line -> line.contains("changed [8]"))
         .anyMatch(line -> !line.contains("removed []"))
         .anyMatch(line -> line.contains(" 1 committees"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 61: a new member counts toward the quorum although its replica has never run",
+      withExceptions = AssertionError.class)
+  void theLogOutlastsOneCrashAfterAddingAMemberThatNeverStarts() {
+    ClusterSpec spec = ClusterSpec.create(4, 1, NetworkProfile.LOCAL).withLaterMembers(1);
+    Cluster cluster = Fixtures.startCluster(spec, _ -> List.of());
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    cluster.getScheduler().runFor(2000);
+    operators.changeMembers(List.of(new MemberChange(4, SimulatedKeys.createMember(spec, 4, 1))));
+    cluster.getScheduler().runFor(2000);
+    cluster.getMachines().get(3).killProcess();
+    cluster.getScheduler().runFor(1000);
+    long height = cluster.getCommittedHeight();
+
+    cluster.getScheduler().runFor(10_000);
+
+    assertThat(cluster.getCommittedHeight()).isGreaterThan(height);
   }
 }

@@ -1,0 +1,23 @@
+# Bug 61: adding a member could stop the log
+
+**Found in** the project's own docs. **Fixed in part.**
+
+**How it showed.** Going from four members to five raises the quorum from three to four. If a member failed after the readiness check, or a faulty entry replica skipped the check,
+the log stopped until that member returned or the new bank started its replica.
+
+**Cause.** A new member counts from the boundary on, but its replica exited with 2 until then. Every addition thus began with a crashed member, for as long as its operator took.
+
+**Fix.** The replica now waits for its record, and the procedure starts it before `submit`. With at most `f` other faults the log then pauses only while it catches up, whatever the check said.
+
+**Still open.** Nothing forces the bank to start first. If it does not, it is one fault more than `f`, and the log waits as before. These were rejected on paper:
+
+| Option | Why not |
+|---|---|
+| The leader or the voters repeat the check | A liar passes any check and then stops voting |
+| Require a quorum of old members beyond `f` | Four members could never become five |
+| A member that counts only once it has caught up | It closes the gap, but changes the configuration that every verifier derives. There was no attempt |
+
+**Tests.** `GovernanceCommandsTest.aNewMemberThatRunsBeforeItsRecordReplacesOneThatFailsAfterTheCheck`.
+`GovernanceSimulationTest.theLogOutlastsOneCrashAfterAddingAMemberThatNeverStarts` is expected to fail.
+
+**Cost.** A member id that is too high makes `start` log a warning and wait, instead of exiting with 2.
