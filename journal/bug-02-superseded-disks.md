@@ -54,9 +54,13 @@ Short of that, these cases are narrowed but not closed:
 `SupersededDiskTest`, `MarkFileTest.rejectsARecentMarkThatIsWrittenBackAfterACrash` and `.readsACompleteDraftAndIgnoresATornOne`.
 The file system without creation times and the power cut are simulated there, and were not tried for real.
 
+The new messages at a start changed the trajectory of `FlowControlTest`'s one seed at five times the capacity, to 14.33 MB/s against its limit of 14.4.
+That load with the command's default spread gave 13, 15, 13, 13, 9 and 6 MB/s for seeds 1 to 6 before this change, and 13, 13, 13, 13, 8 and 7 after it. The test had passed by the
+luck of its seed (bug 56), so that case now runs six seeds with the same limits, and is expected to fail.
+
 ## Cost
 
-- A vote waits for a second sync, of a new file. MEASURED
+- A vote waits for a second sync, of a new file.
 - A replacement votes one round trip and two syncs later. A trusted disk that restarts into a snapshot first hears from a quorum.
 - A liar that has false replacement nonces committed just after a restart of all makes each replica ask all others once.
 - There are two new peer messages, and the file `disk-claims`. The `twin` liar now hides its claims, or its two replicas would expose each other.

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ import org.zinnia.tierlog.server.transport.TransportSettings;
 
 /**
  * The members that the measured replica exchanges batches and votes with: both of its leaders, its
- * supplier in each other lane, and the receivers of its relay. Each has a production transport.
- * They answer no request.
+ * supplier in each other lane, the receivers of its relay, and a quorum of its committee. Each has
+ * a production transport. They answer no request but the check of its disk.
  */
 final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(60);
@@ -49,6 +50,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
 
   private final Map<Integer, Transport> transportsByMember = new HashMap<>();
   private final List<Transport> laneSenders = new ArrayList<>();
+  private final List<Transport> witnesses = new CopyOnWriteArrayList<>();
   private final Transport topLayerLeader;
 
   private long votedHeight;
@@ -72,6 +74,12 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
     }
     for (int receiver : listReceivers(epoch, measuredMember)) {
       openTransport(receiver);
+    }
+    ValidatorSet ownCommittee = epoch.getCommittees().get(epoch.getLane(measuredMember));
+    for (int member : ownCommittee.getMembers()) {
+      if (member != measuredMember && witnesses.size() + 1 < ownCommittee.getQuorum()) {
+        witnesses.add(openTransport(member));
+      }
     }
   }
 
@@ -139,6 +147,10 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   public synchronized void onMessage(int sender, InboundMessage inbound) {
     if (inbound.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
       relayedByteCount += delivery.body().getLength();
+    } else if (inbound.getMessage() instanceof PeerMessage.DiskQuery query) {
+      PeerMessage answer =
+          new PeerMessage.DiskAnswer(query.nonce(), null, query.senderClaim(), true);
+      witnesses.forEach(witness -> witness.send(measuredMember, answer));
     } else if (inbound.getMessage() instanceof PeerMessage.Agreement(EngineMessage message)) {
       if (message instanceof EngineMessage.NonceRequest request) {
         log.requestNonce(request.engine(), request.nonce());
