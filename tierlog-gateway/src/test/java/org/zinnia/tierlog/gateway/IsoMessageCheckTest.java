@@ -12,7 +12,9 @@ import static org.zinnia.tierlog.gateway.IsoFiles.formatFeedPath;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,19 @@ class IsoMessageCheckTest {
 
     assertThat(new HttpCaller(fixture.gateway).sendGet(formatFeedPath(Long.toString(index))).body())
         .contains("\"message_check\":\"" + expected + "\"");
+  }
+
+  @Test
+  void checksSeveralTransactionsUnlessTheyMultiplyALongHeader() {
+    String[] transactions = new String[10];
+    Arrays.fill(transactions, createTransaction("").replace("12.50", "1.25"));
+
+    for (var entry : Map.of("run", "\"agrees", "x".repeat(30_000), "\"disagrees").entrySet()) {
+      long index = fixture.orderMessage(7, "key", 1250, createFile(entry.getKey(), transactions));
+      assertThat(
+              new HttpCaller(fixture.gateway).sendGet(formatFeedPath(Long.toString(index))).body())
+          .contains(entry.getValue());
+    }
   }
 
   @Test

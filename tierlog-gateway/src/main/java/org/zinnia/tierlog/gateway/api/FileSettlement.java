@@ -54,13 +54,14 @@ public final class FileSettlement {
       MessageCipher cipher,
       WriterRouter router,
       TierlogClient client,
+      FreshCheckpoints checkpoints,
       Duration timeout) {
     this.participants = participants;
     this.member = member;
     this.cipher = cipher;
     this.router = router;
     this.client = client;
-    this.checkpoints = new FreshCheckpoints(client);
+    this.checkpoints = checkpoints;
     this.timeout = timeout;
   }
 
@@ -72,9 +73,8 @@ public final class FileSettlement {
   public void settleFile(
       InputStream input, @Nullable Charset charset, long expiresAtMs, Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
-      long startNs = System.nanoTime();
       long logTimeMs =
-          checkpoints.fetchCheckpoint(startNs, startNs + timeout.toNanos()).timestampMs();
+          checkpoints.fetchCheckpoint(System.nanoTime() + timeout.toNanos()).timestampMs();
       long configurationNumber = cipher.getConfigurationNumber();
       PaymentFile file =
           PaymentFile.read(
@@ -117,14 +117,14 @@ public final class FileSettlement {
     }
     results.putAll(finalizeRejections(rejected, deadlineNs));
     Map<Integer, LogResult> logResults =
-        new RetryResolver(client, cipher, deadlineNs).resolveResults(file, results);
+        new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
     return new StatusReport(file, logResults, fetchOutcomes(logResults.values(), deadlineNs));
   }
 
   /** An upload, a takeover or a pause may outlast a governance record that replaces a key. */
   private List<Payment> encryptForCurrentKeys(
       List<Payment> payments, long configurationNumber, long deadlineNs) {
-    checkpoints.fetchCheckpoint(System.nanoTime() - MAX_CONFIGURATION_AGE.toNanos(), deadlineNs);
+    checkpoints.refreshIfOlderThan(MAX_CONFIGURATION_AGE, deadlineNs);
     return cipher.getConfigurationNumber() == configurationNumber
         ? payments
         : payments.stream()

@@ -2,42 +2,34 @@ package org.zinnia.tierlog.gateway.api;
 
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
-import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.writer.CoalescedRead;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 
-/** Shares proofs of freshness among concurrent requests. It blocks. Thread-safe. */
+/** Keeps the process's view of the governance records current. It blocks. Thread-safe. */
 final class FreshCheckpoints {
-  private record Refresh(long startNs, CompletableFuture<Checkpoint> checkpoint) {}
+  private final CoalescedRead<Checkpoint> refreshes;
 
-  private final TierlogClient client;
-  private @Nullable Refresh latest;
+  /** When a refresh that has succeeded was requested. */
+  private volatile @Nullable Long refreshStartNs;
 
-  FreshCheckpoints(TierlogClient client) {
-    this.client = client;
+  FreshCheckpoints(CoalescedRead<Checkpoint> refreshes) {
+    this.refreshes = refreshes;
   }
 
-  /**
-   * Returns a checkpoint that was committed after {@code minTimeNs} on {@link System#nanoTime}. The
-   * process then knows every governance record before it.
-   */
-  Checkpoint fetchCheckpoint(long minTimeNs, long deadlineNs) {
-    while (true) {
-      Refresh refresh = findOrStartRefresh(minTimeNs);
-      if (refresh.startNs() - minTimeNs >= 0) {
-        return awaitResult(refresh.checkpoint(), deadlineNs);
-      }
-      awaitResult(refresh.checkpoint().handle((_, _) -> true), deadlineNs);
-    }
+  /** Returns a checkpoint that was committed after this call. */
+  Checkpoint fetchCheckpoint(long deadlineNs) {
+    long startNs = System.nanoTime();
+    Checkpoint checkpoint = awaitResult(refreshes.requestRead(), deadlineNs);
+    refreshStartNs = startNs;
+    return checkpoint;
   }
 
-  private synchronized Refresh findOrStartRefresh(long minTimeNs) {
-    if (latest == null
-        || latest.checkpoint().isCompletedExceptionally()
-        || (latest.checkpoint().isDone() && latest.startNs() - minTimeNs < 0)) {
-      latest = new Refresh(System.nanoTime(), client.refreshFloor());
+  void refreshIfOlderThan(Duration maxAge, long deadlineNs) {
+    Long startNs = refreshStartNs;
+    if (startNs == null || System.nanoTime() - startNs > maxAge.toNanos()) {
+      fetchCheckpoint(deadlineNs);
     }
-    return latest;
   }
 }

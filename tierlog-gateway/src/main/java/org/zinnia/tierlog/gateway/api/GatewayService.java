@@ -85,7 +85,14 @@ public final class GatewayService {
     this.files =
         participants == null
             ? null
-            : new FileSettlement(participants, member, cipher, router, client, timeout);
+            : new FileSettlement(
+                participants,
+                member,
+                cipher,
+                router,
+                client,
+                new FreshCheckpoints(floorRefreshes),
+                timeout);
     this.timeout = timeout;
     this.feeds = new LogFeeds(identity, cipher, participants, client, timeout);
   }

@@ -37,14 +37,17 @@ final class RetryResolver {
   private static final int MAX_RANGE_LENGTH = 512;
 
   private final TierlogClient client;
+  private final FreshCheckpoints checkpoints;
   private final MessageCipher cipher;
   private final long deadlineNs;
 
   /** The transactions that must be compared, by the index of their key's payment. */
   private final NavigableMap<Long, List<FileTransaction>> candidates = new TreeMap<>();
 
-  RetryResolver(TierlogClient client, MessageCipher cipher, long deadlineNs) {
+  RetryResolver(
+      TierlogClient client, FreshCheckpoints checkpoints, MessageCipher cipher, long deadlineNs) {
     this.client = client;
+    this.checkpoints = checkpoints;
     this.cipher = cipher;
     this.deadlineNs = deadlineNs;
   }
@@ -66,7 +69,7 @@ final class RetryResolver {
     }
     // Another gateway may have saved the payment.
     if (!candidates.isEmpty() && candidates.lastKey() >= client.getFloor()) {
-      awaitResult(client.refreshFloor(), deadlineNs);
+      checkpoints.fetchCheckpoint(deadlineNs);
     }
     Stream.iterate(
             candidates.ceilingKey(0L),

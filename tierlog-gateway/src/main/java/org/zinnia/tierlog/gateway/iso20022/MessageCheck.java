@@ -26,6 +26,14 @@ public enum MessageCheck {
   /** It is encrypted, and no key at hand decrypts it. */
   UNREADABLE;
 
+  /**
+   * With {@link #MAX_CHECKED_CHARS}, this bounds the work that a payer can cause. A group header
+   * and inherited namespaces count once for each transaction.
+   */
+  private static final int MAX_EXPANSION = 4;
+
+  private static final int MAX_CHECKED_CHARS = 4 << 20;
+
   /** Compares {@code transfer} with its decrypted {@code attachment}. */
   public static MessageCheck checkAttachment(
       Transfer transfer, Bytes attachment, @Nullable Participants participants) {
@@ -62,11 +70,18 @@ public enum MessageCheck {
       Transfer transfer, Bytes attachment, @Nullable Participants participants)
       throws XMLStreamException {
     Pacs008Reader reader = StoredMessage.createReader(attachment);
-    ParsedElement header = ParsedElement.parseXml(reader.readGroupHeader(true));
+    String headerXml = reader.readGroupHeader(true);
+    long remainingChars =
+        Math.min(MAX_CHECKED_CHARS, (long) MAX_EXPANSION * attachment.getLength());
+    ParsedElement header = ParsedElement.parseXml(headerXml);
     GroupTotals totals = new GroupTotals(header);
     String currency = participants == null ? null : participants.currency();
     boolean isConfirmed = reader.hasSupportedVersion() && header.error() == null;
     for (String xml = reader.readTransaction(); xml != null; xml = reader.readTransaction()) {
+      remainingChars -= headerXml.length() + xml.length();
+      if (remainingChars < 0) {
+        return DISAGREES;
+      }
       ParsedTransaction parsed = new ParsedTransaction(header, ParsedElement.parseXml(xml));
       String ownCurrency = Ascii.toUpperCase(parsed.getAmount().getCurrency());
       currency = currency == null ? ownCurrency : currency;
