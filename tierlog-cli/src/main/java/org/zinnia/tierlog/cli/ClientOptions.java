@@ -32,7 +32,7 @@ final class ClientOptions extends MemberOptions {
     epochOptions.bootstrapEpochs(context.getEpochs());
     Signer key =
         new NativeEd25519Scheme().createSigner(KeyFile.read(resolveKeyFile(), KeyFile.Kind.CLIENT));
-    return context.newClient(member, key).setReadTimeoutMs(timeoutS * 1000L);
+    return context.newClient(member, key, timeoutS * 1000L);
   }
 
   Path resolveKeyFile() {

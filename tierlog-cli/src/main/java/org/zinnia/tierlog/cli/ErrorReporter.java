@@ -25,6 +25,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
  * anything else is a failure. The environment variable {@code TIERLOG_DEBUG} adds the stack trace.
  */
 final class ErrorReporter implements IParameterExceptionHandler, IExecutionExceptionHandler {
+  /** What the JVM puts into an argument for bytes that it cannot decode. */
+  private static final String REPLACEMENT_CHARACTER = "\uFFFD";
+
   private record Report(int exitCode, String message) {}
 
   @Override
@@ -57,8 +60,13 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
 
   /** Runs the command, which has failed if standard output lacks a part of its result. */
   int executeCommand(ParseResult result) {
-    int exitCode = new CommandLine.RunLast().execute(result);
     CommandLine command = result.asCommandLineList().getLast();
+    if (result.originalArgs().stream()
+        .anyMatch(argument -> argument.contains(REPLACEMENT_CHARACTER))) {
+      throw new ParameterException(
+          command, "an argument is not valid text in this locale; set LC_ALL=C.UTF-8");
+    }
+    int exitCode = new CommandLine.RunLast().execute(result);
     if (!Output.hasWriteFailed(command.getOut())) {
       return exitCode;
     }

@@ -155,11 +155,12 @@ final class ReadCommand implements Callable<Integer> {
 
   private int printInstruction(
       TierlogClient client, ReceiptWriter writer, InstructionId instructionId) throws IOException {
+    // An absence is proven for this floor, which the answer may raise.
+    long floor = client.getFloor();
     Receipt receipt = client.lookUp(instructionId).join().orElse(null);
     if (receipt == null) {
       output.printResult(
-          new LookUpReport(null, client.getFloor(), null),
-          () -> instructionId + " is not in the log");
+          new LookUpReport(null, floor, null), () -> instructionId + " is not in the log");
       return ExitCodes.FAILURE;
     }
     if (waitsForOutcome) {

@@ -44,7 +44,10 @@ final class SubmitCommand implements Callable<Integer> {
 
   private static final long MAX_TOTAL_BYTES = 256 << 20;
 
-  /** What became of one instruction. {@code status} is saved, conflict or timeout. */
+  /**
+   * What became of one instruction. {@code status} is saved, conflict, conflicting_retry or
+   * timeout.
+   */
   record Result(
       String id,
       String status,
@@ -268,12 +271,13 @@ final class SubmitCommand implements Callable<Integer> {
         throw e;
       }
       output.printProgress(Objects.toString(conflict.getMessage()));
-      if (conflict.getWinner().getRetryToken().equals(submission.retryToken())) {
-        output.printProgress(
-            "The run with this token has saved that instruction. Check its receipt before you submit again.");
+      String winnerFile = writeReceipt(writer, conflict.getWinner(), ".conflict");
+      if (!conflict.isOwnToken()) {
+        return new Result(id, "conflict", null, null, winnerFile);
       }
-      return new Result(
-          id, "conflict", null, null, writeReceipt(writer, conflict.getWinner(), ".conflict"));
+      output.printProgress(
+          "An earlier run with this token has saved that instruction. Do not submit it again.");
+      return new Result(id, "conflicting_retry", conflict.getWinner().getIndex(), null, winnerFile);
     }
     String file = writeReceipt(writer, receipt, "");
     Receipt executed = waitsForOutcome ? awaitOutcome(client, receipt) : null;
@@ -312,7 +316,7 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private boolean isSuccess(Result result) {
-    return result.index() != null
+    return result.status().equals("saved")
         && result.receipt() != null
         && (!waitsForOutcome || Outcome.SETTLED.formatName().equals(result.outcome()));
   }

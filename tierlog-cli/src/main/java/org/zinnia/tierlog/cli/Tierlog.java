@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.server.config.StagedBuild;
@@ -67,6 +68,8 @@ public final class Tierlog {
   private Tierlog() {}
 
   public static void main(String[] arguments) {
+    // Numbers in results and file names must have the same digits everywhere.
+    Locale.setDefault(Locale.ROOT);
     List<Class<?>> commands = listCommands();
     // Building the model of every command takes longer than most commands do.
     List<Class<?>> namedCommands =

@@ -7,6 +7,7 @@ import java.io.Writer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.client.LateInstruction;
 
 class CommandOutputTest extends ClientCommandsTestBase {
   /** Bug 25. */
@@ -35,5 +36,14 @@ class CommandOutputTest extends ClientCommandsTestBase {
 
     assertExit(run, 1, "saved at index 0");
     assertThat(run.err()).matches("\\p{Print}+\n");
+  }
+
+  /** Bug 105. */
+  @Test
+  void anAbsenceIsStampedWithTheLogSizeForWhichItIsProven() {
+    submit("@a");
+    LateInstruction.orderDuringLookUp(cluster, "4:0:0");
+
+    assertThat(read("--id 4:0:0 --json").parseJson().get("log_size").longValue()).isOne();
   }
 }

@@ -48,6 +48,12 @@ class FoundingCommandsTest {
     }
   }
 
+  /** Bug 113. */
+  @Test
+  void anArgumentThatTheLocaleCouldNotDecodeIsRefused() {
+    runGenesis("genesis.json", "Z\uFFFD\uFFFDrich", NAMES).assertInvalidInput("locale");
+  }
+
   @Test
   void theGenesisDependsOnTheSeedButNotOnTheOrderOfDescriptors() throws IOException {
     JsonNode first = runGenesis("first", "x", NAMES).parseJson();

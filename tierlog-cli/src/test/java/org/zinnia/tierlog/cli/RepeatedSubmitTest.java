@@ -35,4 +35,17 @@ class RepeatedSubmitTest extends ClientCommandsTestBase {
     assertExit(submit(TRANSFER), 1, "nothing was submitted");
     assertThat(read("--json").parseJson().get("entries")).hasSize(1);
   }
+
+  /** Bug 107: after a plain conflict, the caller submits again. */
+  @Test
+  void aRerunWithAnotherExpiryReportsThePaymentOfItsOwnToken() {
+    submit(TRANSFER + EXPIRY + " --token-file @token");
+
+    Execution rerun = submit(TRANSFER + " --token-file @token --json");
+
+    assertThat(rerun.exitCode()).isOne();
+    assertThat(rerun.parseJson().at("/instructions/0/status").stringValue())
+        .isEqualTo("conflicting_retry");
+    assertThat(rerun.parseJson().at("/instructions/0/index").longValue()).isZero();
+  }
 }

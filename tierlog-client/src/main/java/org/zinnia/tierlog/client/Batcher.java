@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -74,8 +75,6 @@ final class Batcher {
   private final Consumer<PendingBundle> retrySink;
   private final Runnable onConflict;
   private final long maxBufferedBytes;
-  private final int lingerMs;
-  private final int resendTimeoutMs;
   private final long writerId = new SecureRandom().nextLong();
   private final TreeMap<Integer, StreamState> streams = new TreeMap<>();
 
@@ -100,7 +99,6 @@ final class Batcher {
    */
   Batcher(
       ClusterAccess cluster,
-      List<Integer> streamNumbers,
       long maxBufferedBytes,
       Consumer<PendingBundle> bundleSink,
       Consumer<PendingBundle> retrySink,
@@ -110,10 +108,15 @@ final class Batcher {
     this.bundleSink = bundleSink;
     this.retrySink = retrySink;
     this.onConflict = onConflict;
-    this.lingerMs = cluster.getConfiguration().computeEffectiveParameters().bundleLingerMs();
-    this.resendTimeoutMs =
-        cluster.getConfiguration().computeEffectiveParameters().resendTimeoutMs();
+  }
+
+  /** The client calls it once, when it has proven the latest configuration. */
+  synchronized void addStreams(List<Integer> streamNumbers) {
     streamNumbers.forEach(number -> streams.put(number, new StreamState(number)));
+  }
+
+  private Parameters getParameters() {
+    return cluster.getConfiguration().computeEffectiveParameters();
   }
 
   /**
@@ -333,11 +336,13 @@ final class Batcher {
       return;
     }
     long nowMs = ClusterAccess.getNowMs();
-    long overdueMs = unresolvedBundleCount == 0 ? 0 : nowMs - lastProgressMs - resendTimeoutMs;
+    long overdueMs =
+        unresolvedBundleCount == 0 ? 0 : nowMs - lastProgressMs - getParameters().resendTimeoutMs();
     if (nowMs - openDraft.openedMs >= overdueMs / OVERDUE_MS_PER_LINGER_MS) {
       sealOpenDraft(stream);
     } else {
-      cluster.scheduleTask(Math.max(1, lingerMs), () -> sealIfDue(stream, firstToken));
+      cluster.scheduleTask(
+          Math.max(1, getParameters().bundleLingerMs()), () -> sealIfDue(stream, firstToken));
     }
   }
 
@@ -349,6 +354,7 @@ final class Batcher {
         selectedStream = null;
       }
       long nowMs = ClusterAccess.getNowMs();
+      int lingerMs = getParameters().bundleLingerMs();
       nextSealMs =
           Math.clamp(nextSealMs, nowMs - (MAX_BURST_BUNDLES - 1L) * lingerMs, nowMs) + lingerMs;
     }

@@ -2,22 +2,24 @@ package org.zinnia.tierlog.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** The settings of one client. The defaults suit a member's only submitting process. */
 public final class ClientBuilder {
   private static final long DEFAULT_MAX_BUFFERED_BYTES = 128 << 20;
-  private static final long DEFAULT_READ_TIMEOUT_MS = 30_000;
+  static final long DEFAULT_READ_TIMEOUT_MS = 30_000;
 
   /** An entry replica sends a stream at half of the rate that a lane can carry. */
   private static final int MIN_DEFAULT_STREAM_COUNT = 2;
 
   private final ClientContext context;
   private final Credentials credentials;
-  private int firstStream;
-  private int streamCount;
+  private Supplier<List<Integer>> streamSelector = this::listDefaultStreams;
   private long maxBufferedBytes = DEFAULT_MAX_BUFFERED_BYTES;
   private long readTimeoutMs = DEFAULT_READ_TIMEOUT_MS;
   private ConnectionHook hook = (_, _) -> {};
@@ -25,20 +27,17 @@ public final class ClientBuilder {
   ClientBuilder(ClientContext context, Credentials credentials) {
     this.context = context;
     this.credentials = credentials;
-    this.streamCount =
-        Math.max(MIN_DEFAULT_STREAM_COUNT, context.getConfiguration().committeeCount());
   }
 
   /**
    * Sets the streams that the client writes, which no other running client may write. With one
    * stream, the log keeps the order of submission; with none, the client only reads. The default is
-   * one stream for each lane, but at least two, from stream 0.
+   * one stream for each lane of the epoch with the most, but at least two, from stream 0.
    */
   public ClientBuilder setStreams(int firstStream, int streamCount) {
     Checks.checkRange("stream", firstStream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
     Checks.checkRange("streamCount", streamCount, 0, Limits.MAX_STREAMS_PER_MEMBER - firstStream);
-    this.firstStream = firstStream;
-    this.streamCount = streamCount;
+    streamSelector = () -> IntStream.range(firstStream, firstStream + streamCount).boxed().toList();
     return this;
   }
 
@@ -67,8 +66,7 @@ public final class ClientBuilder {
    * call, and knows where each of its streams continues. That takes one commit of the log.
    */
   public CompletableFuture<TierlogClient> connect() {
-    return createClient(IntStream.range(firstStream, firstStream + streamCount).boxed().toList())
-        .start();
+    return createClient().start(streamSelector);
   }
 
   /**
@@ -76,14 +74,25 @@ public final class ClientBuilder {
    * It has no streams, and its floor is 0, so its first read may be arbitrarily old.
    */
   public TierlogClient createStatusClient() {
-    return createClient(List.of());
+    return createClient();
   }
 
-  private TierlogClient createClient(List<Integer> streams) {
+  /** The count never falls, so a program can retry the tokens of any earlier run. */
+  private List<Integer> listDefaultStreams() {
+    EpochChain epochs = context.getEpochs();
+    int count =
+        LongStream.rangeClosed(0, epochs.getLatestEpoch().getNumber())
+            .mapToInt(number -> epochs.getEpoch(number).getConfiguration().committeeCount())
+            .reduce(MIN_DEFAULT_STREAM_COUNT, Math::max);
+    return IntStream.range(0, count).boxed().toList();
+  }
+
+  private TierlogClient createClient() {
     ClusterAccess cluster = new ClusterAccess(context, credentials, hook);
-    TierlogClient client =
-        new TierlogClient(context, cluster, streams, maxBufferedBytes, readTimeoutMs);
-    context.addClient(client);
+    TierlogClient client = new TierlogClient(context, cluster, maxBufferedBytes, readTimeoutMs);
+    if (!context.addClient(client)) {
+      client.markClosed();
+    }
     return client;
   }
 }

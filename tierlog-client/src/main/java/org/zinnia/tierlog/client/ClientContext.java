@@ -48,6 +48,7 @@ public final class ClientContext implements AutoCloseable {
   private final Map<Bytes, SslContext> tlsByCertificate = new ConcurrentHashMap<>();
   private final Semaphore discoveryPermit = new Semaphore(1);
   private final Set<TierlogClient> openClients = ConcurrentHashMap.newKeySet();
+  private boolean isClosed;
 
   /** Creates a context with {@code threadCount} event loops, which also hash, sign and verify. */
   public ClientContext(Genesis genesis, Crypto crypto, int threadCount) {
@@ -67,11 +68,26 @@ public final class ClientContext implements AutoCloseable {
    *
    * @throws IllegalArgumentException if the configuration does not list {@code clientKey} for
    *     {@code member}
+   * @throws TierlogException if too few replicas answer within 30 s to show that
    */
   public ClientBuilder newClient(int member, Signer clientKey) {
+    return newClient(member, clientKey, ClientBuilder.DEFAULT_READ_TIMEOUT_MS);
+  }
+
+  /** Like {@link #newClient(int, Signer)}, with a read timeout that also limits this call. */
+  public ClientBuilder newClient(int member, Signer clientKey, long readTimeoutMs) {
     ToIntFunction<Configuration> indexFinder =
         known -> known.findClientKeyIndex(member, clientKey.getPublicKey());
-    BoundaryFetcher.fetchUntil(getEpochs(), known -> indexFinder.applyAsInt(known) >= 0);
+    long deadlineMs = ClusterAccess.getNowMs() + readTimeoutMs;
+    while (!BoundaryFetcher.fetchUntil(getEpochs(), known -> indexFinder.applyAsInt(known) >= 0)
+        && !BoundaryFetcher.fetchLatest(getEpochs())) {
+      if (ClusterAccess.getNowMs() >= deadlineMs) {
+        throw new TierlogException(
+            "too few replicas answer within %d ms to show whether the key is a client key of member %d"
+                .formatted(readTimeoutMs, member));
+      }
+      LockSupport.parkNanos(DISCOVERY_PAUSE.toNanos());
+    }
     Configuration configuration = getConfiguration();
     configuration.checkActive(member);
     int keyIndex = indexFinder.applyAsInt(configuration);
@@ -82,7 +98,8 @@ public final class ClientContext implements AutoCloseable {
         clientKey.getPublicKey(),
         member);
     Hash clusterId = verifier.getEpochs().getLatestEpoch().getClusterId();
-    return new ClientBuilder(this, new Credentials(clusterId, member, keyIndex, clientKey));
+    return new ClientBuilder(this, new Credentials(clusterId, member, keyIndex, clientKey))
+        .setReadTimeoutMs(readTimeoutMs);
   }
 
   public Genesis getGenesis() {
@@ -109,6 +126,9 @@ public final class ClientContext implements AutoCloseable {
    */
   @Override
   public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
     openClients.forEach(TierlogClient::close);
     eventLoops
         .shutdownGracefully(SHUTDOWN_QUIET_MS, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
@@ -158,8 +178,9 @@ public final class ClientContext implements AutoCloseable {
     }
   }
 
-  void addClient(TierlogClient client) {
-    openClients.add(client);
+  /** Returns false once the context is closing. */
+  synchronized boolean addClient(TierlogClient client) {
+    return !isClosed && openClients.add(client);
   }
 
   void removeClient(TierlogClient client) {

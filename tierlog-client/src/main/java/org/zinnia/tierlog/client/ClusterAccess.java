@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.client;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -103,7 +104,7 @@ final class ClusterAccess {
   }
 
   Credentials getCredentials() {
-    return credentials;
+    return credentials.applyConfiguration(getConfiguration());
   }
 
   ReplicaConnections getConnections() {
@@ -146,6 +147,10 @@ final class ClusterAccess {
             (_, error) -> {
               if (error != null) {
                 recordFailure(replica, ReplicaFailure.fromError(error));
+                if (Status.fromThrowable(error).getCode() == Status.Code.UNAUTHENTICATED) {
+                  // A later configuration may give the key another index.
+                  var _ = fetchBoundaries(replica);
+                }
               }
             });
   }

@@ -10,8 +10,9 @@ public final class ConflictException extends TierlogException {
   private static final long serialVersionUID = 1;
 
   private final transient Receipt winner;
+  private final boolean isOwnToken;
 
-  ConflictException(Receipt winner) {
+  ConflictException(Receipt winner, boolean isOwnToken) {
     super(
         "conflict: identifier "
             + winner.getId()
@@ -22,6 +23,15 @@ public final class ConflictException extends TierlogException {
             + " and whose SHA-256 is "
             + Hash.compute(winner.getInstruction()));
     this.winner = winner;
+    this.isOwnToken = isOwnToken;
+  }
+
+  /**
+   * Returns whether the winner has this submission's own retry token. An earlier attempt has then
+   * been saved with other bytes, and submitting the payment again would pay twice.
+   */
+  public boolean isOwnToken() {
+    return isOwnToken;
   }
 
   /** Returns the verified receipt of the instruction that holds the identifier. */

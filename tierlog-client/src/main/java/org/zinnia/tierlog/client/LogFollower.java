@@ -2,6 +2,7 @@ package org.zinnia.tierlog.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.Objects;
@@ -20,7 +21,9 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
  */
 public final class LogFollower implements AutoCloseable {
   private final ClusterAccess cluster;
+  private final LogReader reader;
   private final ReplicaRoute route;
+  private final PageTimer timer = new PageTimer();
   private final Consumer<LogFollower> onClose;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private long nextIndex;
@@ -29,9 +32,10 @@ public final class LogFollower implements AutoCloseable {
   private @Nullable FollowCall call;
 
   LogFollower(
-      ClusterAccess cluster, ReplicaRoute route, long firstIndex, Consumer<LogFollower> onClose) {
+      ClusterAccess cluster, LogReader reader, long firstIndex, Consumer<LogFollower> onClose) {
+    this.reader = reader;
     this.cluster = cluster;
-    this.route = route;
+    this.route = reader.getRoute();
     this.nextIndex = firstIndex;
     this.onClose = onClose;
   }
@@ -122,13 +126,30 @@ public final class LogFollower implements AutoCloseable {
     private long minIndex = cluster.getFloor();
     private @Nullable RangeResponse heldResponse;
     private long deliveredPageCount;
+    private long waitStartMs;
+
+    /** What has arrived since the last delivered page. */
+    private long receivedBytes;
 
     FollowCall(int replica) {
       this.replica = replica;
+      timer.setTarget(minIndex);
+      CallOptions options =
+          CallOptions.DEFAULT.withStreamTracerFactory(
+              new ClientStreamTracer.Factory() {
+                @Override
+                public ClientStreamTracer newClientStreamTracer(
+                    ClientStreamTracer.StreamInfo info, Metadata headers) {
+                  return new ClientStreamTracer() {
+                    @Override
+                    public void inboundWireSize(long byteCount) {
+                      receivedBytes += byteCount;
+                    }
+                  };
+                }
+              });
       this.grpcCall =
-          cluster
-              .getConnections()
-              .startCall(replica, LogGrpc.getFollowMethod(), CallOptions.DEFAULT, this);
+          cluster.getConnections().startCall(replica, LogGrpc.getFollowMethod(), options, this);
       grpcCall.sendMessage(
           FollowRequest.newBuilder().setFirstIndex(nextIndex).setMinIndex(minIndex).build());
       grpcCall.halfClose();
@@ -137,11 +158,16 @@ public final class LogFollower implements AutoCloseable {
     void awaitPage() {
       long pageCount = deliveredPageCount;
       // The first page also waits for the connection, and for the replica to reach the floor.
-      long timeoutMs = cluster.getStallTimeoutMs() * (pageCount == 0 ? 2 : 1);
+      long baseMs = cluster.getStallTimeoutMs();
+      long timeoutMs = timer.computeTimeoutMs(baseMs) + (pageCount == 0 ? baseMs : 0);
+      waitStartMs = ClusterAccess.getNowMs();
+      // Otherwise only this replica would tell a client without other traffic where the log ends.
+      reader.refreshFloorIfDue();
       cluster.scheduleTask(
           timeoutMs,
           () -> {
-            if (deliveredPageCount == pageCount && isPageRequested()) {
+            if (deliveredPageCount == pageCount && isPageRequested() && isCurrent()) {
+              timer.onTimeout(receivedBytes);
               fail(ReplicaFailure.createStall(timeoutMs));
             }
           });
@@ -195,7 +221,15 @@ public final class LogFollower implements AutoCloseable {
         nextIndex += page.entries().size();
         lastCheckpoint = page.checkpoint();
         minIndex = checkpoint.logSize();
-        deliveredPageCount++;
+        receivedBytes = 0;
+        long waitMs = ClusterAccess.getNowMs() - waitStartMs;
+        long baseMs = cluster.getStallTimeoutMs();
+        if (deliveredPageCount++ == 0) {
+          waitMs = Math.max(0, waitMs - baseMs);
+        }
+        if (timer.recordPage(page, response.getSlicesCount(), nextIndex, waitMs, baseMs)) {
+          timer.setTarget(cluster.getFloor());
+        }
       }
       grpcCall.request(1);
     }

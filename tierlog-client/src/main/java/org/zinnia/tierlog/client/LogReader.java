@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,11 @@ final class LogReader {
 
   private static final int MAX_READS_IN_PROGRESS = 1 << 16;
 
+  /** A replica refuses a member's calls above 256, so further reads wait here. */
+  private static final int MAX_ACTIVE_READS = 200;
+
+  private static final long FLOOR_REFRESH_INTERVAL_MS = 10_000;
+
   private final ClusterAccess cluster;
   private final ReplicaQueries queries;
   private final ReplicaRoute route;
@@ -38,6 +44,12 @@ final class LogReader {
   /** In order of their start, and thus of their deadlines. */
   private final LinkedHashSet<Read<?>> reads = new LinkedHashSet<>();
 
+  /** The reads that wait for one of {@link #reads} to end, oldest first. */
+  private final LinkedHashSet<Read<?>> queuedReads = new LinkedHashSet<>();
+
+  private final List<CompletableFuture<Boolean>> delays = new ArrayList<>();
+  private long lastAnswerMs = ClusterAccess.getNowMs();
+  private long nextFloorRefreshMs = lastAnswerMs + FLOOR_REFRESH_INTERVAL_MS;
   private boolean isTimerSet;
 
   LogReader(ClusterAccess cluster, long readTimeoutMs) {
@@ -77,7 +89,20 @@ final class LogReader {
   }
 
   CompletableFuture<ReplicaQueries.ProvenBlock> findBlock(FindBlockRequest request) {
-    return startRead(0, attempt -> queries.findBlock(attempt, request));
+    long delayMs = request.getAfterTimeMs() - System.currentTimeMillis();
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    if (delayMs > 0) {
+      delays.add(delay);
+      cluster.scheduleTask(
+          delayMs,
+          () -> {
+            delay.complete(true);
+            delays.removeIf(CompletableFuture::isDone);
+          });
+    } else {
+      delay.complete(true);
+    }
+    return delay.thenCompose(_ -> startRead(0, attempt -> queries.findBlock(attempt, request)));
   }
 
   CompletableFuture<List<OptionalLong>> findIndexes(List<InstructionId> ids) {
@@ -127,6 +152,15 @@ final class LogReader {
     return startRead(commitWaitMs, queries::proveFreshness);
   }
 
+  void refreshFloorIfDue() {
+    long nowMs = ClusterAccess.getNowMs();
+    if (nowMs >= nextFloorRefreshMs) {
+      nextFloorRefreshMs = nowMs + FLOOR_REFRESH_INTERVAL_MS;
+      // After a failure, the next refresh raises the floor.
+      var _ = proveFreshness();
+    }
+  }
+
   CompletableFuture<Optional<Receipt>> lookUp(InstructionId id) {
     // Only a proof of absence waits for execution.
     return startRead(0, attempt -> queries.lookUp(attempt, id))
@@ -147,20 +181,37 @@ final class LogReader {
   }
 
   void close() {
+    delays.forEach(delay -> delay.completeExceptionally(TierlogException.createClosed()));
+    queuedReads.forEach(read -> read.result.completeExceptionally(TierlogException.createClosed()));
+    queuedReads.clear();
     List.copyOf(reads).forEach(read -> read.fail(TierlogException.createClosed()));
   }
 
   private <T> CompletableFuture<T> startRead(
       long waitMs, Function<Attempt, CompletableFuture<T>> query) {
-    if (reads.size() == MAX_READS_IN_PROGRESS) {
+    if (reads.size() + queuedReads.size() == MAX_READS_IN_PROGRESS) {
       return CompletableFuture.failedFuture(
-          new TierlogException(reads.size() + " reads are already in progress"));
+          new TierlogException(MAX_READS_IN_PROGRESS + " reads are already in progress"));
     }
     Read<T> read = new Read<>(cluster.getStallTimeoutMs() + waitMs, query);
-    reads.add(read);
-    setTimer();
-    read.startAttempt();
+    queuedReads.add(read);
+    startQueuedReads();
     return read.result;
+  }
+
+  /**
+   * Time in the queue counts only from the last answer, so a long queue fails only with the log.
+   */
+  private void startQueuedReads() {
+    while (reads.size() < MAX_ACTIVE_READS && !queuedReads.isEmpty()) {
+      Read<?> read = queuedReads.removeFirst();
+      read.deadlineMs = Math.max(read.deadlineMs, lastAnswerMs + readTimeoutMs);
+      reads.add(read);
+      setTimer();
+      if (read.deadlineMs > ClusterAccess.getNowMs()) {
+        read.startAttempt();
+      }
+    }
   }
 
   private void setTimer() {
@@ -186,7 +237,7 @@ final class LogReader {
 
   private final class Read<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
-    private final long deadlineMs = ClusterAccess.getNowMs() + readTimeoutMs;
+    private long deadlineMs = ClusterAccess.getNowMs() + readTimeoutMs;
     private final Function<Attempt, CompletableFuture<T>> query;
     private long attemptTimeoutMs;
 
@@ -202,6 +253,7 @@ final class LogReader {
     void fail(Throwable error) {
       reads.remove(this);
       result.completeExceptionally(error);
+      startQueuedReads();
     }
 
     private void askReplica(int replica) {
@@ -212,7 +264,9 @@ final class LogReader {
           query.apply(new Attempt(replica, cluster.getFloor(), attemptTimeoutMs)),
           value -> {
             reads.remove(this);
+            lastAnswerMs = ClusterAccess.getNowMs();
             result.complete(value);
+            startQueuedReads();
           },
           error -> {
             ReplicaFailure failure = ReplicaFailure.fromError(error);

@@ -23,6 +23,9 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 final class LookUpResolver {
   private static final int MAX_LOOK_UPS_IN_PROGRESS = 48;
 
+  /** Enough for a slow link. The failover leaves a replica that gives no result much sooner. */
+  private static final int STALL_TIMEOUTS_PER_LOOK_UP = 64;
+
   private final ClusterAccess cluster;
   private final ReplicaQueries queries;
   private final SubmitFailover<PendingBundle> failover;
@@ -47,7 +50,9 @@ final class LookUpResolver {
     this.cluster = cluster;
     this.queries = new ReplicaQueries(cluster);
     this.failover = failover;
-    this.attempt = new ReplicaQueries.Attempt(replica, 0, cluster.getStallTimeoutMs());
+    this.attempt =
+        new ReplicaQueries.Attempt(
+            replica, 0, STALL_TIMEOUTS_PER_LOOK_UP * cluster.getStallTimeoutMs());
     this.onResolved = onResolved;
     this.onFailure = onFailure;
   }

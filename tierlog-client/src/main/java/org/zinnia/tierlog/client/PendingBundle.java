@@ -137,7 +137,11 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       onResolved.accept(this);
     }
     if (isConflict) {
-      receipts.get(position).completeExceptionally(new ConflictException(receipt));
+      receipts
+          .get(position)
+          .completeExceptionally(
+              new ConflictException(
+                  receipt, receipt.getRetryToken().writerId() == header.writerId()));
     } else {
       receipts.get(position).complete(receipt);
     }

@@ -115,11 +115,14 @@ final class ReplicaConnections {
 
   private ClientToken getToken(int replica) {
     long wallClockMs = System.currentTimeMillis();
+    Credentials current = credentials.applyConfiguration(context.getConfiguration());
     return tokens.compute(
         replica,
         (_, token) ->
-            token == null || Credentials.needsRenewal(token, wallClockMs)
-                ? credentials.signToken(replica, wallClockMs)
+            token == null
+                    || token.keyIndex() != current.keyIndex()
+                    || Credentials.needsRenewal(token, wallClockMs)
+                ? current.signToken(replica, wallClockMs)
                 : token);
   }
 

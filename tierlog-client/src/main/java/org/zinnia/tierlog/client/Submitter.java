@@ -12,10 +12,14 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Runs a {@link SubmitFailover} on a client's event loop and connections. */
 final class Submitter implements SubmitTransport {
+  private static final long IDLE_CHECK_INTERVAL_MS = 5000;
+
   private final ClusterAccess cluster;
   private final long timeoutMs;
   private final SubmitFailover<PendingBundle> failover;
   private @Nullable SubmitCall latestCall;
+  private boolean hasRecentBundle;
+  private boolean isIdleCheckScheduled;
 
   Submitter(ClusterAccess cluster, int preferredReplica) {
     this.cluster = cluster;
@@ -25,6 +29,23 @@ final class Submitter implements SubmitTransport {
 
   SubmitFailover<PendingBundle> getFailover() {
     return failover;
+  }
+
+  void submitBundle(PendingBundle bundle) {
+    failover.submitBundle(bundle);
+    hasRecentBundle = true;
+    if (!isIdleCheckScheduled) {
+      closeCallIfIdle();
+    }
+  }
+
+  /** A replica allows a member only a few Submit calls, so an idle client must not keep one. */
+  private void closeCallIfIdle() {
+    isIdleCheckScheduled = hasRecentBundle || !failover.closeIfIdle();
+    hasRecentBundle = false;
+    if (isIdleCheckScheduled) {
+      cluster.scheduleTask(IDLE_CHECK_INTERVAL_MS, this::closeCallIfIdle);
+    }
   }
 
   void close() {

@@ -23,7 +23,7 @@ final class Submitters {
     if (submitter == null) {
       submitter = new Submitter(cluster, cluster.getCredentials().member());
     }
-    submitter.getFailover().submitBundle(bundle);
+    submitter.submitBundle(bundle);
   }
 
   void sendRetry(PendingBundle bundle) {
@@ -36,7 +36,7 @@ final class Submitters {
     } else if (retrySubmitter.getFailover().getReplica() == excluded) {
       retrySubmitter.getFailover().setPreferredReplica(selectOtherReplica(excluded));
     }
-    retrySubmitter.getFailover().submitBundle(bundle);
+    retrySubmitter.submitBundle(bundle);
   }
 
   void close() {

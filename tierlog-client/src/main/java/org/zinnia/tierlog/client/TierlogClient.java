@@ -38,7 +38,6 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
 public final class TierlogClient implements AutoCloseable {
   private final ClientContext context;
   private final ClusterAccess cluster;
-  private final List<Integer> streams;
   private final LogReader reader;
   private final Submitters submitters;
   private final Batcher batcher;
@@ -47,33 +46,37 @@ public final class TierlogClient implements AutoCloseable {
   private final long readTimeoutMs;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
+  private List<Integer> streams = List.of();
   private boolean isResuming;
 
   TierlogClient(
-      ClientContext context,
-      ClusterAccess cluster,
-      List<Integer> streams,
-      long maxBufferedBytes,
-      long readTimeoutMs) {
+      ClientContext context, ClusterAccess cluster, long maxBufferedBytes, long readTimeoutMs) {
     this.context = context;
     this.cluster = cluster;
-    this.streams = streams;
     this.readTimeoutMs = readTimeoutMs;
     this.reader = new LogReader(cluster, readTimeoutMs);
     this.submitters = new Submitters(cluster);
     this.batcher =
         new Batcher(
             cluster,
-            streams,
             maxBufferedBytes,
             submitters::sendBundle,
             submitters::sendRetry,
             this::onConflict);
   }
 
-  CompletableFuture<TierlogClient> start() {
+  /** {@code streamSelector} runs once the client knows the latest configuration. */
+  CompletableFuture<TierlogClient> start(Supplier<List<Integer>> streamSelector) {
     return runOnLoop(
-            () -> reader.proveFreshness().thenCompose(_ -> reader.getNextSequences(streams)))
+            () ->
+                reader
+                    .proveFreshness()
+                    .thenCompose(
+                        _ -> {
+                          streams = streamSelector.get();
+                          batcher.addStreams(streams);
+                          return reader.getNextSequences(streams);
+                        }))
         .thenApply(
             sequences -> {
               batcher.raiseNextSequences(sequences);
@@ -209,8 +212,7 @@ public final class TierlogClient implements AutoCloseable {
   /** Follows the log from {@code firstIndex} until the follower or the client is closed. */
   public LogFollower follow(long firstIndex) {
     Checks.checkRange("firstIndex", firstIndex, 0, Limits.MAX_COUNTER);
-    LogFollower follower =
-        new LogFollower(cluster, reader.getRoute(), firstIndex, followers::remove);
+    LogFollower follower = new LogFollower(cluster, reader, firstIndex, followers::remove);
     followers.add(follower);
     if (isClosed.get()) {
       follower.close();
@@ -264,7 +266,8 @@ public final class TierlogClient implements AutoCloseable {
 
   /**
    * Waits for the first block whose timestamp is above the Unix time {@code timeMs}. Its first
-   * index is the final size of the log as of that time.
+   * index is the final size of the log as of that time. The read timeout starts then, by the local
+   * clock.
    */
   public CompletableFuture<BlockBounds> findBlockAfter(long timeMs) {
     Checks.checkRange("timeMs", timeMs, 0, Limits.MAX_COUNTER);
@@ -385,6 +388,11 @@ public final class TierlogClient implements AutoCloseable {
             cluster
                 .getConnections()
                 .callUnary(replica, LogGrpc.getReadBlocksMethod(), request, timeoutMs));
+  }
+
+  /** Closes a client that has started nothing, without the event loop, which may have ended. */
+  void markClosed() {
+    isClosed.set(true);
   }
 
   /** Fails every incomplete future and closes the connections, without waiting for either. */

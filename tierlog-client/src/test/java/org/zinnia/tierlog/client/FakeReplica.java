@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.client;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -68,7 +69,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     PAUSED,
     /** Reports a healthy status and drops every bundle. */
     CENSORING,
-    /** Orders one bundle for each {@link #TRICKLE_INTERVAL_MS}. */
+    /** Orders one bundle, or sends a follower one run, for each {@link #TRICKLE_INTERVAL_MS}. */
     TRICKLING,
     WRONG_INDEX,
     TOO_FEW_REPLIES,
@@ -99,9 +100,15 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
   final AtomicInteger statusCount = new AtomicInteger();
+  final AtomicInteger openSubmitCount = new AtomicInteger();
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger remainingRefusals = new AtomicInteger();
   volatile int retryAfterMs;
+  volatile Runnable beforeRead = () -> {};
+
+  /** If set, it runs after the counters of an answer are taken, and before its certificate. */
+  volatile Runnable afterCounters;
+
   volatile long maxFollowedCount = Long.MAX_VALUE;
   volatile String errorText = "not active";
   volatile boolean isLogStalled;
@@ -121,6 +128,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   public StreamObserver<SubmitRequest> submit(StreamObserver<SubmitResponse> responses) {
     ((ServerCallStreamObserver<SubmitResponse>) responses).setOnCancelHandler(() -> {});
     boolean isServed = admitCall(responses);
+    openSubmitCount.incrementAndGet();
     TreeMap<Long, SubmitRequest> waiting = new TreeMap<>();
     return new StreamObserver<>() {
       @Override
@@ -151,7 +159,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
       public void onError(Throwable error) {}
 
       @Override
-      public void onCompleted() {}
+      public void onCompleted() {
+        openSubmitCount.decrementAndGet();
+      }
     };
   }
 
@@ -255,7 +265,14 @@ final class FakeReplica extends LogGrpc.LogImplBase {
                   ? FakeCluster.MEMBER_COUNT - 1
                   : request.getMember();
           response.setCounters(createState(snapshot, snapshot.proveCounters(member)));
-          return response.setOrderCertificate(WireBytes.encodeField(snapshot.order)).build();
+          Runnable action = afterCounters;
+          if (action != null) {
+            action.run();
+          }
+          return response
+              .setOrderCertificate(
+                  WireBytes.encodeField((action == null ? snapshot : getSnapshot()).order))
+              .build();
         });
   }
 
@@ -272,6 +289,16 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     // With a handler, gRPC discards what is sent on a cancelled call.
     ((ServerCallStreamObserver<RangeResponse>) responses).setOnCancelHandler(() -> {});
     if (!admitCall(responses)) {
+      return;
+    }
+    if (behavior == Behavior.TRICKLING) {
+      Snapshot snapshot = getSnapshot();
+      for (long index = request.getFirstIndex();
+          index < snapshot.summary.logSize() && !Context.current().isCancelled();
+          index++) {
+        responses.onNext(createRange(snapshot, index, index + 1));
+        LockSupport.parkNanos(TRICKLE_INTERVAL_MS * 1_000_000L);
+      }
       return;
     }
     AtomicLong nextIndex = new AtomicLong(request.getFirstIndex());
@@ -368,6 +395,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   private <R> void answerRead(StreamObserver<R> responses, Function<Snapshot, R> createAnswer) {
     readCount.incrementAndGet();
+    beforeRead.run();
     if (admitCall(responses)) {
       responses.onNext(createAnswer.apply(getSnapshot()));
       responses.onCompleted();

@@ -23,6 +23,10 @@ final class ScriptedSubmitTransport implements SubmitTransport {
   final Set<Integer> deposedReplicas = new HashSet<>();
   final SubmitFailover<TestBundle> failover;
   long ownLagMs;
+
+  /** Whether the delay of a result is that of the upload, which a move cancels. */
+  boolean isUploadSlow;
+
   SubmitTransport.LogState logState = SubmitTransport.LogState.NORMAL;
 
   /** By the index of a call: how long its results take. */
@@ -79,6 +83,8 @@ final class ScriptedSubmitTransport implements SubmitTransport {
     int callIndex = entryReplicas.size();
     entryReplicas.add(replica);
     return new Call() {
+      private boolean isCancelled;
+
       @Override
       public int getReplica() {
         return replica;
@@ -93,11 +99,19 @@ final class ScriptedSubmitTransport implements SubmitTransport {
       public void sendBundle(long requestId) {
         sentBundles.add(new SentBundle(this, requestId));
         scheduleAnswer(
-            replica, resultDelayMs.applyAsInt(callIndex), () -> failover.onResolved(requestId));
+            replica,
+            resultDelayMs.applyAsInt(callIndex),
+            () -> {
+              if (!isCancelled) {
+                failover.onResolved(requestId);
+              }
+            });
       }
 
       @Override
-      public void stopSending() {}
+      public void stopSending() {
+        isCancelled = isUploadSlow;
+      }
     };
   }
 

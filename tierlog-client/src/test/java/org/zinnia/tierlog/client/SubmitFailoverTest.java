@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ScriptedSubmitTransport.SentBundle;
 import org.zinnia.tierlog.client.ScriptedSubmitTransport.TestBundle;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
@@ -73,6 +74,31 @@ class SubmitFailoverTest {
 
     assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(3 * TIMEOUT_MS + 1000);
     assertThat(offerLoad(1000, BUSY_INTERVAL_MS)).isLessThanOrEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 73: a client without an earlier result resends only 1 MiB at first")
+  void eachCensoringReplicaCostsANewClientOneTimeout() {
+    transport.resultDelayMs = callIndex -> callIndex < 3 ? NEVER_MS : 500;
+
+    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(3 * TIMEOUT_MS + 1000);
+  }
+
+  /** Bug 49. */
+  @Test
+  void anUploadThatTakesManyTimeoutsCompletesAndLaterMovesAreQuickAgain() {
+    transport.isUploadSlow = true;
+    transport.resultDelayMs = _ -> 10 * TIMEOUT_MS;
+    submitBundle(0);
+    transport.runFor(40 * TIMEOUT_MS);
+    assertThat(transport.failover.listBundles()).isEmpty();
+
+    transport.resultDelayMs = _ -> 500;
+    offerLoad(1000, 100);
+    int replica = transport.failover.getReplica();
+    transport.silentReplicas.add(replica);
+    offerLoad(600, 100);
+    assertThat(transport.failover.getReplica()).isNotEqualTo(replica);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.storage;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +74,28 @@ record LogBounds(
   OptionalLong findIntactRecord(long position) {
     SegmentReader reader = new SegmentReader(disk);
     return segmentStarts.stream()
-        .filter(start -> secret != null && start >= Positions.getSegmentStart(position))
+        .filter(start -> start >= Positions.getSegmentStart(position))
         .flatMap(
-            start -> reader.findFrames(Math.max(position, start), Objects.requireNonNull(secret)))
+            start ->
+                findSegmentSecret(start)
+                    .map(own -> reader.findFrames(Math.max(position, start), own))
+                    .orElse(Stream.empty()))
         .mapToLong(Long::longValue)
         .filter(frame -> reader.readRecord(frame) != null)
         .findFirst();
+  }
+
+  /**
+   * An adopted segment has the secret of the log that wrote it. If its first two frames are
+   * damaged, the next segment's is the best guess that no client has chosen.
+   */
+  private Optional<Long> findSegmentSecret(long start) {
+    return Stream.of(start, start + SEGMENT_HEADER_BYTES, Positions.getNextSegmentStart(start))
+        .map(new SegmentReader(disk)::readStamp)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(RecordStamp::secret)
+        .or(() -> Optional.ofNullable(secret));
   }
 
   /** The watermark has the version at the log's end only if nothing was written after it. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
 import static org.zinnia.tierlog.storage.ModelReplica.openStore;
 
+import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -102,5 +103,30 @@ class ForeignSegmentTest {
   private static void archiveSegments(TieredDisk disk) {
     Archiver archiver = new Archiver(disk, 2, 1 << 20);
     while (archiver.runStep()) {}
+  }
+
+  /** Bug 103: an adopted segment has the secret of the log that wrote it. */
+  @Test
+  void aDamagedHeaderInAnAdoptedSegmentCostsOnlyItsRecord() {
+    archiveSegments(appendSegments(local, model, 4));
+    MemoryDisk adopter = new MemoryDisk();
+    Disk withOwnSecret =
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) ->
+                method.getName().equals("drawSecret") ? 103L : method.invoke(adopter, arguments));
+    ArchiveAdoption.adoptArchive(
+        withOwnSecret,
+        new DiskArchive(archive),
+        "0".repeat(16),
+        ModelReplica.CLUSTER_ID,
+        ModelReplica.MEMBER);
+    long position = (1L << 32) + LogBounds.SEGMENT_HEADER_BYTES;
+    long nextPosition = new SegmentReader(archive).readRecord(position).nextPosition();
+
+    archive.flipByte(Positions.getFileName(position), Positions.getOffset(position));
+
+    assertThat(LogBounds.readBounds(openDisk(adopter)).findIntactRecord(position))
+        .hasValue(nextPosition);
   }
 }

@@ -21,9 +21,19 @@ final class EntryMonitor {
   /** Several blocks, so that the age of the last ping does not count as lag. */
   private static final int MAX_LAG_MS = 500;
 
+  /** More moves than this without a result suggest that the client's own link is slow. */
+  private static final int MAX_QUICK_MOVES = 2;
+
+  private static final int MAX_GRACE_TIMEOUTS = 64;
+
   private final SendQueue<?> queue;
   private final long timeoutMs;
   private int unansweredPingCount;
+  private int unansweredMoveCount;
+
+  /** How long a call is left alone, from its start or its last result, so that an upload ends. */
+  private long graceMs;
+
   private long callStartMs;
   private long lastResultMs;
   private long blockTimeMs;
@@ -48,6 +58,17 @@ final class EntryMonitor {
     lastResultMs = nowMs;
   }
 
+  /** Records that the client leaves a call that has not failed. */
+  void onCallLeft() {
+    if (++unansweredMoveCount > MAX_QUICK_MOVES) {
+      graceMs = Math.clamp(2 * graceMs, timeoutMs, MAX_GRACE_TIMEOUTS * timeoutMs);
+    }
+  }
+
+  boolean isInGracePeriod(long nowMs) {
+    return nowMs - lastResultMs < graceMs;
+  }
+
   void onPingSent() {
     unansweredPingCount++;
   }
@@ -61,8 +82,11 @@ final class EntryMonitor {
   /** Records a result whose bundle is still in the queue. */
   void onResult(long nowMs) {
     unansweredPingCount = 0;
+    unansweredMoveCount = 0;
+    graceMs = Math.clamp(2 * getIdleMs(nowMs), graceMs * 3 / 4, graceMs);
     lastResultMs = nowMs;
     if (queue.getLongestWaitMs(nowMs) < timeoutMs) {
+      graceMs = 0;
       backoffFactor = MIN_BACKOFF_FACTOR;
     }
   }

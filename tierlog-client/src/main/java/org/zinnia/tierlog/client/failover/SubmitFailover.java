@@ -133,6 +133,18 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     }
   }
 
+  /**
+   * Ends the call if no bundle waits, and returns whether none does. The next one opens another.
+   */
+  public boolean closeIfIdle() {
+    if (!isTicking && call != null) {
+      call.stopSending();
+      call = null;
+      callFailedMs = Long.MAX_VALUE;
+    }
+    return !isTicking;
+  }
+
   private void scheduleTick() {
     isTicking = true;
     transport.scheduleTask(Math.max(MIN_TICK_MS, timeoutMs / TICKS_PER_TIMEOUT), this::onTick);
@@ -164,7 +176,8 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private void searchIfDue() {
     long nowMs = transport.getNowMs();
     boolean isUnreachable = queue.getWindowSize() > 0 && (call == null || monitor.isSilent());
-    if (!isUnreachable && !monitor.isSlow(nowMs)) {
+    if ((call != null && monitor.isInGracePeriod(nowMs))
+        || (!isUnreachable && !monitor.isSlow(nowMs))) {
       rounds = new ProbeRounds(ranking);
     } else if (nowMs >= nextRoundMs) {
       ProbeRounds current = rounds;
@@ -188,6 +201,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     if (call == null || monitor.isMoveUseful(health, transport.getNowMs())) {
       if (call != null) {
         transport.reportStall(call.getReplica());
+        monitor.onCallLeft();
       }
       moveTo(replica);
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.zinnia.tierlog.core.execution.CertifiedState;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.query.LocatedRun;
 import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Checks;
@@ -50,6 +51,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
+import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
 
@@ -121,13 +123,17 @@ final class ReadHandlers {
     long minIndex = checkCounter("min_index", request.getMinIndex());
     findMember(request.getMember());
     GetNextSequencesResponse.Builder response = GetNextSequencesResponse.newBuilder();
-    if (minIndex > 0) {
-      CertifiedState state = scope.awaitState(minIndex, minIndex);
-      response.setCounters(
-          encodeState(state, state.counterProver().apply(request.getMember()).toBytes()));
+    CertifiedState state = minIndex > 0 ? scope.awaitState(minIndex, minIndex) : null;
+    StreamCountersProof counters =
+        state == null
+            ? StreamCountersProof.EMPTY_LOG
+            : state.counterProver().apply(request.getMember());
+    if (state != null) {
+      response.setCounters(encodeState(state, counters.toBytes()));
     }
     List<Optional<LocatedRun>> lastRuns =
-        scope.readStore(() -> streams.stream().map(proofs::locateLastRun).toList());
+        scope.readStore(
+            () -> streams.stream().map(stream -> locateLastRun(stream, counters)).toList());
     // The store may be a few blocks ahead of the certificate that was the latest a moment ago.
     long height =
         lastRuns.stream().flatMap(Optional::stream).mapToLong(LocatedRun::height).max().orElse(0);
@@ -143,6 +149,15 @@ final class ReadHandlers {
                         .map(run -> run.map(prover).orElse(ByteString.EMPTY))
                         .toList()))
         .build();
+  }
+
+  /** Omits a run that cannot be read, if {@code counters} already show where the stream ends. */
+  private Optional<LocatedRun> locateLastRun(StreamId stream, StreamCountersProof counters) {
+    try {
+      return proofs.locateLastRun(stream);
+    } catch (HistoryUnavailableException _) {
+      return proofs.locateRun(stream, counters.getNextSequence(stream.stream()));
+    }
   }
 
   RangeResponse readRange(ReadRangeRequest request, Scope scope)

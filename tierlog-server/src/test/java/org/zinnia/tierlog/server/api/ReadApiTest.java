@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
@@ -348,5 +349,31 @@ class ReadApiTest {
     assertFailsWith(
         Code.UNAVAILABLE, "failed to read", () -> stub.readRange(createRangeRequest(0, 1, 1)));
     assertThat(api.failures.take()).isInstanceOf(DamagedStoreException.class);
+  }
+
+  /** Bug 46. */
+  @Test
+  void aStreamContinuesFromItsCertifiedCounterIfItsLastBlockIsLost() {
+    CommittedBlock lost = api.commitBlock(CLUSTER.signBundle(1, 0, PAYMENT));
+    IntStream.range(0, 600)
+        .forEach(sequence -> api.commitBlock(CLUSTER.signBundle(2, sequence, PAYMENT)));
+    api.log.getStore().sync();
+    long offset = lost.batches().getFirst().position();
+    LongStream.range(offset, offset + 2000)
+        .forEach(next -> api.disk.flipByte("00000000.log", next));
+    ApiFixture.assertFailsWith(
+        Code.UNAVAILABLE,
+        "not backfilled",
+        () -> stub.lookUp(LookUpRequest.newBuilder().setMember(1).build()));
+
+    GetNextSequencesResponse response =
+        stub.getNextSequences(
+            GetNextSequencesRequest.newBuilder().setMember(1).addStreams(0).setMinIndex(1).build());
+
+    assertThat(response.getLastRuns(0).isEmpty()).isTrue();
+    assertThat(
+            decodeField(response.getCounters().getProof(), StreamCountersProof::decode)
+                .nextSequences())
+        .containsExactly(1L);
   }
 }

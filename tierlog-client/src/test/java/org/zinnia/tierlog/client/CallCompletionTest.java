@@ -1,0 +1,77 @@
+package org.zinnia.tierlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
+
+/** Bug 59: every call of the SDK completes, and holds nothing that it does not need. */
+class CallCompletionTest extends ClientTestBase {
+  @Test
+  void anIdleClientEndsItsSubmitCallAndOpensAnother() throws Exception {
+    TierlogClient client = connectFifoClient();
+    saveText(client, "a");
+
+    while (getOwnReplica().openSubmitCount.get() > 0) {
+      Thread.sleep(50);
+    }
+
+    assertThat(saveText(client, "b").getIndex()).isOne();
+    assertThat(getOwnReplica().arrivals).hasSize(2);
+  }
+
+  @Test
+  void connectFailsOnceTheContextHasStartedToClose() throws Exception {
+    ClientBuilder builder = newClient();
+    CompletableFuture<Boolean> loopRelease = new CompletableFuture<>();
+    EventLoop loop = context.selectEventLoop();
+    loop.execute(loopRelease::join);
+    Thread.ofPlatform().start(context::close);
+    while (!loop.isShuttingDown()) {
+      Thread.sleep(1);
+    }
+
+    CompletableFuture<TierlogClient> client = builder.connect();
+    loopRelease.complete(true);
+
+    assertThatThrownBy(client::get).hasMessageContaining("closed");
+  }
+
+  @Test
+  void concurrentReadsStayWithinTheLimitOfAReplica() throws Exception {
+    cluster.commitBundle("1:0:0", "a");
+    TierlogClient client = connectFifoClient();
+    CompletableFuture<Boolean> readRelease = new CompletableFuture<>();
+    getOwnReplica().readCount.set(0);
+    getOwnReplica().beforeRead = readRelease::join;
+
+    List<CompletableFuture<Outcome>> outcomes =
+        Stream.generate(() -> client.getOutcome(0)).limit(1000).toList();
+    // It follows the reads on their connection.
+    client.fetchReplicaStatus(0, 60_000).get();
+    int concurrentCount = getOwnReplica().readCount.get();
+    readRelease.complete(true);
+
+    assertThat(concurrentCount).isLessThanOrEqualTo(256);
+    assertThat(outcomes).map(CompletableFuture::join).containsOnly(Outcome.SETTLED);
+  }
+
+  @Test
+  void theTimeoutOfFindBlockAfterStartsAtItsTime() {
+    TierlogClient client = newClient().setReadTimeoutMs(100).createStatusClient();
+    cluster.setBehaviorOfAll(FakeReplica.Behavior.PAUSED);
+
+    CompletableFuture<BlockBounds> block =
+        client.findBlockAfter(System.currentTimeMillis() + 3_600_000);
+
+    assertThatThrownBy(client.findBlockAfter(0)::get).hasMessageContaining("within 100 ms");
+    client.close();
+    assertThatThrownBy(block::get).hasMessageContaining("closed");
+  }
+}
