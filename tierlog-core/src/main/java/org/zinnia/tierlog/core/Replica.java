@@ -438,7 +438,8 @@ public final class Replica {
         runtime.getTopLayer().getCheckpoint(),
         caughtUpAtMs,
         executedStates.getExecutedHeight(),
-        context.store().getMissingBlockCount() + getTipLag());
+        backfill.countMissingBlocks(),
+        backfill.listPossibleSources());
   }
 
   private long getTipLag() {
@@ -453,7 +454,11 @@ public final class Replica {
     if (context.store().getCommittedHeight() > formerTipHeight) {
       context.diskTrust().onPossibleReplacement();
     }
-    if (getTipLag() == 0) {
+    CertifiedSnapshot stored = snapshotFetcher.findStoredSnapshot();
+    if (stored != null) {
+      installSnapshot(stored);
+      context.clock().requestPoll();
+    } else if (getTipLag() == 0) {
       resumeFromStore();
       context.clock().requestPoll();
     }
@@ -516,10 +521,12 @@ public final class Replica {
           installSnapshot(snapshot);
         }
       }
-      case SyncMessage.Blocks blocks -> backfill.onBlocks(sender, blocks);
-      case SyncMessage.HashedBatch batch -> backfill.onBatch(sender, batch);
-      case SyncMessage.SpanStartOffer offer -> backfill.onSpanStartOffer(sender, offer);
-      case SyncMessage.BatchesEnd end -> backfill.onBatchesEnd(sender, end);
+      case SyncMessage.Blocks _,
+          SyncMessage.HashedBatch _,
+          SyncMessage.BatchesEnd _,
+          SyncMessage.Runs _,
+          SyncMessage.Leaves _ ->
+          backfill.onAnswer(sender, message);
       case SyncMessage.OrderedBatch _ ->
           throw new IllegalArgumentException("the message reader has not hashed a batch");
     }

@@ -24,7 +24,8 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param checkpoint the last committed one
  * @param caughtUpAtMs its host's monotonic time when it last committed a block without lagging, or
  *     {@link Long#MIN_VALUE}
- * @param missingBlockCount how many blocks, below a snapshot or damaged, it has yet to backfill
+ * @param missingBlockCount how many blocks lack their commit record, a batch or their outcomes
+ * @param possibleSources the members that may have some of what is missing
  */
 public record ReplicaStatus(
     long epoch,
@@ -47,7 +48,8 @@ public record ReplicaStatus(
     Checkpoint checkpoint,
     long caughtUpAtMs,
     long executedHeight,
-    long missingBlockCount) {
+    long missingBlockCount,
+    List<Integer> possibleSources) {
   /** Returns whether the replica counts towards the quorum of tier 2. */
   public boolean isVoting() {
     return isActive && findFault().isEmpty();

@@ -7,13 +7,16 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DiskClaim;
 import org.zinnia.tierlog.core.port.DiskIdentity;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
+import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -21,12 +24,14 @@ import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** A store that starts empty and never crashes. It has no indexes, which only client reads use. */
@@ -148,13 +153,38 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   public Salvage getSalvage() {
     return new Salvage() {
       @Override
-      public LogTip readTipAfter(CommittedBlock block) {
+      public @Nullable StoredState findStoredState() {
+        return null;
+      }
+
+      @Override
+      public long getDamageCount() {
+        return 0;
+      }
+
+      @Override
+      public MerkleNodes getLogNodes() {
         throw new UnsupportedOperationException();
       }
 
       @Override
-      public SpanStart findSpanStart(Span range) {
-        return null;
+      public long findMissingLeaf(long index) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public LogLeaves findLeaves(Span gap) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public CommittedBlock findNextBlock(long height) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public boolean isIntact(StoredBatch batch) {
+        return true;
       }
 
       @Override
@@ -227,5 +257,45 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   @Override
   public MerkleProof proveBlock(long height, long checkpointHeight) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void appendLeaves(LogLeaves leaves) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public OutcomeTransfer getOutcomeTransfer() {
+    return new OutcomeTransfer() {
+      @Override
+      public List<MissingOutcomes> listMissingOutcomes() {
+        return List.of();
+      }
+
+      @Override
+      public long countBlocksWithoutOutcomes() {
+        return 0;
+      }
+
+      @Override
+      public long findNextOutcomes(long index) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public List<OutcomeLeaf> readLeaves(long firstIndex, long endIndex, int maxBytes) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public MerkleNodes getNodes() {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public void writeLeaves(long firstIndex, List<OutcomeLeaf> leaves) {
+        throw new UnsupportedOperationException();
+      }
+    };
   }
 }

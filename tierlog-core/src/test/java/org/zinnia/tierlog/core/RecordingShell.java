@@ -98,6 +98,11 @@ final class RecordingShell implements Network, ReplicaListener, StateTransfer {
   }
 
   @Override
+  public StateSummary readSummary(List<Bytes> chunks) {
+    throw new IllegalArgumentException("this shell has no state");
+  }
+
+  @Override
   public VerifiedState verifyState(
       StateSummary summary, List<Bytes> chunks, Configuration configuration) {
     throw new IllegalArgumentException("this shell has no state");

@@ -1,10 +1,12 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 
 /**
@@ -12,6 +14,9 @@ import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
  * completes them. With the peaks of its base, they prove any of the span's own leaves.
  */
 final class AccumulatorFile {
+  /** Replaces a damaged node that could not be recomputed. */
+  private static final Hash UNKNOWN_NODE = Hash.ZERO;
+
   private final EntryFile file;
   private final MerkleAccumulator base;
   private volatile MerkleAccumulator accumulator;
@@ -58,19 +63,74 @@ final class AccumulatorFile {
   @Nullable Hash findNode(int level, long index) {
     long lastLeaf = ((index + 1) << level) - 1;
     if (lastLeaf >= base.leafCount()) {
-      return lastLeaf < getLeafCount()
-          ? Hash.decode(file.readEntry(countOwnNodes(lastLeaf) + level))
-          : null;
+      Hash node =
+          lastLeaf < getLeafCount()
+              ? Hash.decode(file.readEntry(getEntryIndex(level, index)))
+              : UNKNOWN_NODE;
+      return node.equals(UNKNOWN_NODE) ? null : node;
     }
-    boolean isPeak = index % 2 == 0 && index + 1 == base.leafCount() >> level;
-    return isPeak ? base.peaks().get(Long.bitCount(index)) : null;
+    return findPeak(base, level, index);
+  }
+
+  MerkleAccumulator getBase() {
+    return base;
+  }
+
+  /** Returns one of the file's own leaves, or null if it is damaged or unknown. */
+  @Nullable Hash findIntactLeaf(long leafIndex) {
+    return file.findEntry(getEntryIndex(0, leafIndex)) == null ? null : findNode(0, leafIndex);
+  }
+
+  /**
+   * Rewrites the damaged nodes among those that a leaf completed. The caller repairs leaves in
+   * ascending order.
+   *
+   * @param leaf null if it is unknown
+   */
+  void repairNodes(long leafIndex, @Nullable Hash leaf) {
+    for (int level = 0; level <= Long.numberOfTrailingZeros(leafIndex + 1); level++) {
+      long index = leafIndex >> level;
+      if (file.findEntry(getEntryIndex(level, index)) == null) {
+        Hash node = level == 0 ? leaf : hashChildren(level, index);
+        if (node == null) {
+          node = Objects.requireNonNullElse(findPeak(accumulator, level, index), UNKNOWN_NODE);
+        }
+        file.replaceEntry(getEntryIndex(level, index), node);
+      }
+    }
+  }
+
+  /** Writes a leaf that was unknown, and each unknown ancestor whose children are now known. */
+  void restoreLeaf(long leafIndex, Hash leaf) {
+    for (int level = 0; ((leafIndex >> level) + 1) << level <= getLeafCount(); level++) {
+      long index = leafIndex >> level;
+      Hash node = level == 0 ? leaf : hashChildren(level, index);
+      if (node != null && findNode(level, index) == null) {
+        file.replaceEntry(getEntryIndex(level, index), node);
+      }
+    }
+  }
+
+  private @Nullable Hash hashChildren(int level, long index) {
+    Hash left = findNode(level - 1, 2 * index);
+    Hash right = findNode(level - 1, 2 * index + 1);
+    return left == null || right == null ? null : MerkleHasher.hashNode(left, right);
+  }
+
+  private static @Nullable Hash findPeak(MerkleAccumulator tree, int level, long index) {
+    boolean isPeak = index % 2 == 0 && index + 1 == tree.leafCount() >> level;
+    return isPeak ? tree.peaks().get(Long.bitCount(index)) : null;
+  }
+
+  private long getEntryIndex(int level, long index) {
+    return countOwnNodes(((index + 1) << level) - 1) + level;
   }
 
   private long countOwnNodes(long leafCount) {
     return countNodes(leafCount) - countNodes(base.leafCount());
   }
 
-  private static long countNodes(long leafCount) {
+  static long countNodes(long leafCount) {
     return 2 * leafCount - Long.bitCount(leafCount);
   }
 }

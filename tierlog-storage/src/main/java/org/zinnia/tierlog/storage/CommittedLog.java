@@ -8,10 +8,12 @@ import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -68,6 +70,9 @@ final class CommittedLog implements LogStore {
 
   /** Returns null if the record is damaged. */
   @Nullable LogRecord findRecord(long position) {
+    if (position == StoredBatch.ABSENT.position()) {
+      throw new HistoryUnavailableException("a lost batch");
+    }
     LogRecord queued = writer == null ? null : writer.findQueuedRecord(position);
     if (queued != null) {
       return queued;
@@ -153,9 +158,7 @@ final class CommittedLog implements LogStore {
 
   @Override
   public List<Span> getSpans() {
-    return index.getSpans().stream()
-        .map(span -> new Span(span.getBase().height(), span.getEndHeight()))
-        .toList();
+    return index.listRanges();
   }
 
   @Override

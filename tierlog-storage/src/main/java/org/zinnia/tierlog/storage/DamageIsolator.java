@@ -19,7 +19,10 @@ import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
  * other damage makes the store reopen and replay its log. Thread-safe.
  */
 final class DamageIsolator {
-  /** A block whose batch waited longer than this to be ordered is found when it is read. */
+  /**
+   * A block whose batch waited longer than this to be ordered is found by a read, or by the scrub
+   * at its commit record.
+   */
   private static final int MAX_ORDERING_DELAY_BLOCKS = 256;
 
   /** How far before a hole the proposals of the blocks that it has committed are searched for. */
@@ -78,7 +81,17 @@ final class DamageIsolator {
   /** Checks the synced record at {@code position}, and returns the position of the next one. */
   long checkRecord(long position) {
     SegmentReader.Result result = reader.readRecord(position);
-    return result == null ? isolateDamage(position) : result.nextPosition();
+    if (result == null) {
+      return isolateDamage(position);
+    }
+    if (result.record() instanceof CommitEntry(CommittedBlock block)
+        && !state.queryDamage(damage -> damage.hasAllBatches(block))
+        && block.getHeight() <= index.getSpanAt(block.getHeight()).getEndHeight()
+        && index.readPosition(block.getHeight()) == position) {
+      // The read marks the block as lost.
+      readBlock(block.getHeight());
+    }
+    return result.nextPosition();
   }
 
   /** Records the hole at {@code start} unless it is known, and returns its end. */
@@ -128,11 +141,18 @@ final class DamageIsolator {
     return Positions.getSegmentStart(Math.max(0, Positions.getSegmentStart(position) - 1));
   }
 
-  /** Adds the blocks of {@code range} that order a batch from {@code start} up to {@code end}. */
+  /**
+   * Adds the blocks of {@code range} that order a batch from {@code start} up to {@code end}. A
+   * commit record that a repair has appended again may be at any distance from its batches.
+   */
   private void addBlocksWithLostBatches(Span range, long start, long end, HeightRanges lost) {
+    boolean mayBeAppendedAgain =
+        state.queryDamage(DamageMap::hasDetachedAnyBlock)
+            || index.getRelocations().findPosition(range.endHeight()).isPresent();
+    long searchBlockCount = mayBeAppendedAgain ? range.endHeight() : MAX_ORDERING_DELAY_BLOCKS;
     long lastLostHeight = range.baseHeight();
     for (long height = range.baseHeight() + 1;
-        height <= Math.min(range.endHeight(), lastLostHeight + MAX_ORDERING_DELAY_BLOCKS);
+        height <= Math.min(range.endHeight(), lastLostHeight + searchBlockCount);
         height++) {
       CommittedBlock block = log.findBlock(height);
       if (block != null

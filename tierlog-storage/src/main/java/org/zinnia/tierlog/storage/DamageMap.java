@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -30,6 +31,12 @@ final class DamageMap implements Encodable {
 
   /** Blocks that stay in their span although a hole has their commit record or a batch. */
   private final HeightRanges lostBlocks = new HeightRanges();
+
+  /** The detached blocks whose commit record lacked a batch when it was applied. */
+  private final HeightRanges incompleteBlocks = new HeightRanges();
+
+  /** How many holes have been added since the opening. */
+  private long damageCount;
 
   /** Whether backfill may have appended blocks again that are far from their batches. */
   private boolean hasDetachedAnyBlock;
@@ -61,6 +68,7 @@ final class DamageMap implements Encodable {
   }
 
   void addHole(long start, long end, List<StoredProposal> uncommitted) {
+    damageCount++;
     long mergedEnd = skipHole(end);
     holes.subMap(start, mergedEnd).clear();
     holes.put(start, mergedEnd);
@@ -69,6 +77,22 @@ final class DamageMap implements Encodable {
 
   HeightRanges getLostBlocks() {
     return lostBlocks;
+  }
+
+  HeightRanges getIncompleteBlocks() {
+    return incompleteBlocks;
+  }
+
+  long getDamageCount() {
+    return damageCount;
+  }
+
+  /**
+   * Returns whether a detached block has its commit record from {@code start} up to {@code end}.
+   */
+  boolean hasDetachedBlockBetween(long start, long end) {
+    return detachedBlocks.values().stream()
+        .anyMatch(position -> start <= position && position < end);
   }
 
   boolean hasDetachedAnyBlock() {
@@ -86,24 +110,35 @@ final class DamageMap implements Encodable {
   }
 
   boolean isIntact(StoredBatch batch) {
-    return skipHole(batch.position()) == batch.position();
+    return !batch.equals(StoredBatch.ABSENT) && skipHole(batch.position()) == batch.position();
   }
 
   boolean hasAllBatches(CommittedBlock block) {
-    return holes.isEmpty() || block.batches().stream().allMatch(this::isIntact);
+    return block.batches().stream().allMatch(this::isIntact);
   }
 
-  void addDetachedBlock(long position, CommittedBlock block) {
+  /** A later record replaces an earlier one, unless only the earlier one has all batches. */
+  void addDetachedBlock(long height, long position, boolean hasAllBatches) {
     hasDetachedAnyBlock = true;
-    if (hasAllBatches(block) || !detachedBlocks.containsKey(block.getHeight())) {
-      detachedBlocks.put(block.getHeight(), position);
+    if (hasAllBatches) {
+      incompleteBlocks.removeHeight(height);
+    } else if (!detachedBlocks.containsKey(height)) {
+      incompleteBlocks.addRange(new Span(height - 1, height));
+    }
+    if (hasAllBatches || incompleteBlocks.containsHeight(height)) {
+      detachedBlocks.put(height, position);
     }
   }
 
   /** Forgets what a block that is now in a span has made unnecessary. */
-  void onBlockAttached(long height, LogIndex index) {
+  void onBlockAttached(long height, boolean hasAllBatches, LogIndex index) {
     detachedBlocks.remove(height);
-    lostBlocks.removeHeight(height);
+    incompleteBlocks.removeHeight(height);
+    if (hasAllBatches) {
+      lostBlocks.removeHeight(height);
+    } else {
+      lostBlocks.addRange(new Span(height - 1, height));
+    }
     if (!orphans.isEmpty()
         && detachedBlocks.isEmpty()
         && lostBlocks.listRanges().isEmpty()

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.Span;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
+import org.zinnia.tierlog.storage.LogRecord.LeavesEntry;
 import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
@@ -39,6 +41,9 @@ final class DerivedState implements Encodable {
   private final DamageMap damage;
   private SafetyState safety;
   private boolean isFromExtendedCheckpoint;
+
+  /** The height of the highest execution snapshot at the opening. It is not encoded. */
+  private long snapshotHeight;
 
   /** Creates the state of an empty log. */
   DerivedState(DamageReporter reporter) {
@@ -60,12 +65,19 @@ final class DerivedState implements Encodable {
       index.decodeRelocations(in);
       damage.decodeLostBlocks(in);
     }
+    // A checkpoint of release 0.2.0 ends here.
+    if (in.hasRemaining()) {
+      index.decodeGapNodes(in);
+      damage.getIncompleteBlocks().decodeRanges(in);
+    }
   }
 
   @Override
   public synchronized void encode(Encoder out) {
     out.write(index).write(uncommitted).write(damage).write(safety).write(index.getRelocations());
     damage.encodeLostBlocks(out);
+    index.encodeGapNodes(out);
+    out.write(damage.getIncompleteBlocks());
   }
 
   LogIndex getIndex() {
@@ -89,12 +101,30 @@ final class DerivedState implements Encodable {
       case SafetyEntry(SafetyState state) -> safety = state;
       case CommitEntry(CommittedBlock block) -> applyCommit(position, block);
       case SpanStartEntry(SpanStart start) -> index.insertSpan(position, start);
-      case SnapshotEntry(CertifiedSnapshot snapshot) -> {
-        if (index.addSnapshot(position, snapshot)) {
-          uncommitted.removeSuperseded(snapshot.block());
-        }
+      case LeavesEntry(LogLeaves leaves) -> index.addLeaves(leaves);
+      case SnapshotEntry(CertifiedSnapshot snapshot) -> applySnapshot(position, snapshot);
+    }
+  }
+
+  /**
+   * If a restored segment has extended the last span beyond the snapshot, those blocks are
+   * detached.
+   */
+  private void applySnapshot(long position, CertifiedSnapshot snapshot) {
+    SpanIndex lower = index.getSpans().getLast();
+    if (index.addSnapshot(position, snapshot)) {
+      uncommitted.removeSuperseded(snapshot.block());
+      for (long height = snapshot.block().getHeight() + 1;
+          height <= lower.getEndHeight();
+          height++) {
+        damage.addDetachedBlock(
+            height, lower.readEntry(height).position(), /* hasAllBatches= */ true);
       }
     }
+  }
+
+  synchronized void setSnapshotHeight(long height) {
+    snapshotHeight = height;
   }
 
   /**
@@ -113,7 +143,7 @@ final class DerivedState implements Encodable {
 
   /**
    * Records a hole that the indexes outlive. Returns false, and changes nothing, if it may hold a
-   * record that the replica starts from, or a batch that {@code lostRanges} do not account for.
+   * record that the replica starts from, or the commit record of a detached block.
    */
   synchronized boolean isolateHole(
       long start, long end, List<Span> lostRanges, List<StoredProposal> orphans) {
@@ -122,9 +152,7 @@ final class DerivedState implements Encodable {
                 index.getSpans().stream().skip(1).map(span -> span.getBase().entry().position()),
                 uncommitted.getCurrentProposals().stream().map(StoredProposal::position))
             .anyMatch(position -> start <= position && position < end);
-    if (holdsRequiredRecord
-        || damage.getLastDetachedHeight() > 0
-        || (lostRanges.isEmpty() && damage.hasDetachedAnyBlock())) {
+    if (holdsRequiredRecord || damage.hasDetachedBlockBetween(start, end)) {
       return false;
     }
     damage.addHole(start, end, orphans);
@@ -145,7 +173,7 @@ final class DerivedState implements Encodable {
    */
   synchronized long getTipLag() {
     return Math.max(
-        damage.getLastDetachedHeight() - index.getHeight(),
+        Math.max(snapshotHeight, damage.getLastDetachedHeight()) - index.getHeight(),
         Math.max(0, safety.getEpoch() - index.getBoundaries().size()));
   }
 
@@ -161,12 +189,9 @@ final class DerivedState implements Encodable {
 
   /** Returns whether the index files, and the records that a replica starts from, are all there. */
   boolean isIntact(SegmentReader reader) {
+    SpanIndex last = index.getSpans().getLast();
     return index.getFiles().stream().allMatch(EntryFile::isComplete)
-        && index.getSpans().stream()
-            .allMatch(
-                span ->
-                    span.getEndHeight() == 0
-                        || reader.readRecord(span.getLastEntry().position()) != null)
+        && (last.getEndHeight() == 0 || reader.readRecord(last.getLastEntry().position()) != null)
         && uncommitted.getCurrentProposals().stream()
             .allMatch(proposal -> reader.readRecord(proposal.position()) != null);
   }
@@ -194,17 +219,28 @@ final class DerivedState implements Encodable {
         tip);
   }
 
-  /** After a repair the log has two records for some heights. The last intact one counts. */
+  /**
+   * After a repair the log has several records for some heights. The last one with all batches
+   * counts. One with {@link StoredBatch#ABSENT} batches is indexed as a lost block, except at the
+   * end of the log, where execution could not pass it.
+   */
   private void applyCommit(long position, CommittedBlock block) {
-    long nextHeight = index.getSpanAt(block.getHeight()).getEndHeight() + 1;
-    if (block.getHeight() == nextHeight && damage.hasAllBatches(block)) {
-      index.addBlock(position, block);
-      damage.onBlockAttached(nextHeight, index);
-    } else if (block.getHeight() >= nextHeight) {
-      damage.addDetachedBlock(position, block);
-    } else if (damage.hasAllBatches(block)) {
-      index.getRelocations().addPosition(block.getHeight(), position);
-      damage.onBlockAttached(block.getHeight(), index);
+    long height = block.getHeight();
+    long nextHeight = index.getSpanAt(height).getEndHeight() + 1;
+    boolean isComplete = damage.hasAllBatches(block);
+    boolean isIndexable =
+        isComplete || (height <= index.getHeight() && block.batches().contains(StoredBatch.ABSENT));
+    if (height > nextHeight || (height == nextHeight && !isIndexable)) {
+      damage.addDetachedBlock(height, position, isComplete);
+    } else if (height == nextHeight
+        || isComplete
+        || damage.getLostBlocks().containsHeight(height)) {
+      if (height == nextHeight) {
+        index.addBlock(position, block);
+      } else {
+        index.getRelocations().addPosition(height, position);
+      }
+      damage.onBlockAttached(height, isComplete, index);
     }
     uncommitted.removeSuperseded(block.proposal());
   }

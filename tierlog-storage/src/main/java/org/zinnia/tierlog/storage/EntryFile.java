@@ -45,20 +45,37 @@ final class EntryFile {
   /** Returns the index of the new entry. */
   synchronized long appendEntry(Encodable content) {
     long index = getEntryCount();
-    buffer.add(Checksums.appendChecksum(index, new Encoder(entryBytes).write(content)));
+    buffer.add(encodeEntry(index, content));
     return index;
   }
 
   Decoder readEntry(long index) {
-    Bytes entry = findBufferedEntry(index);
-    if (entry == null) {
-      entry = disk.read(name, index * entryBytes, entryBytes);
-    }
-    Decoder content = Checksums.verifyChecksum(index, entry, contentBytes);
+    Decoder content = findEntry(index);
     if (content == null) {
       throw reporter.reportDamage(name, index * entryBytes);
     }
     return content;
+  }
+
+  /** Returns null if the entry is damaged. */
+  @Nullable Decoder findEntry(long index) {
+    Bytes entry = findBufferedEntry(index);
+    if (entry == null) {
+      entry = disk.read(name, index * entryBytes, entryBytes);
+    }
+    return Checksums.verifyChecksum(index, entry, contentBytes);
+  }
+
+  /** Overwrites an entry in the file. The caller is the thread that appends and writes. */
+  void replaceEntry(long index, Encodable content) {
+    writeBuffer(0);
+    try (DiskFile file = disk.openFile(name)) {
+      file.write(index * entryBytes, List.of(encodeEntry(index, content)));
+    }
+  }
+
+  private Bytes encodeEntry(long index, Encodable content) {
+    return Checksums.appendChecksum(index, new Encoder(entryBytes).write(content));
   }
 
   /** Returns a check of the entries that have been written so far. */

@@ -52,16 +52,20 @@ final class HeightRanges implements Encodable {
   }
 
   void removeHeight(long height) {
-    Map.Entry<Long, Long> range = ranges.lowerEntry(height);
-    if (range == null || range.getValue() < height) {
-      return;
-    }
-    ranges.remove(range.getKey());
-    if (range.getKey() < height - 1) {
-      ranges.put(range.getKey(), height - 1);
-    }
-    if (height < range.getValue()) {
-      ranges.put(height, range.getValue());
+    removeRange(new Span(height - 1, height));
+  }
+
+  void removeRange(Span removed) {
+    for (Map.Entry<Long, Long> range = ranges.lowerEntry(removed.endHeight());
+        range != null && Math.min(range.getValue(), removed.endHeight()) > removed.baseHeight();
+        range = ranges.lowerEntry(range.getKey())) {
+      ranges.remove(range.getKey());
+      if (range.getKey() < removed.baseHeight()) {
+        ranges.put(range.getKey(), removed.baseHeight());
+      }
+      if (removed.endHeight() < range.getValue()) {
+        ranges.put(removed.endHeight(), range.getValue());
+      }
     }
   }
 }

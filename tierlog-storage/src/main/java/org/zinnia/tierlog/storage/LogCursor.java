@@ -8,6 +8,7 @@ import org.zinnia.tierlog.core.audit.BlockSource;
 import org.zinnia.tierlog.core.audit.OrderedBlock;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -113,7 +114,7 @@ public final class LogCursor implements BlockSource {
         found = block;
       }
     }
-    if (found == null) {
+    if (found == null || found.batches().contains(StoredBatch.ABSENT)) {
       throw new DamagedStoreException("the block is damaged, or has not been backfilled");
     }
     nextHeight++;

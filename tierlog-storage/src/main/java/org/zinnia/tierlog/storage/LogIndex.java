@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -8,11 +9,11 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.Checks;
@@ -20,7 +21,6 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -39,6 +39,9 @@ final class LogIndex implements Encodable {
 
   private volatile List<OrderCertificate> boundaries;
   private Relocations relocations;
+
+  /** The nodes of each {@link LogLeaves}. Immutable. */
+  private volatile List<AccumulatorFile> gapNodes = List.of();
 
   /** Creates the indexes of an empty log. */
   LogIndex(DamageReporter reporter) {
@@ -66,6 +69,85 @@ final class LogIndex implements Encodable {
     relocations = new Relocations(reporter, in);
   }
 
+  void encodeGapNodes(Encoder out) {
+    out.writeList(
+        gapNodes,
+        (encoder, nodes) -> encoder.write(nodes.getBase()).write(nodes.getLatestAccumulator()));
+  }
+
+  /** Restores what {@link #encodeGapNodes} wrote, before the indexes are used. */
+  void decodeGapNodes(Decoder in) {
+    for (int remaining = in.readInt(); remaining > 0; remaining--) {
+      gapNodes =
+          concatenate(
+              gapNodes,
+              List.of(createGapNodes(MerkleAccumulator.decode(in), MerkleAccumulator.decode(in))));
+    }
+  }
+
+  void addLeaves(LogLeaves added) {
+    AccumulatorFile nodes =
+        createGapNodes(added.previousAccumulator(), added.previousAccumulator());
+    added.leaves().forEach(nodes::appendLeaf);
+    gapNodes = concatenate(gapNodes, List.of(nodes));
+  }
+
+  private AccumulatorFile createGapNodes(MerkleAccumulator base, MerkleAccumulator accumulator) {
+    return new AccumulatorFile(
+        reporter, "gap-nodes-" + gapNodes.size() + ".index", base, accumulator);
+  }
+
+  /** See {@link Salvage#findMissingLeaf}. */
+  long findMissingLeaf(long leafIndex) {
+    long missingIndex = leafIndex;
+    for (AccumulatorFile nodes :
+        gapNodes.stream()
+            .sorted(Comparator.comparingLong(file -> file.getBase().leafCount()))
+            .toList()) {
+      if (nodes.getBase().leafCount() <= missingIndex) {
+        missingIndex = Math.max(missingIndex, nodes.getLeafCount());
+      }
+    }
+    return missingIndex;
+  }
+
+  /**
+   * Returns the heights of each span. A restored segment can extend a span beyond the base of the
+   * next, to which those heights belong.
+   */
+  List<Span> listRanges() {
+    List<Span> ranges = new ArrayList<>();
+    long nextBaseHeight = Long.MAX_VALUE;
+    for (SpanIndex span : spans.reversed()) {
+      ranges.add(new Span(span.getBase().height(), Math.min(span.getEndHeight(), nextBaseHeight)));
+      nextBaseHeight = span.getBase().height();
+    }
+    return List.copyOf(ranges.reversed());
+  }
+
+  /** Returns whether {@code height} is the last one of a gap, and so the base of a span. */
+  boolean isGapEnd(long height) {
+    return getSpanAt(height + 1).getBase().height() == height
+        && getSpanAt(height).getEndHeight() < height;
+  }
+
+  /** Returns the leaf index of the non-empty block at {@code height}. */
+  long getLeafIndex(long height) {
+    return isGapEnd(height) ? readLeafCount(height) - 1 : getSpanAt(height).getLeafIndex(height);
+  }
+
+  /** Returns the log size after {@code leafCount} non-empty blocks, unless that is inside a gap. */
+  OptionalLong findLogSize(long leafCount) {
+    SpanIndex span = findLastSpan(spans, base -> base.entry().leafCount() <= leafCount);
+    if (leafCount > span.getLastEntry().leafCount()) {
+      return OptionalLong.empty();
+    }
+    long height =
+        new Span(span.getBase().height() - 1, span.getEndHeight())
+            .findFirstHeight(candidate -> span.readEntry(candidate).leafCount() >= leafCount);
+    return OptionalLong.of(span.readEntry(height).logSize());
+  }
+
   Relocations getRelocations() {
     return relocations;
   }
@@ -80,9 +162,9 @@ final class LogIndex implements Encodable {
   /** Partitions the indexed heights into ranges within which {@link #readPosition} increases. */
   List<Span> listAscendingRanges() {
     List<Span> ranges = new ArrayList<>();
-    for (SpanIndex span : spans) {
-      long baseHeight = span.getBase().height();
-      long endHeight = span.getEndHeight();
+    for (Span span : listRanges()) {
+      long baseHeight = span.baseHeight();
+      long endHeight = span.endHeight();
       List<Long> edges =
           Stream.concat(Stream.of(baseHeight, endHeight), relocations.streamEdgeHeights())
               .filter(height -> baseHeight <= height && height <= endHeight)
@@ -101,8 +183,11 @@ final class LogIndex implements Encodable {
   }
 
   List<EntryFile> getFiles() {
-    return Stream.concat(
-            spans.stream().flatMap(span -> span.getFiles().stream()), relocations.streamFiles())
+    return Stream.of(
+            spans.stream().flatMap(span -> span.getFiles().stream()),
+            relocations.streamFiles(),
+            gapNodes.stream().map(AccumulatorFile::getFile))
+        .flatMap(Function.identity())
         .toList();
   }
 
@@ -120,14 +205,25 @@ final class LogIndex implements Encodable {
     getSpanAt(block.getHeight()).addBlock(position, block);
   }
 
-  /** Returns false, and changes nothing, if damage has lost a boundary below the snapshot. */
+  /**
+   * Returns false, and changes nothing, if damage has lost a boundary below the snapshot, or a
+   * restored segment has a span that starts at or above it.
+   */
   boolean addSnapshot(long position, CertifiedSnapshot snapshot) {
     Checkpoint checkpoint = snapshot.block().getBlock().checkpoint();
-    List<OrderCertificate> extended = concatenate(boundaries, snapshot.boundaries());
-    if (extended.size() != checkpoint.epoch() + (checkpoint.isBoundary() ? 1 : 0)) {
+    // After a segment has been restored, the log may have some of these boundaries, or later ones.
+    List<OrderCertificate> extended = new ArrayList<>(boundaries);
+    for (OrderCertificate boundary : snapshot.boundaries()) {
+      if (boundary.checkpoint().epoch() == extended.size()) {
+        extended.add(boundary);
+      }
+    }
+    int boundaryCount = Math.toIntExact(checkpoint.epoch() + (checkpoint.isBoundary() ? 1 : 0));
+    if (extended.size() < boundaryCount
+        || checkpoint.height() <= spans.getLast().getBase().height()) {
       return false;
     }
-    boundaries = extended;
+    boundaries = List.copyOf(extended.subList(0, boundaryCount));
     spans =
         concatenate(spans, List.of(new SpanIndex(reporter, SpanBase.create(position, snapshot))));
     return true;
@@ -145,14 +241,6 @@ final class LogIndex implements Encodable {
     List<SpanIndex> extended = new ArrayList<>(spans);
     extended.add(spans.indexOf(lower) + 1, span);
     spans = List.copyOf(extended);
-  }
-
-  /** Returns the roots of the non-empty blocks of {@code range}. */
-  List<Hash> readLeaves(Span range) {
-    MerkleNodes nodes = joinNodes();
-    return LongStream.range(readLeafCount(range.baseHeight()), readLeafCount(range.endHeight()))
-        .mapToObj(index -> nodes.getNode(0, index))
-        .toList();
   }
 
   boolean hasGap() {
@@ -196,7 +284,7 @@ final class LogIndex implements Encodable {
   MerkleProof proveBlock(long height, long checkpointHeight) {
     Checks.checkRange("height", height, 1, checkpointHeight);
     long leafCount = readLeafCount(checkpointHeight);
-    return joinNodes().proveLeaf(getSpanAt(height).getLeafIndex(height), leafCount);
+    return joinNodes().proveLeaf(getLeafIndex(height), leafCount);
   }
 
   OptionalLong findHeightByIndex(long index) {
@@ -214,26 +302,29 @@ final class LogIndex implements Encodable {
   }
 
   /**
-   * Searches the last span whose base is below an item. If a later span exists, its base is above
-   * the item, which is therefore in the log even if the search fails.
+   * Searches the spans whose base may be below an item: a {@link SpanStart} has only lower bounds
+   * on the stream counters. The last span's base is exact, so an item below it is in the log even
+   * if the search fails.
    */
   private OptionalLong findHeight(
       Predicate<SpanBase> isBelowItem,
       Function<SpanIndex, OptionalLong> search,
       Supplier<String> description) {
     List<SpanIndex> currentSpans = spans;
-    SpanIndex span = findLastSpan(currentSpans, isBelowItem);
-    OptionalLong height = search.apply(span);
-    if (height.isEmpty()
-        && isBelowItem.test(span.getBase())
-        && !span.equals(currentSpans.getLast())) {
-      throw new HistoryUnavailableException(description.get());
+    if (isBelowItem.test(currentSpans.getLast().getBase()) || !isBelowItem.test(SpanBase.GENESIS)) {
+      return search.apply(currentSpans.getLast());
     }
-    return height;
+    return currentSpans.reversed().stream()
+        .filter(span -> isBelowItem.test(span.getBase()))
+        .map(search)
+        .filter(OptionalLong::isPresent)
+        .findFirst()
+        .orElseThrow(() -> new HistoryUnavailableException(description.get()));
   }
 
-  private MerkleNodes joinNodes() {
-    return AccumulatorFile.joinFiles(spans.stream().map(SpanIndex::getNodes).toList());
+  MerkleNodes joinNodes() {
+    return AccumulatorFile.joinFiles(
+        concatenate(gapNodes, spans.stream().map(SpanIndex::getNodes).toList()));
   }
 
   /** Returns the first span if no base meets the condition. */

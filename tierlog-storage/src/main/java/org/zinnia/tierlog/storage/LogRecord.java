@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -29,6 +30,8 @@ sealed interface LogRecord {
   record SnapshotEntry(CertifiedSnapshot snapshot) implements LogRecord {}
 
   record SpanStartEntry(SpanStart start) implements LogRecord {}
+
+  record LeavesEntry(LogLeaves leaves) implements LogRecord {}
 
   record SafetyEntry(SafetyState state) implements LogRecord {}
 }

@@ -31,7 +31,8 @@ final class LogRepair {
       discardCheckpoint();
     }
     LogIndex index = scan.getState().getIndex();
-    index.getFiles().forEach(EntryFile::truncateFile);
+    // Entries are overwritten and no file is truncated, which keeps what LeafSalvage needs.
+
     scan.replayRecords(() -> index.writeBuffers(indexBufferBytes));
     describeDamage();
     rewriteUnsyncedRecords();
@@ -60,9 +61,7 @@ final class LogRepair {
       checkpoint.deleteDurably();
     }
     if (VerifyFlag.isSet(disk)) {
-      findings.add(
-          "verified the whole log and discarded the snapshot, because a read found damage");
-      SpanOutcomes.deleteSnapshots(disk);
+      findings.add("verified the whole log and the outcomes, because a read found damage");
       VerifyFlag.clearDurably(disk);
     }
   }
@@ -113,13 +112,18 @@ final class LogRepair {
     }
   }
 
-  /** Removes the files of spans whose snapshot record has been lost. */
+  /**
+   * Removes the recomputable indexes of spans whose first record has been lost. Their snapshots,
+   * outcomes and Merkle nodes may be the last copies, and stay.
+   */
   private void deleteLostSpans(LogIndex index) {
     List<Long> baseHeights =
         index.getSpans().stream().map(span -> span.getBase().height()).toList();
-    disk.listFiles().stream()
-        .filter(name -> !baseHeights.contains(SpanBase.parseBaseHeight(name)))
-        .forEach(disk::deleteFile);
+    for (String kind : List.of(SpanIndex.HEIGHTS_FILE, SpanIndex.STREAMS_FILE)) {
+      SpanBase.listBaseHeights(disk, kind).stream()
+          .filter(height -> !baseHeights.contains(height))
+          .forEach(height -> disk.deleteFile(SpanBase.getFileName(height, kind)));
+    }
   }
 
   /**

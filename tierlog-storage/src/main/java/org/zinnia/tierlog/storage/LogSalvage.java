@@ -3,26 +3,32 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.LogTip;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
 
 /** Reads the records that a {@link DamageMap} locates. */
-record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
+record LogSalvage(Disk disk, DerivedState state, CommittedLog log, SnapshotStore snapshots)
+    implements Salvage {
   /** A hole with more commit records than this has some of their proposals too. */
   private static final int MAX_ANCESTORS = 32;
 
@@ -73,7 +79,7 @@ record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
   public @Nullable StoredBatch findBatch(long height, ProposalRef ref) {
     CommittedBlock block = findBlock(height);
     for (StoredBatch batch : block == null ? List.<StoredBatch>of() : block.batches()) {
-      if (batch.ref().equals(ref) && state.queryDamage(damage -> damage.isIntact(batch))) {
+      if (batch.ref().equals(ref) && isIntact(batch)) {
         return batch;
       }
     }
@@ -84,42 +90,96 @@ record LogSalvage(DerivedState state, CommittedLog log) implements Salvage {
   }
 
   @Override
-  public LogTip readTipAfter(CommittedBlock block) {
-    return log.readTipAfter(block);
+  public boolean isIntact(StoredBatch batch) {
+    return state.queryDamage(damage -> damage.isIntact(batch));
   }
 
   @Override
-  public @Nullable SpanStart findSpanStart(Span range) {
-    NavigableMap<Long, Supplier<@Nullable SpanStart>> startsByHeight = new TreeMap<>();
-    for (Span lost : listLostRanges()) {
-      startsByHeight.put(lost.endHeight(), () -> createSpanStart(lost));
-    }
-    for (SpanIndex span : state.getIndex().getSpans()) {
-      if (!span.getBase().hasState()) {
-        startsByHeight.put(span.getBase().height(), () -> log.readSpanStart(span));
-      }
-    }
-    var lowest = startsByHeight.higherEntry(range.baseHeight());
-    return lowest == null || lowest.getKey() >= range.endHeight() ? null : lowest.getValue().get();
+  public long getDamageCount() {
+    return state.queryDamage(DamageMap::getDamageCount);
   }
 
-  /** The base needs its proposal, so it is the next block if the last lost one has no record. */
-  private @Nullable SpanStart createSpanStart(Span lost) {
-    SpanIndex span = state.getIndex().getSpanAt(lost.baseHeight() + 1);
-    CommittedBlock previous =
-        lost.baseHeight() == span.getBase().height()
-            ? log.readBaseBlock(span)
-            : log.findBlock(lost.baseHeight());
-    CommittedBlock base = findNextIntactBlock(lost.endHeight());
-    if (base == null || base.getCheckpoint().logSize() == 0) {
-      return null;
+  @Override
+  public @Nullable StoredState findStoredState() {
+    return snapshots.findStoredState();
+  }
+
+  @Override
+  public MerkleNodes getLogNodes() {
+    return state.getIndex().joinNodes();
+  }
+
+  @Override
+  public long findMissingLeaf(long index) {
+    return state.getIndex().findMissingLeaf(index);
+  }
+
+  @Override
+  public @Nullable LogLeaves findLeaves(Span gap) {
+    CommittedBlock next = findNextBlock(gap.baseHeight() + 1);
+    long endHeight = Math.min(gap.endHeight(), next == null ? Long.MAX_VALUE : next.getHeight());
+    Hash logRoot =
+        next != null && next.getHeight() == endHeight
+            ? next.getCheckpoint().logRoot()
+            : log.readAccumulator(endHeight).computeRoot();
+    return new LeafSalvage(disk, state.getIndex(), snapshots.outcomes())
+        .findLeaves(log.readAccumulator(gap.baseHeight()), endHeight - gap.baseHeight(), logRoot);
+  }
+
+  @Override
+  public @Nullable CommittedBlock findNextBlock(long height) {
+    CommittedBlock block = findNextCommit(height);
+    while (block != null && block.getHeight() > height && block.getCheckpoint().logSize() == 0) {
+      block = findNextCommit(block.getHeight() + 1);
     }
-    return new SpanStart(
-        previous == null ? null : previous.proposal().getRef(),
-        log.readAccumulator(lost.baseHeight()),
-        state.getIndex().readLeaves(new Span(lost.baseHeight(), base.getHeight())),
-        base.proposal(),
-        readTipAfter(base).nextSequences());
+    return block;
+  }
+
+  private @Nullable CommittedBlock findNextCommit(long height) {
+    Map.Entry<Long, Long> detached = state.queryDamage(damage -> damage.findDetachedBlock(height));
+    long maxHeight = detached == null ? Long.MAX_VALUE : detached.getKey();
+    LogIndex index = state.getIndex();
+    for (Span range : index.listAscendingRanges()) {
+      long next = Math.max(height, range.baseHeight() + 1);
+      while (next <= Math.min(range.endHeight(), maxHeight)) {
+        CommittedBlock block = log.findBlock(next);
+        if (block != null) {
+          return block;
+        }
+        long position = index.readPosition(next);
+        long holeEnd = state.queryDamage(damage -> damage.skipHole(position));
+        next =
+            new Span(next, range.endHeight())
+                .findFirstHeight(later -> index.readPosition(later) >= holeEnd);
+      }
+    }
+    return detached == null ? null : readBlock(detached.getValue());
+  }
+
+  /**
+   * Returns the block at {@code height} if it is detached and the last one of a gap. The span above
+   * has its leaf, so its entries are served although the block before it is missing.
+   */
+  @Nullable CommittedBlock findGapEnd(long height) {
+    return state.getIndex().isGapEnd(height) ? findBlock(height) : null;
+  }
+
+  /**
+   * Runs {@code search}. If it ends in a gap, looks for a matching run in the gaps' last blocks.
+   */
+  OptionalLong findHeight(Supplier<OptionalLong> search, Predicate<Run> isMatch) {
+    try {
+      return search.get();
+    } catch (HistoryUnavailableException e) {
+      return OptionalLong.of(
+          log.listGaps().stream()
+              .map(gap -> findGapEnd(gap.endHeight()))
+              .filter(Objects::nonNull)
+              .filter(block -> block.runs().stream().map(StoredRun::run).anyMatch(isMatch))
+              .findFirst()
+              .orElseThrow(() -> e)
+              .getHeight());
+    }
   }
 
   private boolean isLost(long height) {

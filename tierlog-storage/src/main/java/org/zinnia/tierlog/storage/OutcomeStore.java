@@ -1,124 +1,298 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import org.zinnia.tierlog.core.port.ExecutionStore;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.OutcomeTransfer;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /**
- * Routes each read and write of execution to the {@link SpanOutcomes} of the span that it names.
+ * Routes each read and write of outcomes to the {@link SpanOutcomes} that has the leaf. That
+ * includes those of spans whose first record the log has lost: their outcomes may be the last copy.
  */
-final class OutcomeStore implements ExecutionStore {
+final class OutcomeStore implements OutcomeTransfer {
   private final DamageReporter reporter;
   private final LogIndex index;
-  private final CommittedLog log;
   private final int indexBufferBytes;
-  private final Map<SpanIndex, SpanOutcomes> outcomesBySpan = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, SpanOutcomes> outcomesByBaseHeight =
+      new ConcurrentSkipListMap<>();
 
-  /** Opens the outcomes of every span, and reports to {@code findings} what it has to discard. */
+  /** Covers every leaf that the last span had lost at the opening. */
+  private final MerkleAccumulator openingAccumulator;
+
+  private volatile long executedHeight;
+
+  /** Opens all outcomes on the disk, and checks every leaf if {@code isVerificationDue}. */
   OutcomeStore(
-      DamageReporter reporter,
-      LogIndex index,
-      CommittedLog log,
-      int indexBufferBytes,
-      Consumer<String> findings) {
+      DamageReporter reporter, LogIndex index, int indexBufferBytes, boolean isVerificationDue) {
     this.reporter = reporter;
     this.index = index;
-    this.log = log;
     this.indexBufferBytes = indexBufferBytes;
-    for (SpanIndex span : index.getSpans()) {
-      outcomesBySpan.put(span, SpanOutcomes.open(reporter, span, indexBufferBytes, findings));
+    Map<Long, SpanBase> bases = new TreeMap<>();
+    streamBasesWithState().forEach(base -> bases.put(base.height(), base));
+    Set<Long> baseHeights = new TreeSet<>(bases.keySet());
+    OutcomeCheckpoint.FILE_NAMES.forEach(
+        kind -> baseHeights.addAll(SpanBase.listBaseHeights(reporter.disk(), kind)));
+    for (long height : baseHeights) {
+      SpanOutcomes outcomes =
+          SpanOutcomes.open(
+              reporter, height, bases.get(height), indexBufferBytes, isVerificationDue);
+      if (outcomes != null) {
+        outcomesByBaseHeight.put(height, outcomes);
+      }
+    }
+    openingAccumulator = getLastOutcomes().getNodes().getLatestAccumulator();
+  }
+
+  /** See {@link ExecutionStore#writeOutcomes}. */
+  void writeOutcomes(long height, Bytes codes, Hash leaf) {
+    Checks.checkRange("height", height, 0, index.getHeight());
+    long leafIndex = index.getLeafIndex(height);
+    SpanOutcomes outcomes = getOutcomesAt(height);
+    if (leafIndex > outcomes.getNodes().getLeafCount()) {
+      throw describeUnrecorded(height, leafIndex);
+    }
+    outcomes.writeLeaf(leafIndex, leaf, codes);
+  }
+
+  @Override
+  public void writeLeaves(long firstIndex, List<OutcomeLeaf> leaves) {
+    long leafIndex = firstIndex;
+    for (OutcomeLeaf leaf : leaves) {
+      SpanOutcomes outcomes = findWritableOutcomes(leafIndex);
+      if (outcomes == null) {
+        return;
+      }
+      outcomes.writeLeaf(
+          leafIndex++, leaf.hash(), leaf.outcomes() == null ? null : leaf.outcomes().codes());
+    }
+    sync();
+  }
+
+  private @Nullable SpanOutcomes findWritableOutcomes(long leafIndex) {
+    return findOutcomes(
+        outcomes ->
+            outcomes.getFirstLeafIndex() <= leafIndex
+                && leafIndex <= outcomes.getNodes().getLeafCount());
+  }
+
+  void sync() {
+    listOutcomes().forEach(SpanOutcomes::sync);
+  }
+
+  /** See {@link ExecutionStore#recordExecutedHeight}. */
+  void recordExecutedHeight(long height) {
+    if (height > executedHeight) {
+      executedHeight = height;
     }
   }
 
-  @Override
-  public void writeOutcomes(long height, Bytes outcomes, Hash leaf) {
-    getOutcomesAt(height).writeOutcomes(height, outcomes, leaf);
-  }
-
-  @Override
-  public void recordExecutedHeight(long height) {
-    getOutcomesAt(height).setExecutedHeight(height);
-  }
-
-  /** Returns whether execution in this process no longer needs the block at {@code height}. */
+  /** Returns whether execution of the last span no longer needs the block at {@code height}. */
   boolean hasExecutedBeyond(long height) {
-    return !index.getSpanAt(height).getBase().hasState()
-        || getOutcomesAt(height).getExecutedHeight() > height;
+    return height <= getLastBase().height()
+        || height < Math.max(executedHeight, getLastOutcomes().getSnapshotHeight());
   }
 
   void checkFileSizes() {
-    index.getSpans().forEach(span -> getOutcomes(span).checkFileSizes());
+    listOutcomes().forEach(SpanOutcomes::checkFileSizes);
+  }
+
+  /** See {@link ExecutionStore#readOutcomes}. */
+  Bytes readOutcomes(long height, long leafIndex) {
+    Bytes codes = findCodes(leafIndex);
+    if (codes == null) {
+      checkRecorded(height, leafIndex + 1);
+      throw new HistoryUnavailableException("the outcome of block " + height);
+    }
+    return codes;
+  }
+
+  private @Nullable Bytes findCodes(long leafIndex) {
+    SpanOutcomes holder = findOutcomes(outcomes -> outcomes.hasOutcomes(leafIndex));
+    return holder == null ? null : holder.readOutcomes(leafIndex);
+  }
+
+  /** See {@link ExecutionStore#proveOutcomes}. */
+  MerkleProof proveOutcomes(long height, long certifiedHeight) {
+    Checks.checkRange("height", height, 1, certifiedHeight);
+    long leafCount = index.readLeafCount(certifiedHeight);
+    checkRecorded(certifiedHeight, leafCount);
+    return getNodes().proveLeaf(index.getLeafIndex(height), leafCount);
+  }
+
+  /** Refuses a height that execution of the last span has not reached. */
+  void checkRecorded(long height, long requiredCount) {
+    if (requiredCount > getLastOutcomes().getNodes().getLeafCount()
+        && findWritableOutcomes(requiredCount) == null) {
+      throw describeUnrecorded(height, requiredCount);
+    }
+  }
+
+  private IllegalArgumentException describeUnrecorded(long height, long requiredCount) {
+    return new IllegalArgumentException(
+        "height %d needs the outcomes of %d non-empty blocks, but %d are recorded"
+            .formatted(height, requiredCount, getOutcomesAt(height).getNodes().getLeafCount()));
   }
 
   @Override
-  public Bytes readOutcomes(long height) {
-    return getReadableOutcomes(height).readOutcomes(height);
+  public MerkleNodes getNodes() {
+    return AccumulatorFile.joinFiles(listOutcomes().stream().map(SpanOutcomes::getNodes).toList());
   }
 
   @Override
-  public MerkleProof proveOutcomes(long height, long executedHeight) {
-    Checks.checkRange("height", height, 1, executedHeight);
-    long leafCount = index.readLeafCount(executedHeight);
-    getOutcomes(index.getSpans().getLast()).checkRecorded(executedHeight, leafCount);
-    return AccumulatorFile.joinFiles(
-            index.getSpans().stream().map(span -> getOutcomes(span).getNodes()).toList())
-        .proveLeaf(index.getSpanAt(height).getLeafIndex(height), leafCount);
-  }
-
-  @Override
-  public void writeSnapshot(long height, List<Bytes> chunks) {
-    getOutcomesAt(height).writeSnapshot(height, chunks);
-  }
-
-  @Override
-  public List<Bytes> readSnapshot(long baseHeight) {
-    return getOutcomes(index.getSpanFrom(baseHeight)).readSnapshot();
-  }
-
-  @Override
-  public long getSnapshotHeight(long baseHeight) {
-    return getOutcomes(index.getSpanFrom(baseHeight)).getSnapshotHeight();
-  }
-
-  @Override
-  public boolean hasBaseState(long baseHeight) {
-    return index.getSpanFrom(baseHeight).getBase().hasState();
-  }
-
-  @Override
-  public List<Bytes> readBaseState(long baseHeight) {
-    return log.readBaseSnapshot(index.getSpanFrom(baseHeight)).chunks();
-  }
-
-  List<Scrub.Part> createScrubParts() {
-    return index.getSpans().stream()
-        .flatMap(span -> getOutcomes(span).createScrubParts().stream())
+  public List<MissingOutcomes> listMissingOutcomes() {
+    return findMissingLeaves().listRanges().stream()
+        .map(
+            range ->
+                new MissingOutcomes(
+                    range.baseHeight(),
+                    range.endHeight(),
+                    streamBasesWithState()
+                        .map(SpanBase::outcomeAccumulator)
+                        .filter(accumulator -> accumulator.leafCount() >= range.endHeight())
+                        .findFirst()
+                        .orElse(openingAccumulator)))
         .toList();
   }
 
-  /** A certified state covers the outcomes below its span, which backfill may not have reached. */
-  private SpanOutcomes getReadableOutcomes(long height) {
-    SpanOutcomes outcomes = getOutcomesAt(height);
-    if (height <= index.getSpans().getLast().getBase().height() && !outcomes.hasOutcomes(height)) {
-      throw new HistoryUnavailableException("the outcome of block " + height);
+  @Override
+  public long countBlocksWithoutOutcomes() {
+    HeightRanges missing = findMissingLeaves();
+    long previousCount = 0;
+    for (SpanIndex span : index.getSpans()) {
+      missing.removeRange(new Span(previousCount, span.getBase().entry().leafCount()));
+      previousCount = span.getLastEntry().leafCount();
     }
-    return outcomes;
+    return Span.countBlocks(missing.listRanges());
   }
 
-  private SpanOutcomes getOutcomesAt(long height) {
-    Checks.checkRange("height", height, 0, index.getHeight());
-    return getOutcomes(index.getSpanAt(height));
+  private HeightRanges findMissingLeaves() {
+    HeightRanges missing = new HeightRanges();
+    long leafCount = Math.max(getLastBase().entry().leafCount(), openingAccumulator.leafCount());
+    if (leafCount > 0) {
+      missing.addRange(new Span(0, leafCount));
+    }
+    streamHeldLeaves().forEach(missing::removeRange);
+    return missing;
   }
 
-  private SpanOutcomes getOutcomes(SpanIndex span) {
-    return outcomesBySpan.computeIfAbsent(
-        span, _ -> SpanOutcomes.createEmpty(reporter, span, indexBufferBytes));
+  private Stream<Span> streamHeldLeaves() {
+    return listOutcomes().stream().flatMap(outcomes -> outcomes.listHeldLeaves().stream());
+  }
+
+  @Override
+  public long findNextOutcomes(long leafIndex) {
+    return streamHeldLeaves()
+        .filter(range -> range.endHeight() > leafIndex)
+        .mapToLong(range -> Math.max(leafIndex, range.baseHeight()))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<OutcomeLeaf> readLeaves(long firstIndex, long endIndex, int maxBytes) {
+    List<OutcomeLeaf> leaves = new ArrayList<>();
+    MerkleNodes nodes = getNodes();
+    BlockOutcomes previous = null;
+    long byteCount = 0;
+    try {
+      for (long leafIndex = firstIndex; leafIndex < endIndex; leafIndex++) {
+        Bytes codes = findCodes(leafIndex);
+        byteCount += codes == null ? 0 : codes.getLength();
+        if (byteCount > maxBytes) {
+          break;
+        }
+        previous =
+            codes == null
+                ? null
+                : new BlockOutcomes(
+                    previous == null ? readLogSize(leafIndex) : previous.getEndIndex(), codes);
+        leaves.add(new OutcomeLeaf(nodes.getNode(0, leafIndex), previous));
+      }
+    } catch (HistoryUnavailableException _) {
+      // The result ends before an unknown hash or log index.
+    }
+    return leaves;
+  }
+
+  /**
+   * Returns the log size after {@code leafCount} leaves. In a gap it counts outcomes from either
+   * end.
+   */
+  private long readLogSize(long leafCount) {
+    for (int step : new int[] {-1, 1}) {
+      long outcomeCount = 0;
+      for (long count = leafCount; ; count += step) {
+        OptionalLong logSize = index.findLogSize(count);
+        if (logSize.isPresent()) {
+          return logSize.getAsLong() - step * outcomeCount;
+        }
+        Bytes codes = findCodes(Math.min(count, count + step));
+        if (codes == null) {
+          break;
+        }
+        outcomeCount += codes.getLength();
+      }
+    }
+    throw new HistoryUnavailableException("the log index of leaf " + leafCount);
+  }
+
+  List<Scrub.Part> createScrubParts() {
+    return listOutcomes().stream()
+        .flatMap(outcomes -> outcomes.createScrubParts().stream())
+        .toList();
+  }
+
+  /** Returns the outcomes of the last span with a base state below {@code height}. */
+  SpanOutcomes getOutcomesAt(long height) {
+    return getOutcomes(
+        streamBasesWithState()
+            .filter(base -> base.height() < height)
+            .reduce(SpanBase.GENESIS, (_, later) -> later));
+  }
+
+  /** Returns all outcomes by ascending base height. */
+  List<SpanOutcomes> listOutcomes() {
+    streamBasesWithState().forEach(this::getOutcomes);
+    return List.copyOf(outcomesByBaseHeight.values());
+  }
+
+  private @Nullable SpanOutcomes findOutcomes(Predicate<SpanOutcomes> condition) {
+    return listOutcomes().reversed().stream().filter(condition).findFirst().orElse(null);
+  }
+
+  private Stream<SpanBase> streamBasesWithState() {
+    return index.getSpans().stream().map(SpanIndex::getBase).filter(SpanBase::hasState);
+  }
+
+  private SpanBase getLastBase() {
+    return index.getSpans().getLast().getBase();
+  }
+
+  private SpanOutcomes getLastOutcomes() {
+    return getOutcomes(getLastBase());
+  }
+
+  private SpanOutcomes getOutcomes(SpanBase base) {
+    return outcomesByBaseHeight.computeIfAbsent(
+        base.height(), _ -> SpanOutcomes.createEmpty(reporter, base, indexBufferBytes));
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -24,6 +25,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
+import org.zinnia.tierlog.storage.LogRecord.LeavesEntry;
 import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentEnd;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
@@ -43,6 +45,7 @@ final class RecordCodec {
   private static final int SAFETY_STATE = 6;
   private static final int SNAPSHOT = 7;
   private static final int SPAN_START = 8;
+  private static final int LEAVES = 9;
 
   private RecordCodec() {}
 
@@ -61,6 +64,7 @@ final class RecordCodec {
         return encodeSnapshot(out.writeByte(SNAPSHOT), snapshot);
       }
       case SpanStartEntry(SpanStart start) -> out.writeByte(SPAN_START).write(start);
+      case LeavesEntry(LogLeaves leaves) -> out.writeByte(LEAVES).write(leaves);
       case BlockEntry(Proposal proposal) -> out.writeByte(BLOCK).write(proposal);
       case CommitEntry(CommittedBlock block) -> encodeCommit(out.writeByte(COMMIT), block);
       case SafetyEntry(SafetyState state) -> out.writeByte(SAFETY_STATE).write(state);
@@ -80,9 +84,9 @@ final class RecordCodec {
       case COMMIT -> new CommitEntry(decodeCommit(in));
       case SAFETY_STATE -> new SafetyEntry(SafetyState.decode(in));
       case SNAPSHOT -> new SnapshotEntry(decodeSnapshot(in));
+      case LEAVES -> new LeavesEntry(LogLeaves.decode(in));
       case SPAN_START -> new SpanStartEntry(SpanStart.decode(in));
-      default ->
-          throw new DecodeException("record kind is " + kind + ", expected 1 to " + SPAN_START);
+      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + LEAVES);
     };
   }
 

@@ -13,8 +13,10 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
+import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -33,6 +35,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.storage.LogRecord.BatchEntry;
 import org.zinnia.tierlog.storage.LogRecord.BlockEntry;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
+import org.zinnia.tierlog.storage.LogRecord.LeavesEntry;
 import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.LogRecord.SnapshotEntry;
@@ -51,10 +54,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final StoreOptions options;
   private final List<String> findings;
   private final OutcomeStore outcomes;
+  private final SnapshotStore snapshots;
   private final CommittedLog log;
   private final DamageIsolator isolator;
   private final SegmentCheck segmentCheck;
-  private final Salvage salvage;
+  private final LogSalvage salvage;
   private volatile RecoveredState recoveredState;
 
   /** Guards {@link #tailSize} and the order of appends. No I/O is done under it. */
@@ -88,10 +92,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     try {
       outcomes =
           new OutcomeStore(
-              reporter, state.getIndex(), log, options.indexBufferBytes(), findings::add);
+              reporter, state.getIndex(), options.indexBufferBytes(), !scan.isFromCheckpoint());
+      snapshots = new SnapshotStore(owner.clusterId(), state.getIndex(), log, outcomes);
+      state.setSnapshotHeight(snapshots.checkSnapshots(findings::add));
       isolator = new DamageIsolator(disk, state, log, outcomes, this::requestCheckpoint);
       segmentCheck = new SegmentCheck(disk, state, isolator);
-      salvage = new LogSalvage(state, log);
+      salvage = new LogSalvage(disk, state, log, snapshots);
       if (tailSize.isCheckpointDue(options)) {
         writeCheckpoint();
       }
@@ -260,6 +266,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     long nextHeight = state.getIndex().getSpanAt(block.getHeight()).getEndHeight() + 1;
     Checks.checkArgument(
         block.getHeight() == nextHeight
+            || state.getIndex().isGapEnd(block.getHeight())
             || state.queryDamage(
                 damage -> damage.getLostBlocks().containsHeight(block.getHeight())),
         "committed height is %d, expected %d",
@@ -295,6 +302,16 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public void appendSpanStart(SpanStart start) {
     appendRecord(new SpanStartEntry(start));
+  }
+
+  @Override
+  public void appendLeaves(LogLeaves leaves) {
+    appendRecord(new LeavesEntry(leaves));
+  }
+
+  @Override
+  public OutcomeTransfer getOutcomeTransfer() {
+    return outcomes;
   }
 
   @Override
@@ -344,7 +361,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public CommittedBlock readBlock(long height) {
-    return isolator.readBlock(height);
+    CommittedBlock gapEnd = salvage.findGapEnd(height);
+    return gapEnd == null ? isolator.readBlock(height) : gapEnd;
   }
 
   @Override
@@ -374,12 +392,19 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public OptionalLong findHeightByIndex(long index) {
-    return log.findHeightByIndex(index);
+    return salvage.findHeight(
+        () -> log.findHeightByIndex(index),
+        run -> run.firstIndex() <= index && index < run.getEndIndex());
   }
 
   @Override
   public OptionalLong findHeightBySequence(StreamId stream, long sequence) {
-    return log.findHeightBySequence(stream, sequence);
+    return salvage.findHeight(
+        () -> log.findHeightBySequence(stream, sequence),
+        run ->
+            run.bundle().stream().equals(stream)
+                && run.getFirstSequence() <= sequence
+                && sequence < run.bundle().getEndSequence());
   }
 
   @Override
@@ -404,7 +429,37 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public Bytes readOutcomes(long height) {
-    return outcomes.readOutcomes(height);
+    Checks.checkRange("height", height, 0, getCommittedHeight());
+    CommittedBlock gapEnd = salvage.findGapEnd(height);
+    boolean isEmpty =
+        gapEnd == null
+            ? state.getIndex().getSpanAt(height).findLeafIndex(height).isEmpty()
+            : gapEnd.runs().isEmpty();
+    return isEmpty
+        ? Bytes.EMPTY
+        : outcomes.readOutcomes(height, state.getIndex().getLeafIndex(height));
+  }
+
+  @Override
+  public long getExecutableHeight(long height) {
+    return salvage.listLostRanges().stream()
+        .filter(lost -> lost.endHeight() > height)
+        .mapToLong(lost -> Math.max(height, lost.baseHeight()))
+        .reduce(getContiguousHeight(height), Math::min);
+  }
+
+  @Override
+  public boolean lacksOutcomes(long firstIndex, long endIndex) {
+    return outcomes.listMissingOutcomes().stream()
+        .anyMatch(
+            range ->
+                Math.max(firstIndex, range.firstIndex()) < Math.min(endIndex, range.endIndex()));
+  }
+
+  @Override
+  public void syncOutcomes() {
+    sync();
+    outcomes.sync();
   }
 
   @Override
@@ -416,29 +471,29 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public void writeSnapshot(long height, List<Bytes> chunks) {
     sync();
-    outcomes.writeSnapshot(height, chunks);
-    // Opening must not replay the blocks below: damage there would cost the snapshot.
+    snapshots.writeSnapshot(height, chunks);
+    // Opening must not replay the blocks below: damage there would detach all later ones.
     requestCheckpoint();
   }
 
   @Override
   public List<Bytes> readSnapshot(long baseHeight) {
-    return outcomes.readSnapshot(baseHeight);
+    return snapshots.readSnapshot(baseHeight);
   }
 
   @Override
   public long getSnapshotHeight(long baseHeight) {
-    return outcomes.getSnapshotHeight(baseHeight);
+    return snapshots.getSnapshotHeight(baseHeight);
   }
 
   @Override
   public boolean hasBaseState(long baseHeight) {
-    return outcomes.hasBaseState(baseHeight);
+    return state.getIndex().getSpanFrom(baseHeight).getBase().hasState();
   }
 
   @Override
   public List<Bytes> readBaseState(long baseHeight) {
-    return outcomes.readBaseState(baseHeight);
+    return log.readBaseSnapshot(state.getIndex().getSpanFrom(baseHeight)).chunks();
   }
 
   /** Syncs and writes an index checkpoint, unless the store has failed, and releases the lock. */

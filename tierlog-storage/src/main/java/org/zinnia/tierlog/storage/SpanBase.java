@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -65,8 +66,21 @@ record SpanBase(
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
   }
 
+  /** Returns the base height of each span that has a file of {@code kind}, in ascending order. */
+  static List<Long> listBaseHeights(Disk disk, String kind) {
+    return disk.listFiles().stream()
+        .filter(name -> name.equals(getFileName(parseBaseHeight(name), kind)))
+        .map(SpanBase::parseBaseHeight)
+        .sorted()
+        .toList();
+  }
+
   /** Returns the name of this span's file of one kind, such as "heights.index". */
   String getFileName(String kind) {
+    return getFileName(height, kind);
+  }
+
+  static String getFileName(long height, String kind) {
     return height == 0 ? kind : height + "-" + kind;
   }
 

@@ -21,9 +21,9 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * no lock is held during a read from the disk.
  */
 final class SpanIndex implements Encodable {
-  private static final String HEIGHTS_FILE = "heights.index";
-  private static final String NODES_FILE = "log-nodes.index";
-  private static final String STREAMS_FILE = "streams.index";
+  static final String HEIGHTS_FILE = "heights.index";
+  static final String NODES_FILE = "log-nodes.index";
+  static final String STREAMS_FILE = "streams.index";
 
   private final SpanBase base;
   private final EntryFile heights;
@@ -149,7 +149,7 @@ final class SpanIndex implements Encodable {
             || sequence < base.getNextSequence(stream)
             || sequence >= head.nextSequence()
         ? OptionalLong.empty()
-        : OptionalLong.of(streams.findHeight(head, sequence));
+        : streams.findHeight(head, sequence);
   }
 
   private synchronized StreamIndex.@Nullable Head getHead(StreamId stream) {

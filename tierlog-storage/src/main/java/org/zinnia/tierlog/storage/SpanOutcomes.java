@@ -2,130 +2,192 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
+import java.util.PrimitiveIterator;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.protocol.codec.Encodable;
-import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 
 /**
- * The outcomes of executing one span, and the snapshot of that execution. Outcomes are synced only
- * with a snapshot, and opening cuts them back to it, since execution repeats the blocks above.
+ * The outcomes from the base of one span on, by leaf index, and the snapshot of that execution.
+ * Opening cuts the outcomes back to their {@link OutcomeCheckpoint}, since execution repeats the
+ * blocks above. Damage costs only the leaves that it hits, which are <em>lost</em> until they are
+ * written again.
  */
 final class SpanOutcomes {
+  private static final String SNAPSHOT_FILE = "snapshot";
   private static final String DATA_FILE = "outcomes.data";
   private static final String OFFSETS_FILE = "outcomes.index";
   private static final String NODES_FILE = "outcome-nodes.index";
-  private static final String SNAPSHOT_FILE = "snapshot";
-
-  /** The first chunk of a snapshot: the outcomes that were synced before it was written. */
-  private record SnapshotHeader(long height, long dataBytes, MerkleAccumulator accumulator)
-      implements Encodable {
-    static SnapshotHeader createEmpty(SpanBase base) {
-      return new SnapshotHeader(base.height(), 0, base.outcomeAccumulator());
-    }
-
-    static SnapshotHeader decode(Decoder in) {
-      return new SnapshotHeader(in.readLong(), in.readLong(), MerkleAccumulator.decode(in));
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.writeLong(height).writeLong(dataBytes).write(accumulator);
-    }
-  }
+  private static final long NO_OFFSET = -1;
+  private static final long UNKNOWN_INDEX = -1;
 
   private final Disk disk;
   private final DamageReporter reporter;
-  private final SpanIndex index;
+  private final long baseHeight;
+  private final long baseLogSize;
   private final int indexBufferBytes;
 
-  /** For each non-empty block, the offset of its frame in the data file. */
+  /** For each leaf, the offset of its frame in the data file. */
   private final EntryFile offsets;
 
   private final AccumulatorFile nodes;
   private final String dataFileName;
   private final ChunkFile snapshotFile;
+
+  /** See {@link OutcomeCheckpoint#lostLeaves}. It is its own lock, under which no I/O is done. */
+  private final HeightRanges lostLeaves;
+
   private long dataBytes;
-  private volatile long snapshotHeight;
-  private volatile long executedHeight;
+  private boolean isSyncDue;
+  private volatile @Nullable SnapshotHeader snapshot;
 
   private SpanOutcomes(
-      DamageReporter reporter, SpanIndex index, int indexBufferBytes, SnapshotHeader header) {
-    SpanBase base = index.getBase();
-    long blockCount = header.accumulator().leafCount() - base.outcomeAccumulator().leafCount();
+      DamageReporter reporter,
+      long baseHeight,
+      int indexBufferBytes,
+      OutcomeCheckpoint checkpoint) {
+    long leafCount =
+        checkpoint.accumulator().leafCount() - checkpoint.baseAccumulator().leafCount();
     this.disk = reporter.disk();
     this.reporter = reporter;
-    this.index = index;
+    this.baseHeight = baseHeight;
+    this.baseLogSize = checkpoint.baseLogSize();
     this.indexBufferBytes = indexBufferBytes;
-    this.offsets = new EntryFile(reporter, base.getFileName(OFFSETS_FILE), Long.BYTES, blockCount);
+    this.offsets =
+        new EntryFile(
+            reporter, SpanBase.getFileName(baseHeight, OFFSETS_FILE), Long.BYTES, leafCount);
     this.nodes =
         new AccumulatorFile(
             reporter,
-            base.getFileName(NODES_FILE),
-            base.outcomeAccumulator(),
-            header.accumulator());
-    this.dataFileName = base.getFileName(DATA_FILE);
-    this.snapshotFile = new ChunkFile(disk, base.getFileName(SNAPSHOT_FILE));
-    this.dataBytes = header.dataBytes();
-    this.snapshotHeight = header.height();
-    this.executedHeight = header.height();
+            SpanBase.getFileName(baseHeight, NODES_FILE),
+            checkpoint.baseAccumulator(),
+            checkpoint.accumulator());
+    this.dataFileName = SpanBase.getFileName(baseHeight, DATA_FILE);
+    this.snapshotFile = getFile(disk, baseHeight, SNAPSHOT_FILE);
+    this.lostLeaves = checkpoint.lostLeaves();
+    this.dataBytes = checkpoint.dataBytes();
   }
 
   /** Starts from the span's base, without reading or writing anything. */
-  static SpanOutcomes createEmpty(DamageReporter reporter, SpanIndex index, int indexBufferBytes) {
+  static SpanOutcomes createEmpty(DamageReporter reporter, SpanBase base, int indexBufferBytes) {
     return new SpanOutcomes(
-        reporter, index, indexBufferBytes, SnapshotHeader.createEmpty(index.getBase()));
+        reporter,
+        base.height(),
+        indexBufferBytes,
+        OutcomeCheckpoint.create(base, base.outcomeAccumulator(), 0));
   }
 
-  /** Starts from the base if the snapshot is damaged, is above the span, or lacks its outcomes. */
-  static SpanOutcomes open(
-      DamageReporter reporter, SpanIndex index, int indexBufferBytes, Consumer<String> findings) {
-    SpanOutcomes empty = createEmpty(reporter, index, indexBufferBytes);
-    List<Bytes> chunks = empty.snapshotFile.readChunks();
-    if (!chunks.isEmpty()) {
-      SnapshotHeader header = Decoder.decodeAll(chunks.getFirst(), SnapshotHeader::decode);
-      SpanOutcomes restored = new SpanOutcomes(reporter, index, indexBufferBytes, header);
-      if (header.height() <= index.getEndHeight() && restored.isComplete()) {
-        restored.truncateFiles();
-        return restored;
-      }
+  /**
+   * Opens the files of the span at {@code baseHeight}. Returns null if nothing describes them.
+   *
+   * @param base null if the log has lost the record that started the span
+   * @param isVerificationDue whether to read every leaf and repair what is damaged
+   */
+  static @Nullable SpanOutcomes open(
+      DamageReporter reporter,
+      long baseHeight,
+      @Nullable SpanBase base,
+      int indexBufferBytes,
+      boolean isVerificationDue) {
+    SnapshotHeader header =
+        readFirstChunk(getFile(reporter.disk(), baseHeight, SNAPSHOT_FILE), SnapshotHeader::decode);
+    List<OutcomeCheckpoint> copies =
+        OutcomeCheckpoint.FILE_NAMES.stream()
+            .flatMap(
+                kind ->
+                    Stream.ofNullable(
+                        readFirstChunk(
+                            getFile(reporter.disk(), baseHeight, kind), OutcomeCheckpoint::decode)))
+            .toList();
+    OutcomeCheckpoint checkpoint = copies.isEmpty() ? null : copies.getFirst();
+    // A snapshot's header does not list the lost leaves, of which earlier releases had none.
+    boolean areLossesUnknown = copies.isEmpty() && header != null && header.resumePoint() != null;
+    if (checkpoint == null && base != null) {
+      checkpoint =
+          header == null
+              ? OutcomeCheckpoint.create(base, base.outcomeAccumulator(), 0)
+              : OutcomeCheckpoint.create(base, header.accumulator(), header.dataBytes());
     }
-    if (reporter.disk().hasFile(empty.snapshotFile.name())) {
-      findings.accept(
-          "discarded an unusable snapshot: execution restarts from height " + empty.snapshotHeight);
-      empty.snapshotFile.deleteDurably();
+    if (checkpoint == null) {
+      return null;
     }
-    empty.truncateFiles();
-    return empty;
+    SpanOutcomes outcomes = new SpanOutcomes(reporter, baseHeight, indexBufferBytes, checkpoint);
+    outcomes.snapshot = header;
+    if (isVerificationDue || areLossesUnknown || !outcomes.isComplete()) {
+      outcomes.repairLeaves();
+    }
+    outcomes.truncateFiles();
+    outcomes.isSyncDue |=
+        copies.size() < OutcomeCheckpoint.FILE_NAMES.size() && outcomes.offsets.getEntryCount() > 0;
+    outcomes.sync();
+    return outcomes;
   }
 
-  /** Durably deletes the snapshot of every span. */
-  static void deleteSnapshots(Disk disk) {
-    disk.listFiles().stream()
-        .filter(name -> name.endsWith(SNAPSHOT_FILE))
-        .forEach(disk::deleteFile);
-    disk.syncDirectory();
+  private static ChunkFile getFile(Disk disk, long baseHeight, String kind) {
+    return new ChunkFile(disk, SpanBase.getFileName(baseHeight, kind));
+  }
+
+  private static <T> @Nullable T readFirstChunk(ChunkFile file, Function<Decoder, T> decoder) {
+    List<Bytes> chunks = file.readChunks();
+    return chunks.isEmpty() ? null : Decoder.decodeAll(chunks.getFirst(), decoder);
   }
 
   AccumulatorFile getNodes() {
     return nodes;
   }
 
+  long getBaseHeight() {
+    return baseHeight;
+  }
+
+  long getFirstLeafIndex() {
+    return nodes.getBase().leafCount();
+  }
+
   long getSnapshotHeight() {
-    return snapshotHeight;
+    SnapshotHeader header = snapshot;
+    return header == null ? baseHeight : header.height();
   }
 
-  long getExecutedHeight() {
-    return Math.max(executedHeight, snapshotHeight);
+  SnapshotHeader.@Nullable ResumePoint getResumePoint() {
+    SnapshotHeader header = snapshot;
+    return header == null ? null : header.resumePoint();
   }
 
-  void setExecutedHeight(long height) {
-    executedHeight = height;
+  boolean hasDamagedSnapshot() {
+    return snapshot == null && disk.hasFile(snapshotFile.name());
+  }
+
+  void discardSnapshot() {
+    snapshot = null;
+    snapshotFile.deleteDurably();
+  }
+
+  /** Returns the leaves that have their outcomes. A range's base height is its first leaf index. */
+  List<Span> listHeldLeaves() {
+    HeightRanges held = new HeightRanges();
+    if (nodes.getLeafCount() > getFirstLeafIndex()) {
+      held.addRange(new Span(getFirstLeafIndex(), nodes.getLeafCount()));
+    }
+    synchronized (lostLeaves) {
+      lostLeaves.listRanges().forEach(held::removeRange);
+    }
+    return held.listRanges();
+  }
+
+  boolean hasOutcomes(long leafIndex) {
+    synchronized (lostLeaves) {
+      return getFirstLeafIndex() <= leafIndex
+          && leafIndex < nodes.getLeafCount()
+          && !lostLeaves.containsHeight(leafIndex + 1);
+    }
   }
 
   synchronized void checkFileSizes() {
@@ -133,88 +195,174 @@ final class SpanOutcomes {
     getIndexFiles().forEach(EntryFile::checkSize);
   }
 
-  synchronized void writeOutcomes(long height, Bytes outcomes, Hash leaf) {
-    long leafIndex = index.getLeafIndex(height);
-    if (leafIndex < nodes.getLeafCount()) {
-      Checks.checkState(
-          leaf.equals(nodes.findNode(0, leafIndex)),
-          "the outcomes at height %d differ from those recorded",
-          height);
+  /**
+   * Appends the next leaf, or restores a lost one.
+   *
+   * @param codes null if only the hash is known
+   */
+  synchronized void writeLeaf(long leafIndex, Hash leaf, @Nullable Bytes codes) {
+    if (leafIndex == nodes.getLeafCount()) {
+      long offset = codes == null ? NO_OFFSET : appendFrame(codes);
+      if (codes == null) {
+        markLost(leafIndex);
+      }
+      offsets.appendEntry(out -> out.writeLong(offset));
+      nodes.appendLeaf(leaf);
+      getIndexFiles().forEach(file -> file.writeBuffer(indexBufferBytes));
+      isSyncDue = true;
       return;
     }
-    checkRecorded(height, leafIndex);
+    Hash recorded = nodes.findNode(0, leafIndex);
+    Checks.checkState(
+        recorded == null || recorded.equals(leaf),
+        "the outcomes of leaf %d differ from those recorded",
+        leafIndex);
+    if (!hasOutcomes(leafIndex) && (recorded == null || codes != null)) {
+      nodes.restoreLeaf(leafIndex, leaf);
+      if (codes != null) {
+        replaceOffset(leafIndex, appendFrame(codes));
+        synchronized (lostLeaves) {
+          lostLeaves.removeHeight(leafIndex + 1);
+        }
+      }
+      isSyncDue = true;
+    }
+  }
+
+  private long appendFrame(Bytes codes) {
     long offset = dataBytes;
     reporter.checkSize(dataFileName, offset);
-    List<Bytes> parts = Frame.encode(offset, _ -> {}, List.of(outcomes));
+    List<Bytes> parts = Frame.encode(offset, _ -> {}, List.of(codes));
     try (DiskFile file = disk.openFile(dataFileName)) {
       file.write(offset, parts);
     }
     dataBytes += Frame.countBytes(parts);
-    offsets.appendEntry(out -> out.writeLong(offset));
-    nodes.appendLeaf(leaf);
-    getIndexFiles().forEach(file -> file.writeBuffer(indexBufferBytes));
+    return offset;
   }
 
-  Bytes readOutcomes(long height) {
-    OptionalLong leafIndex = index.findLeafIndex(height);
-    if (leafIndex.isEmpty()) {
-      return Bytes.EMPTY;
+  /** Reads a leaf for which {@link #hasOutcomes} holds. */
+  Bytes readOutcomes(long leafIndex) {
+    long offset = offsets.readEntry(leafIndex - getFirstLeafIndex()).readLong();
+    Bytes codes = findFrame(offset);
+    if (codes == null) {
+      throw reporter.reportDamage(dataFileName, offset);
     }
-    checkRecorded(height, leafIndex.getAsLong() + 1);
-    long offset =
-        offsets.readEntry(leafIndex.getAsLong() - index.getBase().entry().leafCount()).readLong();
-    return readFrame(offset);
+    return codes;
   }
 
   synchronized List<Scrub.Part> createScrubParts() {
+    long endOffset = dataBytes;
+    PrimitiveIterator.OfLong leafIndexes =
+        LongStream.range(getFirstLeafIndex(), nodes.getLeafCount())
+            .filter(this::hasOutcomes)
+            .iterator();
     return List.of(
         offsets.createScrubPart(),
         nodes.getFile().createScrubPart(),
         new Scrub.Part(
-            dataBytes, offset -> offset + Frame.getHeaderBytes(0) + readFrame(offset).getLength()));
+            endOffset,
+            byteCount ->
+                leafIndexes.hasNext()
+                    ? byteCount + countFrameBytes(readOutcomes(leafIndexes.nextLong()))
+                    : endOffset));
   }
 
-  private Bytes readFrame(long offset) {
-    Frame frame = Frame.readHeader(disk, dataFileName, offset, offset, 0);
-    Bytes outcomes = frame == null ? null : frame.readPayload(disk, dataFileName, offset);
-    if (outcomes == null) {
-      throw reporter.reportDamage(dataFileName, offset);
+  private @Nullable Bytes findFrame(long offset) {
+    Frame frame =
+        offset == NO_OFFSET || offset >= dataBytes
+            ? null
+            : Frame.readHeader(disk, dataFileName, offset, offset, 0);
+    return frame == null ? null : frame.readPayload(disk, dataFileName, offset);
+  }
+
+  private static long countFrameBytes(Bytes codes) {
+    return (long) Frame.getHeaderBytes(0) + codes.getLength();
+  }
+
+  /** Makes the outcomes durable. */
+  synchronized void sync() {
+    if (!isSyncDue) {
+      return;
     }
-    return outcomes;
-  }
-
-  /** Returns whether execution has recorded the outcomes of the blocks up to {@code height}. */
-  boolean hasOutcomes(long height) {
-    return index.readEntry(height).leafCount() <= nodes.getLeafCount();
-  }
-
-  /** The log must be durable up to {@code height}, or a crash would cost the only snapshot. */
-  synchronized void writeSnapshot(long height, List<Bytes> chunks) {
-    checkRecorded(height, index.readEntry(height).leafCount());
     try (DiskFile file = disk.openFile(dataFileName)) {
       file.sync();
     }
     getIndexFiles().forEach(EntryFile::sync);
+    for (String kind : OutcomeCheckpoint.FILE_NAMES) {
+      ChunkFile checkpointFile = getFile(disk, baseHeight, kind);
+      checkpointFile.writeDraft(List.of(createCheckpoint().toBytes()));
+      checkpointFile.publishDraft();
+    }
+    isSyncDue = false;
+  }
+
+  private OutcomeCheckpoint createCheckpoint() {
+    return new OutcomeCheckpoint(
+        baseLogSize, nodes.getBase(), nodes.getLatestAccumulator(), dataBytes, lostLeaves);
+  }
+
+  synchronized void writeSnapshot(
+      long height, SnapshotHeader.@Nullable ResumePoint resumePoint, List<Bytes> chunks) {
+    sync();
+    SnapshotHeader header =
+        new SnapshotHeader(height, dataBytes, nodes.getLatestAccumulator(), resumePoint);
     List<Bytes> fileChunks = new ArrayList<>(chunks);
-    fileChunks.addFirst(
-        new SnapshotHeader(height, dataBytes, nodes.getLatestAccumulator()).toBytes());
+    fileChunks.addFirst(header.toBytes());
     snapshotFile.writeDraft(fileChunks);
     snapshotFile.publishDraft();
-    snapshotHeight = height;
+    snapshot = header;
   }
 
   synchronized List<Bytes> readSnapshot() {
-    return snapshotFile.readChunks().stream().skip(1).toList();
+    return snapshot == null ? List.of() : snapshotFile.readChunks().stream().skip(1).toList();
   }
 
-  void checkRecorded(long height, long requiredCount) {
-    long recordedCount = nodes.getLeafCount();
-    Checks.checkArgument(
-        requiredCount <= recordedCount,
-        "height %d needs the outcomes of %d non-empty blocks, but %d are recorded",
-        height,
-        requiredCount,
-        recordedCount);
+  /**
+   * Recomputes a leaf's offset or hash if the other one and its frame are intact, and otherwise
+   * marks it as lost.
+   */
+  private void repairLeaves() {
+    long nextOffset = 0;
+    long intactBytes = 0;
+    long logIndex = baseLogSize;
+    for (long leafIndex = getFirstLeafIndex(); leafIndex < nodes.getLeafCount(); leafIndex++) {
+      Decoder entry = offsets.findEntry(leafIndex - getFirstLeafIndex());
+      long offset = entry == null ? nextOffset : entry.readLong();
+      Bytes codes = hasOutcomes(leafIndex) ? findFrame(offset) : null;
+      Hash computed =
+          codes == null || logIndex == UNKNOWN_INDEX
+              ? null
+              : new BlockOutcomes(logIndex, codes).computeLeafHash();
+      Hash recorded = nodes.findIntactLeaf(leafIndex);
+      Hash leaf = recorded == null && entry != null ? computed : recorded;
+      nodes.repairNodes(leafIndex, leaf);
+      if (codes != null
+          && leaf != null
+          && (computed == null ? entry != null : computed.equals(leaf))) {
+        if (entry == null) {
+          replaceOffset(leafIndex, offset);
+        }
+        nextOffset = offset + countFrameBytes(codes);
+        intactBytes = Math.max(intactBytes, nextOffset);
+        logIndex = computed == null ? UNKNOWN_INDEX : logIndex + codes.getLength();
+      } else {
+        markLost(leafIndex);
+        replaceOffset(leafIndex, NO_OFFSET);
+        logIndex = UNKNOWN_INDEX;
+      }
+      isSyncDue = true;
+    }
+    dataBytes = intactBytes;
+  }
+
+  private void markLost(long leafIndex) {
+    synchronized (lostLeaves) {
+      lostLeaves.addRange(new Span(leafIndex, leafIndex + 1));
+    }
+  }
+
+  private void replaceOffset(long leafIndex, long offset) {
+    offsets.replaceEntry(leafIndex - getFirstLeafIndex(), out -> out.writeLong(offset));
   }
 
   private List<EntryFile> getIndexFiles() {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.StoredRun;
@@ -93,17 +94,20 @@ final class StreamIndex implements Encodable {
     }
   }
 
-  /** Finds the newest entry that starts at or below {@code sequence}, which the stream has. */
-  long findHeight(Head head, long sequence) {
+  /** Finds the newest entry that starts at or below {@code sequence}, if there is one. */
+  OptionalLong findHeight(Head head, long sequence) {
     Entry entry = readEntry(head.newest().entryIndex());
     while (entry.firstSequence() > sequence) {
+      if (entry.previousIndex() == NO_ENTRY) {
+        return OptionalLong.empty();
+      }
       Entry target = entry.jumpIndex() == NO_ENTRY ? null : readEntry(entry.jumpIndex());
       entry =
           target != null && target.firstSequence() > sequence
               ? target
               : readEntry(entry.previousIndex());
     }
-    return entry.height();
+    return OptionalLong.of(entry.height());
   }
 
   /** Returns the stream's next sequence after the block at {@code height}. */

@@ -20,9 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.Span;
@@ -244,7 +246,12 @@ class DamageTest {
         }
         store.close();
         if (position < 0) {
-          new StoreChecker(model).checkOpenedStore(openStore(damaged));
+          SegmentStore repaired = openStore(damaged);
+          assertThat(repaired.getSnapshotHeight(0)).isEqualTo(repaired.getCommittedHeight());
+          assertThat(repaired.getOutcomeTransfer().countBlocksWithoutOutcomes())
+              .isEqualTo(name.equals("outcomes.data") ? 1 : 0);
+          model.restoreLostOutcomes(repaired);
+          new StoreChecker(model).checkOpenedStore(repaired);
         } else {
           checkSalvage(damaged, position, position + 1);
         }
@@ -265,7 +272,7 @@ class DamageTest {
     MemoryDisk disk = createClosedStore();
     List<String> derivedFiles =
         disk.listFiles().stream().filter(name -> !name.endsWith(".log")).toList();
-    assertThat(derivedFiles).hasSize(9);
+    assertThat(derivedFiles).hasSize(11);
     for (String name : derivedFiles) {
       MemoryDisk damaged = disk.copy();
       damaged.deleteFile(name);
@@ -273,6 +280,8 @@ class DamageTest {
       SegmentStore store = openStore(damaged);
 
       assertThat(store.getRecoveredState().marker()).as(name).isEqualTo(RecoveryMarker.NONE);
+      assertThat(store.lacksOutcomes(0, Long.MAX_VALUE)).isEqualTo(name.equals("outcomes.data"));
+      model.restoreLostOutcomes(store);
       new StoreChecker(model).checkOpenedStore(store);
       model.executeBlocks(store);
       new StoreChecker(model).checkOutcomes(store, store.getCommittedHeight());
@@ -344,6 +353,104 @@ class DamageTest {
         new StoreChecker(expected).checkOpenedStore(restored);
       }
     }
+  }
+
+  /** Bug 31: the search for a hole's blocks ended 256 blocks after the last one that it found. */
+  @Test
+  void findsEveryBlockOfAHoleAfterAnEarlierRepair() {
+    MemoryDisk disk = createFormattedDisk();
+    try (SegmentStore store = openStore(disk)) {
+      model.appendCommit(store);
+      model.appendSyncedRecords(store, 10);
+      for (int count = 0; count < 300; count++) {
+        model.appendCommit(store);
+      }
+      model.appendSyncedRecords(store, 10);
+      for (int count = 0; count < 10; count++) {
+        model.appendCommit(store);
+      }
+    }
+    List<Long> starts = Positions.listSegmentStarts(disk);
+    SegmentStore store = repairFirstCommit(disk);
+    starts
+        .subList(0, starts.size() - 1)
+        .forEach(start -> disk.deleteFile(Positions.getFileName(start)));
+    List<CommittedBlock> expected =
+        model.getBlocks().stream()
+            .filter(
+                block ->
+                    block.batches().stream().anyMatch(batch -> batch.position() < starts.getLast()))
+            .toList();
+    assertThat(expected.getLast().getHeight()).isGreaterThan(300);
+
+    store.checkFiles(0);
+
+    assertThat(store.getMissingBlockCount()).isEqualTo(expected.size());
+  }
+
+  /**
+   * Bug 30: after a repair, a hole without any block caused a rebuild, which deleted the snapshot.
+   */
+  @Test
+  void isolatesHarmlessDamageAfterAnEarlierRepair() {
+    MemoryDisk disk = createClosedStore();
+    SegmentStore store = repairFirstCommit(disk);
+    // A segment's header belongs to no block.
+    disk.flipByte(Positions.getFileName(0), 30);
+
+    assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+    assertThat(store.getMissingBlockCount()).isZero();
+  }
+
+  /**
+   * Bug 31: the overlap was counted twice, so that the number of missing blocks became negative.
+   */
+  @Test
+  void restoredRecordDoesNotMakeSpansOverlap() {
+    MemoryDisk disk = createClosedStore();
+    List<CommittedBlock> blocks = model.getBlocks();
+    int height = blocks.size() - 3;
+    CertifiedSnapshot snapshot;
+    try (SegmentStore store = openStore(disk)) {
+      LogTip tip = store.readTip(height);
+      snapshot =
+          new CertifiedSnapshot(
+              blocks.get(height - 1).proposal(),
+              store.getBoundaries().stream()
+                  .filter(boundary -> boundary.checkpoint().height() <= height)
+                  .toList(),
+              tip.logAccumulator(),
+              store
+                  .getOutcomeTransfer()
+                  .getNodes()
+                  .getAccumulator(tip.logAccumulator().leafCount()),
+              tip.nextSequences(),
+              ModelReplica.computeSnapshot(height));
+    }
+    long damagedPosition = model.getEndPosition(blocks.getFirst()) - 1;
+    damageLog(disk, damagedPosition);
+    try (SegmentStore store = openStore(disk)) {
+      store.appendSnapshot(snapshot);
+      blocks.subList(height, blocks.size()).forEach(store::appendCommit);
+    }
+
+    // The second flip restores the byte.
+    damageLog(disk, damagedPosition);
+    SegmentStore store = openStore(disk);
+
+    assertThat(store.getSpans())
+        .containsExactly(new Span(0, height), new Span(height, blocks.size()));
+    assertThat(store.getMissingBlockCount()).isZero();
+    new StoreChecker(model).checkLog(store);
+  }
+
+  /** Damages the first commit record, and appends every block again as backfill does. */
+  private SegmentStore repairFirstCommit(MemoryDisk disk) {
+    damageLog(disk, model.getEndPosition(model.getBlocks().getFirst()) - 1);
+    SegmentStore store = openStore(disk);
+    model.getBlocks().forEach(store::appendCommit);
+    model.writeSnapshot(store);
+    return store;
   }
 
   @Test

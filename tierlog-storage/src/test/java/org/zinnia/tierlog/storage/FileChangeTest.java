@@ -124,6 +124,9 @@ class FileChangeTest {
           .hasMessageContaining(name);
 
       reopenStore();
+      assertThat(store.getSnapshotHeight(0)).isEqualTo(store.getCommittedHeight());
+      assertThat(store.lacksOutcomes(0, Long.MAX_VALUE)).isEqualTo(name.equals("outcomes.data"));
+      model.restoreLostOutcomes(store);
       new StoreChecker(model).checkOpenedStore(store);
     }
   }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
@@ -29,6 +30,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -37,7 +39,6 @@ import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
-import org.zinnia.tierlog.protocol.merkle.LeafKind;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /**
@@ -83,7 +84,15 @@ final class ModelReplica {
   }
 
   static Bytes computeOutcomes(CommittedBlock block) {
-    return Bytes.encodeUtf8("outcomes of " + block.getHeight());
+    byte[] codes =
+        new byte[block.runs().stream().mapToInt(run -> run.run().getInstructionCount()).sum()];
+    Arrays.fill(codes, (byte) block.getHeight());
+    return Bytes.wrap(codes);
+  }
+
+  static Hash computeOutcomeLeaf(CommittedBlock block) {
+    return new BlockOutcomes(block.runs().getFirst().run().firstIndex(), computeOutcomes(block))
+        .computeLeafHash();
   }
 
   static List<Bytes> computeSnapshot(long height) {
@@ -186,9 +195,24 @@ final class ModelReplica {
     for (CommittedBlock block : blocks.subList((int) readSnapshotHeight(store), blocks.size())) {
       if (!block.runs().isEmpty()) {
         Bytes outcomes = computeOutcomes(block);
-        store.writeOutcomes(block.getHeight(), outcomes, LeafKind.OUTCOMES.hashLeaf(outcomes));
+        store.writeOutcomes(block.getHeight(), outcomes, computeOutcomeLeaf(block));
       }
     }
+  }
+
+  /**
+   * Records exactly the outcomes that the store reports as missing, as execution or a peer would.
+   */
+  void restoreLostOutcomes(SegmentStore store) {
+    List<CommittedBlock> blocks =
+        getBlocks().stream().filter(block -> !block.runs().isEmpty()).toList();
+    for (OutcomeTransfer.MissingOutcomes range : store.getOutcomeTransfer().listMissingOutcomes()) {
+      for (CommittedBlock block :
+          blocks.subList((int) range.firstIndex(), (int) range.endIndex())) {
+        store.writeOutcomes(block.getHeight(), computeOutcomes(block), computeOutcomeLeaf(block));
+      }
+    }
+    store.syncOutcomes();
   }
 
   void writeSnapshot(SegmentStore store) {

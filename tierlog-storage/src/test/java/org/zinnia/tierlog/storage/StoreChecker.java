@@ -22,7 +22,6 @@ import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
-import org.zinnia.tierlog.protocol.merkle.LeafKind;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
@@ -87,7 +86,7 @@ record StoreChecker(ModelReplica model) {
     }
     checkProofs(
         executedHeight,
-        block -> LeafKind.OUTCOMES.hashLeaf(ModelReplica.computeOutcomes(block)),
+        ModelReplica::computeOutcomeLeaf,
         block -> store.proveOutcomes(block.getHeight(), executedHeight));
   }
 

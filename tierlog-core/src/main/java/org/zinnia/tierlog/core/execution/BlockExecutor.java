@@ -40,6 +40,7 @@ public final class BlockExecutor {
   private final long baseHeight;
   private final LogStore log;
   private final ExecutionStore store;
+  private final StateMachine machine;
   private final ExecutionState state;
   private final Consumer<StateSummary> summaryListener;
   private final UncertifiedStates uncertifiedStates = new UncertifiedStates();
@@ -65,6 +66,7 @@ public final class BlockExecutor {
     this.baseHeight = baseHeight;
     this.log = log;
     this.store = store;
+    this.machine = machine;
     this.state = new ExecutionState(genesis, machine);
     this.summaryListener = summaryListener;
   }
@@ -78,10 +80,14 @@ public final class BlockExecutor {
    */
   public boolean executeNextBlock() {
     if (!isStarted) {
+      if (store.getSnapshotHeight(baseHeight) > log.getCommittedHeight()) {
+        // The end of the log is being restored.
+        return false;
+      }
       isStarted = true;
       resumeFromSnapshot();
     }
-    if (executedHeight >= getEndHeight()) {
+    if (executedHeight >= log.getContiguousHeight(executedHeight)) {
       return false;
     }
     CommittedBlock block = log.readBlock(executedHeight + 1);
@@ -104,12 +110,20 @@ public final class BlockExecutor {
     return baseHeight;
   }
 
-  private long getEndHeight() {
-    return log.getSpans().stream()
-        .filter(span -> span.baseHeight() == baseHeight)
-        .findAny()
-        .orElseThrow()
-        .endHeight();
+  long getExecutedHeight() {
+    return executedHeight;
+  }
+
+  /** See {@link StateMachine#getMaxSnapshotBytes}. */
+  long getMaxSnapshotBytes(Configuration configuration) {
+    return machine.getMaxSnapshotBytes(configuration);
+  }
+
+  /** Makes execution start at the span's base, and leave the stored snapshot as it is. */
+  void startFromBase() {
+    isStarted = true;
+    restoreBaseState();
+    storedHeight = Long.MAX_VALUE;
   }
 
   /**
@@ -163,9 +177,17 @@ public final class BlockExecutor {
     }
     long blocksSinceStored = snapshot.getHeight() - storedHeight;
     if (blocksSinceStored >= SNAPSHOT_INTERVAL_BLOCKS
-        || (blocksSinceStored > 0 && bytesSinceStored >= SNAPSHOT_INTERVAL_BYTES)) {
+        || (blocksSinceStored > 0
+            && (bytesSinceStored >= SNAPSHOT_INTERVAL_BYTES || followsLostBlock(snapshot)))) {
       storeSnapshot(snapshot);
     }
+  }
+
+  /** Returns whether a restart could not compute {@code snapshot} from the stored one. */
+  private boolean followsLostBlock(ExecutionSnapshot snapshot) {
+    // A snapshot whose own block is lost may lack its resume point.
+    return store.getExecutableHeight(Math.max(baseHeight, storedHeight - 1))
+        < snapshot.getHeight() - 1;
   }
 
   private void storeSnapshot(ExecutionSnapshot snapshot) {
@@ -192,6 +214,10 @@ public final class BlockExecutor {
               + ", because the snapshot is invalid: "
               + e.getMessage());
     }
+    restoreBaseState();
+  }
+
+  private void restoreBaseState() {
     if (baseHeight > 0) {
       List<Bytes> baseChunks = store.readBaseState(baseHeight);
       restoreState(ExecutionSnapshot.Header.parse(baseChunks), baseChunks);
@@ -211,7 +237,12 @@ public final class BlockExecutor {
   }
 
   private void checkSummaryMatchesLog(StateSummary summary) {
-    Checks.checkRange("snapshot height", summary.block().height(), baseHeight + 1, getEndHeight());
+    Checks.checkRange(
+        "snapshot height", summary.block().height(), baseHeight + 1, log.getCommittedHeight());
+    if (store.getExecutableHeight(summary.block().height() - 1) < summary.block().height()) {
+      // Its block is missing. The next certified digest checks the state.
+      return;
+    }
     CommittedBlock block = log.readBlock(summary.block().height());
     Hash blockHash = block.proposal().getRef().hash();
     Checks.checkArgument(

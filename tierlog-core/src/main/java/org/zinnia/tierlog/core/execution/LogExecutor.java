@@ -3,7 +3,6 @@ package org.zinnia.tierlog.core.execution;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -19,8 +18,8 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
  * Executes the whole log: its last span, and whenever that has no new block, a span whose outcomes
  * are incomplete. One thread calls {@link #executeNextBlock}.
  *
- * <p>Outcomes below a snapshot are recomputed and never downloaded, so a backfilled store is the
- * one that replaying would have produced. Meanwhile a second state machine is in memory.
+ * <p>Missing outcomes are recomputed wherever a state and the blocks after it are stored. Meanwhile
+ * a second state machine is in memory.
  */
 public final class LogExecutor implements StateTransfer {
   /** Covers the summary, the accumulator, and the length prefixes of the chunks. */
@@ -31,9 +30,9 @@ public final class LogExecutor implements StateTransfer {
   private final ExecutionStore store;
   private final Supplier<StateMachine> machineFactory;
   private final Consumer<StateSummary> summaryListener;
-  private final ToLongFunction<Configuration> maxApplicationBytes;
+
   private volatile BlockExecutor live;
-  private @Nullable BlockExecutor backfill;
+  private final HistoryExecutor history;
 
   /**
    * Creates an executor that reads nothing yet.
@@ -52,11 +51,8 @@ public final class LogExecutor implements StateTransfer {
     this.store = store;
     this.machineFactory = machineFactory;
     this.summaryListener = summaryListener;
-    StateMachine machine = machineFactory.get();
-    this.maxApplicationBytes = machine::getMaxSnapshotBytes;
-    this.live =
-        new BlockExecutor(
-            genesis, log.getSpans().getLast().baseHeight(), log, store, machine, summaryListener);
+    this.history = new HistoryExecutor(genesis, log, store, machineFactory);
+    this.live = createExecutor(log.getSpans().getLast());
   }
 
   /**
@@ -67,9 +63,12 @@ public final class LogExecutor implements StateTransfer {
   public boolean executeNextBlock() {
     List<Span> spans = log.getSpans();
     if (live.getBaseHeight() != spans.getLast().baseHeight()) {
-      live = createExecutor(spans.getLast(), summaryListener);
+      // The earlier span may have a lost block, above which nothing can be executed again.
+      storeCertifiedState();
+      store.syncOutcomes();
+      live = createExecutor(spans.getLast());
     }
-    return live.executeNextBlock() || executeBackfilledBlock(spans);
+    return live.executeNextBlock() || history.executeNextBlock();
   }
 
   /** Stores the latest certified state, so that a restart needs none of the blocks below it. */
@@ -90,7 +89,7 @@ public final class LogExecutor implements StateTransfer {
   public long getMaxStateBytes(Configuration configuration) {
     long counterBytes =
         configuration.memberships().size() * (1L + Limits.MAX_STREAMS_PER_MEMBER) * Long.BYTES;
-    return STATE_OVERHEAD_BYTES + counterBytes + maxApplicationBytes.applyAsLong(configuration);
+    return STATE_OVERHEAD_BYTES + counterBytes + live.getMaxSnapshotBytes(configuration);
   }
 
   @Override
@@ -106,37 +105,13 @@ public final class LogExecutor implements StateTransfer {
     return new VerifiedState(header.outcomes(), header.streams().getNextSequences());
   }
 
-  private boolean executeBackfilledBlock(List<Span> spans) {
-    Span span = findUnexecutedSpan(spans);
-    if (span == null) {
-      backfill = null;
-      return false;
-    }
-    if (backfill == null || backfill.getBaseHeight() != span.baseHeight()) {
-      backfill = createExecutor(span, _ -> {});
-    }
-    return backfill.executeNextBlock();
+  @Override
+  public StateSummary readSummary(List<Bytes> chunks) {
+    return ExecutionSnapshot.Header.parse(chunks).summary();
   }
 
-  /** Prefers a span that has reached the next snapshot, since a gap may never close. */
-  private @Nullable Span findUnexecutedSpan(List<Span> spans) {
-    Span lowest = null;
-    for (int index = 0; index + 1 < spans.size(); index++) {
-      Span span = spans.get(index);
-      long nextBaseHeight = spans.get(index + 1).baseHeight();
-      if (store.hasBaseState(span.baseHeight())
-          && store.getSnapshotHeight(span.baseHeight()) < nextBaseHeight) {
-        if (span.endHeight() == nextBaseHeight && store.hasBaseState(nextBaseHeight)) {
-          return span;
-        }
-        lowest = lowest == null ? span : lowest;
-      }
-    }
-    return lowest;
-  }
-
-  private BlockExecutor createExecutor(Span span, Consumer<StateSummary> listener) {
+  private BlockExecutor createExecutor(Span span) {
     return new BlockExecutor(
-        genesis, span.baseHeight(), log, store, machineFactory.get(), listener);
+        genesis, span.baseHeight(), log, store, machineFactory.get(), summaryListener);
   }
 }

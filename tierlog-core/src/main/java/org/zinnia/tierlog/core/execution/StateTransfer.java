@@ -26,6 +26,9 @@ public interface StateTransfer {
    */
   long getMaxStateBytes(Configuration configuration);
 
+  /** Returns the summary that the {@code chunks} of a state contain. */
+  StateSummary readSummary(List<Bytes> chunks);
+
   /**
    * Checks that {@code chunks} hold exactly the state that {@code summary} describes.
    *

@@ -9,9 +9,13 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 
 /**
  * A message of snapshot transfer or of backfill. These belong to no epoch, and an answer proves
@@ -111,12 +115,101 @@ public sealed interface SyncMessage extends Encodable {
   /** Follows the last batch, if any, that answers {@code request}. */
   record BatchesEnd(BatchesRequest request) implements SyncMessage {}
 
-  /** Asks for a start of a span between two heights. A peer that knows none does not answer. */
-  record SpanStartRequest(long baseHeight, long endHeight) implements Request {}
+  /**
+   * Asks for the runs, from {@code firstRun} on, of the first block from {@code height} on whose
+   * commit record the receiver has.
+   */
+  record RunsRequest(long height, int firstRun) implements Request {
+    public RunsRequest {
+      Checks.checkRange("height", height, 1, Limits.MAX_COUNTER);
+      Checks.checkRange("firstRun", firstRun, 0, Runs.MAX_BLOCK_RUNS);
+    }
+  }
 
-  /** Answers {@code request} with an encoded {@code SpanStart}, which does not prove itself. */
-  record SpanStartOffer(SpanStartRequest request, Bytes encodedStart) implements SyncMessage {
-    public static final int MAX_LENGTH = Limits.MAX_BATCH_BYTES;
+  /**
+   * Answers {@code request}.
+   *
+   * @param height that of the block, or 0 if the sender has none
+   * @param leafCount the number of non-empty blocks up to it, or 0 if the sender does not know that
+   * @param runCount the number of runs in the whole block
+   */
+  record Runs(
+      RunsRequest request,
+      long height,
+      long leafCount,
+      boolean hasAllBatches,
+      int runCount,
+      List<OfferedRun> runs)
+      implements SyncMessage {
+    public static final int MAX_RUNS = 1 << 12;
+    public static final int MAX_BLOCK_RUNS = 1 << 20;
+
+    public Runs {
+      Checks.checkRange("height", height, height == 0 ? 0 : request.height(), Limits.MAX_COUNTER);
+      Checks.checkRange("leafCount", leafCount, 0, height);
+      Checks.checkRange("runCount", runCount, 0, MAX_BLOCK_RUNS);
+    }
+  }
+
+  /** Asks for the batch that holds run {@code runIndex} of the block at {@code height}. */
+  record RunBatchRequest(long height, int runIndex) implements Request {
+    public RunBatchRequest {
+      Checks.checkRange("height", height, 1, Limits.MAX_COUNTER);
+      Checks.checkRange("runIndex", runIndex, 0, Runs.MAX_BLOCK_RUNS - 1);
+    }
+  }
+
+  /** A run, and whether the sender has the batch with its bundle. */
+  record OfferedRun(Run run, boolean hasBatch) {}
+
+  /** The accumulators that have one leaf for each non-empty block. */
+  enum LeafType {
+    LOG,
+    OUTCOMES
+  }
+
+  /**
+   * Asks for the leaves from {@code firstIndex} to {@code endIndex}, exclusive, of the accumulator
+   * that has {@code leafCount} leaves.
+   */
+  record LeavesRequest(LeafType type, long firstIndex, long endIndex, long leafCount)
+      implements Request {
+    public static final int MAX_LEAVES = 1 << 14;
+
+    public LeavesRequest {
+      Checks.checkRange("leafCount", leafCount, 1, Limits.MAX_COUNTER);
+      Checks.checkRange("firstIndex", firstIndex, 0, leafCount - 1);
+      Checks.checkRange(
+          "endIndex", endIndex, firstIndex + 1, Math.min(leafCount, firstIndex + MAX_LEAVES));
+    }
+  }
+
+  /**
+   * Answers {@code request} with a prefix of its leaves. Those of the log have only their hashes.
+   *
+   * @param proof absent if there is no leaf
+   * @param nextOutcomesIndex the first leaf after these whose outcomes the sender has, or {@link
+   *     Long#MAX_VALUE}
+   */
+  record Leaves(
+      LeavesRequest request,
+      List<OutcomeLeaf> leaves,
+      @Nullable MerkleRangeProof proof,
+      long nextOutcomesIndex)
+      implements SyncMessage {
+    public List<Hash> listHashes() {
+      return leaves.stream().map(OutcomeLeaf::hash).toList();
+    }
+
+    /** Returns whether these are requested leaves of {@code accumulator}. */
+    public boolean isProvenBy(MerkleAccumulator accumulator) {
+      return proof != null
+          && proof.first().index() == request.firstIndex()
+          && proof.last().index() < request.endIndex()
+          && proof.first().leafCount() == accumulator.leafCount()
+          && proof.getLength() == leaves.size()
+          && proof.computeRoot(listHashes()).equals(accumulator.computeRoot());
+    }
   }
 
   @Override

@@ -5,11 +5,15 @@ import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.BlocksRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
+import org.zinnia.tierlog.core.message.SyncMessage.Leaves;
+import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.OfferedRun;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
+import org.zinnia.tierlog.core.message.SyncMessage.RunBatchRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.Runs;
+import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
-import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
-import org.zinnia.tierlog.core.message.SyncMessage.SpanStartRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
 import org.zinnia.tierlog.protocol.Limits;
@@ -20,6 +24,8 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 
 /** Encodes a {@link SyncMessage} as a type byte and then its fields in declaration order. */
 final class SyncMessageCodec {
@@ -32,8 +38,11 @@ final class SyncMessageCodec {
   private static final int BATCHES_REQUEST = 7;
   private static final int ORDERED_BATCH = 8;
   private static final int BATCHES_END = 9;
-  private static final int SPAN_START_REQUEST = 10;
-  private static final int SPAN_START_OFFER = 11;
+  private static final int RUNS_REQUEST = 10;
+  private static final int RUNS = 11;
+  private static final int LEAVES_REQUEST = 12;
+  private static final int LEAVES = 13;
+  private static final int RUN_BATCH_REQUEST = 14;
 
   private SyncMessageCodec() {}
 
@@ -54,9 +63,24 @@ final class SyncMessageCodec {
               .writeOptional(m.certificate());
       case BatchesRequest m -> writeFields(out.writeByte(BATCHES_REQUEST), m);
       case OrderedBatch m -> out.writeByte(ORDERED_BATCH).write(m.proposal()).writeBytes(m.body());
-      case SpanStartRequest m -> writeFields(out.writeByte(SPAN_START_REQUEST), m);
-      case SpanStartOffer m ->
-          writeFields(out.writeByte(SPAN_START_OFFER), m.request()).writeBytes(m.encodedStart());
+      case RunsRequest m -> writeFields(out.writeByte(RUNS_REQUEST), m);
+      case Runs m ->
+          writeFields(out.writeByte(RUNS), m.request())
+              .writeLong(m.height())
+              .writeLong(m.leafCount())
+              .writeBoolean(m.hasAllBatches())
+              .writeInt(m.runCount())
+              .writeList(
+                  m.runs(),
+                  (encoder, run) -> encoder.write(run.run()).writeBoolean(run.hasBatch()));
+      case RunBatchRequest m ->
+          out.writeByte(RUN_BATCH_REQUEST).writeLong(m.height()).writeInt(m.runIndex());
+      case LeavesRequest m -> writeFields(out.writeByte(LEAVES_REQUEST), m);
+      case Leaves m ->
+          writeFields(out.writeByte(LEAVES), m.request())
+              .writeList(m.leaves())
+              .writeOptional(m.proof())
+              .writeLong(m.nextOutcomesIndex());
       case HashedBatch m -> encode(m.batch(), out);
       case BatchesEnd m -> writeFields(out.writeByte(BATCHES_END), m.request());
     }
@@ -83,19 +107,49 @@ final class SyncMessageCodec {
       case ORDERED_BATCH ->
           new OrderedBatch(Proposal.decode(in, false), in.readBytes(Limits.MAX_BATCH_BYTES));
       case BATCHES_END -> new BatchesEnd(readBatchesRequest(in));
-      case SPAN_START_REQUEST -> readSpanStartRequest(in);
-      case SPAN_START_OFFER ->
-          new SpanStartOffer(readSpanStartRequest(in), in.readBytes(SpanStartOffer.MAX_LENGTH));
+      case RUNS_REQUEST -> readRunsRequest(in);
+      case RUNS ->
+          new Runs(
+              readRunsRequest(in),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean(),
+              in.readInt(),
+              in.readList(
+                  Runs.MAX_RUNS, run -> new OfferedRun(Run.decode(run), run.readBoolean())));
+      case RUN_BATCH_REQUEST -> new RunBatchRequest(in.readLong(), in.readInt());
+      case LEAVES_REQUEST -> readLeavesRequest(in);
+      case LEAVES ->
+          new Leaves(
+              readLeavesRequest(in),
+              in.readList(LeavesRequest.MAX_LEAVES, OutcomeLeaf::decode),
+              in.readOptional(MerkleRangeProof::decode),
+              in.readLong());
       default -> throw new DecodeException("unknown sync message type " + type);
     };
   }
 
-  private static SpanStartRequest readSpanStartRequest(Decoder in) {
-    return new SpanStartRequest(in.readLong(), in.readLong());
+  private static RunsRequest readRunsRequest(Decoder in) {
+    return new RunsRequest(in.readLong(), in.readInt());
   }
 
-  private static Encoder writeFields(Encoder out, SpanStartRequest request) {
-    return out.writeLong(request.baseHeight()).writeLong(request.endHeight());
+  private static Encoder writeFields(Encoder out, RunsRequest request) {
+    return out.writeLong(request.height()).writeInt(request.firstRun());
+  }
+
+  private static LeavesRequest readLeavesRequest(Decoder in) {
+    return new LeavesRequest(
+        in.readBoolean() ? SyncMessage.LeafType.OUTCOMES : SyncMessage.LeafType.LOG,
+        in.readLong(),
+        in.readLong(),
+        in.readLong());
+  }
+
+  private static Encoder writeFields(Encoder out, LeavesRequest request) {
+    return out.writeBoolean(request.type() == SyncMessage.LeafType.OUTCOMES)
+        .writeLong(request.firstIndex())
+        .writeLong(request.endIndex())
+        .writeLong(request.leafCount());
   }
 
   private static Encoder writeFields(Encoder out, StateRequest request) {

@@ -39,34 +39,40 @@ public record BlockContents(LogStore store, CommittedBlock block) {
     List<StoredRun> runs = block.runs();
     int[] remainingRunCounts = new int[block.batches().size()];
     runs.forEach(run -> remainingRunCounts[run.batchIndex()]++);
-    Map<Integer, Bytes> bodies = new HashMap<>();
+    Map<Long, Bytes> bodies = new HashMap<>();
     for (StoredRun run : runs) {
-      Bytes body = bodies.computeIfAbsent(run.batchIndex(), this::readBody);
+      Bundle bundle = readBundle(run, bodies);
       if (--remainingRunCounts[run.batchIndex()] == 0) {
-        bodies.remove(run.batchIndex());
+        bodies.remove(block.batches().get(run.batchIndex()).position());
       }
-      visitor.accept(run.run(), decodeBundle(body, run));
+      visitor.accept(run.run(), bundle);
     }
   }
 
   /** Reads the whole bundle of one of the block's runs. */
   public Bundle readBundle(StoredRun run) {
-    return decodeBundle(readBody(run.batchIndex()), run);
+    return readBundle(run, new HashMap<>());
   }
 
-  private Bytes readBody(int batchIndex) {
-    StoredBatch batch = block.batches().get(batchIndex);
+  private Bundle readBundle(StoredRun run, Map<Long, Bytes> bodies) {
     try {
-      return store.readBatch(batch.position()).body();
+      return decodeBundle(readBody(block, run, bodies), run);
     } catch (HistoryUnavailableException e) {
-      // A repair may have moved the batch since the block was cached.
-      StoredBatch moved =
-          store.readBlock(block.getHeight()).batches().stream()
-              .filter(other -> other.ref().equals(batch.ref()) && !other.equals(batch))
+      // A repair may have stored the batch again since the block was cached.
+      CommittedBlock current = store.readBlock(block.getHeight());
+      StoredRun moved =
+          current.runs().stream()
+              .filter(other -> other.run().firstIndex() == run.run().firstIndex())
               .findAny()
               .orElseThrow(() -> e);
-      return store.readBatch(moved.position()).body();
+      return decodeBundle(readBody(current, moved, bodies), moved);
     }
+  }
+
+  private Bytes readBody(CommittedBlock owner, StoredRun run, Map<Long, Bytes> bodies) {
+    return bodies.computeIfAbsent(
+        owner.batches().get(run.batchIndex()).position(),
+        position -> store.readBatch(position).body());
   }
 
   private static Bundle decodeBundle(Bytes body, StoredRun run) {

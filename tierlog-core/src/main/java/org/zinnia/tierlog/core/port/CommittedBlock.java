@@ -1,11 +1,20 @@
 package org.zinnia.tierlog.core.port;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * A committed block with the result of sequencing it.
@@ -28,6 +37,20 @@ public record CommittedBlock(
     return new CommittedBlock(proposal, null, List.of(), List.of(), List.of());
   }
 
+  /**
+   * Returns the commit certificates that {@code blocks} carry for their ancestors, by ancestor. A
+   * lying leader may have made one up, so each needs verification.
+   */
+  public static Map<ProposalRef, QuorumCertificate> findEmbeddedCertificates(
+      List<Proposal> blocks) {
+    return blocks.stream()
+        .map(Proposal::getJustify)
+        .filter(QuorumCertificate::isCommit)
+        .collect(
+            Collectors.toMap(
+                QuorumCertificate::getCommitted, Function.identity(), (first, _) -> first));
+  }
+
   public long getHeight() {
     return proposal.getHeight();
   }
@@ -44,5 +67,33 @@ public record CommittedBlock(
     return certificate == null
         ? null
         : new OrderCertificate(getCheckpoint(), committed.getHeaderDigest(), certificate);
+  }
+
+  /**
+   * Returns this block with only the batches that pass {@code isHeld}, followed by {@link
+   * StoredBatch#ABSENT} for the runs of the others.
+   */
+  public CommittedBlock retainBatches(Predicate<StoredBatch> isHeld) {
+    List<StoredBatch> held = batches.stream().filter(isHeld).toList();
+    List<StoredRun> locatedRuns = new ArrayList<>();
+    for (StoredRun run : runs) {
+      int batchIndex = held.indexOf(batches.get(run.batchIndex()));
+      locatedRuns.add(
+          new StoredRun(
+              run.run(), batchIndex < 0 ? held.size() : batchIndex, run.offset(), run.length()));
+    }
+    return new CommittedBlock(
+        proposal,
+        certificate,
+        descendants,
+        Stream.concat(held.stream(), Stream.of(StoredBatch.ABSENT)).toList(),
+        locatedRuns);
+  }
+
+  /** Returns the log accumulator after this block's runs, given the one before them. */
+  public MerkleAccumulator extendAccumulator(MerkleAccumulator previous) {
+    return runs.isEmpty()
+        ? previous
+        : previous.appendLeaf(Run.computeBlockRoot(runs.stream().map(StoredRun::run).toList()));
   }
 }

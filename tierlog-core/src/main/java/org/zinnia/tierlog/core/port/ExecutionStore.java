@@ -6,12 +6,12 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /**
- * What execution produces. All of it can be recomputed from the log. The execution thread writes;
- * any thread reads. On opening, the store has the outcomes of at least the blocks up to its
- * snapshot.
+ * What execution produces. It cannot be recomputed above a lost block, so the store never discards
+ * an intact part. The execution thread writes; any thread reads.
  *
- * <p>Each {@link Span} has its own outcomes and snapshot, so that backfilled blocks are executed
- * independently of the latest ones. A height belongs to the span that holds its block.
+ * <p>Each {@link Span} with a base state has its own outcomes and snapshot, so that backfilled
+ * blocks are executed independently of the latest ones. A span from a {@link SpanStart} shares
+ * those of the span below it.
  */
 public interface ExecutionStore {
   /**
@@ -48,10 +48,28 @@ public interface ExecutionStore {
    */
   List<Bytes> readSnapshot(long baseHeight);
 
-  /** Returns the height of that snapshot, or {@code baseHeight} if there is none. */
+  /**
+   * Returns the greatest height up to which every block above {@code height} is stored with all its
+   * batches.
+   */
+  long getExecutableHeight(long height);
+
+  /**
+   * Returns whether outcomes are missing from leaf {@code firstIndex} to {@code endIndex},
+   * exclusive.
+   */
+  boolean lacksOutcomes(long firstIndex, long endIndex);
+
+  /** Makes all recorded outcomes durable. */
+  void syncOutcomes();
+
+  /**
+   * Returns the height of the span's snapshot, or {@code baseHeight} if there is none. After damage
+   * it may be above the committed height, and {@link #readSnapshot} then returns none.
+   */
   long getSnapshotHeight(long baseHeight);
 
-  /** Returns false for a span from a {@link SpanStart}, which cannot be executed. */
+  /** Returns false for a span from a {@link SpanStart}. */
   boolean hasBaseState(long baseHeight);
 
   /** Returns the chunks of the {@link CertifiedSnapshot} that started a span above the genesis. */

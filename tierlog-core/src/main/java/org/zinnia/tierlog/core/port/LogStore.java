@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -37,10 +38,19 @@ public interface LogStore {
     return endHeight;
   }
 
+  /** Returns the gaps in ascending order. */
+  default List<Span> listGaps() {
+    List<Span> spans = getSpans();
+    return IntStream.range(1, spans.size())
+        .mapToObj(
+            index -> new Span(spans.get(index - 1).endHeight(), spans.get(index).baseHeight()))
+        .filter(gap -> gap.baseHeight() < gap.endHeight())
+        .toList();
+  }
+
   /** Returns how many blocks lie in gaps, or are known to be damaged. */
   default long getMissingBlockCount() {
-    List<Span> spans = getSpans();
-    return spans.getLast().endHeight() - Span.countBlocks(spans);
+    return Span.countBlocks(listGaps());
   }
 
   /**

@@ -18,6 +18,8 @@ public interface ReplicaStore extends LogStore {
 
   Salvage getSalvage();
 
+  OutcomeTransfer getOutcomeTransfer();
+
   /** Returns the state that the block after {@code height} extends. */
   LogTip readTip(long height);
 
@@ -27,7 +29,11 @@ public interface ReplicaStore extends LogStore {
   /** Appends a valid block that is not known to be committed. */
   void appendBlock(Proposal proposal);
 
-  /** Appends the block that follows a span, or a {@link Salvage#listLostRanges lost} one. */
+  /**
+   * Appends the block that follows a span, the last block of a gap, or a {@link
+   * Salvage#listLostRanges lost} one. Below the committed height it may have {@link
+   * StoredBatch#ABSENT} batches, and then still counts as missing.
+   */
   void appendCommit(CommittedBlock block);
 
   /**
@@ -40,6 +46,9 @@ public interface ReplicaStore extends LogStore {
    * Starts a span inside a gap. It has no effect if no gap contains the height of {@code start}.
    */
   void appendSpanStart(SpanStart start);
+
+  /** Appends verified leaves of blocks in a gap. */
+  void appendLeaves(LogLeaves leaves);
 
   void appendEngineState(EngineState state);
 

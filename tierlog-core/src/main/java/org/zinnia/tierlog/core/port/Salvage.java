@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 
 /**
  * The intact records around damage in a store. A committed block is <em>detached</em> while it is
@@ -18,17 +19,40 @@ public interface Salvage {
    */
   long getTipLag();
 
+  /** Returns the highest stored state above the committed height, or null. */
+  @Nullable StoredState findStoredState();
+
   /** Returns the lost blocks, in ascending order. */
   List<Span> listLostRanges();
 
-  /** Returns the state after a lost block, whose commit record it does not need. */
-  LogTip readTipAfter(CommittedBlock block);
+  /** Returns a number that grows whenever the store finds further damage. */
+  long getDamageCount();
 
   /**
-   * Returns the lowest start strictly inside {@code range} that follows blocks lost to damage, or
-   * null.
+   * Returns the log accumulator's nodes. An unknown one throws {@link HistoryUnavailableException}.
    */
-  @Nullable SpanStart findSpanStart(Span range);
+  MerkleNodes getLogNodes();
+
+  /**
+   * Returns the first leaf of a gap, from {@code index} on, that no {@link LogLeaves} have
+   * supplied.
+   */
+  long findMissingLeaf(long index);
+
+  /**
+   * Returns the leaves from the start of {@code gap} up to and including its first detached block,
+   * or else its last block, if index files from before a rebuild still have them.
+   */
+  @Nullable LogLeaves findLeaves(Span gap);
+
+  /**
+   * Returns the first block from {@code height} on whose commit record is intact, or null. Above
+   * {@code height} it skips the blocks before the log's first entry, at which no span can start.
+   */
+  @Nullable CommittedBlock findNextBlock(long height);
+
+  /** Returns false if {@code batch} is absent or known to be damaged. */
+  boolean isIntact(StoredBatch batch);
 
   /** Returns the detached or lost block at {@code height} if its commit record is intact. */
   @Nullable CommittedBlock findBlock(long height);

@@ -27,6 +27,10 @@ public record Span(long baseHeight, long endHeight) {
     return low;
   }
 
+  public boolean containsHeight(long height) {
+    return baseHeight < height && height <= endHeight;
+  }
+
   public static long countBlocks(List<Span> spans) {
     return spans.stream().mapToLong(span -> span.endHeight - span.baseHeight).sum();
   }

@@ -14,15 +14,12 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
- * Starts a {@link Span} above blocks that no peer has. The span's entries, and those below the
- * missing blocks, can be proven. It has no executed state, and therefore no outcomes.
+ * Starts a {@link Span} above blocks whose commit records no peer has. It has no executed state.
+ * Only release 0.2.0 wrote {@code previousBlock}, {@code missingLeaves} and {@code nextSequences}.
  *
- * @param previousBlock the last block below the missing ones, or null at the genesis
- * @param previousAccumulator the log accumulator after that block
- * @param missingLeaves what the blocks from there up to and including {@code block} add to it
+ * @param previousAccumulator with {@code missingLeaves}, the log accumulator after {@code block}
  * @param block the span's base
- * @param nextSequences the next sequence of each stream that has any instruction up to {@code
- *     block}
+ * @param nextSequences lower bounds on the streams' next sequences after {@code block}
  */
 public record SpanStart(
     @Nullable ProposalRef previousBlock,
@@ -31,6 +28,11 @@ public record SpanStart(
     Proposal block,
     Map<StreamId, Long> nextSequences)
     implements Encodable {
+  /** Returns the start at {@code block}, whose log root is that of {@code accumulator}. */
+  public static SpanStart create(Proposal block, MerkleAccumulator accumulator) {
+    return new SpanStart(null, accumulator, List.of(), block, Map.of());
+  }
+
   public static SpanStart decode(Decoder in) {
     return new SpanStart(
         in.readOptional(ProposalRef::decode),
@@ -40,7 +42,6 @@ public record SpanStart(
         LogTip.decodeSequences(in));
   }
 
-  /** Equal values have equal encodings, so that peers' offers can be compared. */
   @Override
   public void encode(Encoder out) {
     out.writeOptional(previousBlock)

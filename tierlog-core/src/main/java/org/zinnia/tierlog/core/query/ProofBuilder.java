@@ -2,15 +2,18 @@ package org.zinnia.tierlog.core.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
-import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
@@ -83,7 +86,8 @@ public final class ProofBuilder {
 
   /**
    * Reads the whole runs that hold the indexes from {@code firstIndex} to {@code endIndex},
-   * exclusive. It stops early at the checkpoint's log size, or at {@link #RANGE_BYTES}.
+   * exclusive. It stops early at the checkpoint's log size, at a missing block, or at {@link
+   * #RANGE_BYTES}.
    */
   public Range readRange(long firstIndex, long endIndex, Checkpoint checkpoint) {
     long limitIndex = Math.min(endIndex, checkpoint.logSize());
@@ -91,16 +95,24 @@ public final class ProofBuilder {
     long index = firstIndex;
     int byteCount = 0;
     while (index < limitIndex && byteCount < RANGE_BYTES) {
-      ProvableBlock block = blocks.getBlock(findHeight(index));
-      int firstRun = block.findRunByIndex(index);
-      int endRun = firstRun;
-      byteCount += SLICE_OVERHEAD_BYTES;
-      do {
-        StoredRun run = block.getBlock().runs().get(endRun++);
-        byteCount += run.length() + Integer.BYTES;
-        index = run.run().getEndIndex();
-      } while (endRun < block.getRunCount() && index < limitIndex && byteCount < RANGE_BYTES);
-      slices.add(readSlice(block, firstRun, endRun, checkpoint));
+      long sliceIndex = index;
+      try {
+        ProvableBlock block = blocks.getBlock(findHeight(index));
+        int firstRun = block.findRunByIndex(index);
+        int endRun = firstRun;
+        byteCount += SLICE_OVERHEAD_BYTES;
+        do {
+          StoredRun run = block.getBlock().runs().get(endRun++);
+          byteCount += run.length() + Integer.BYTES;
+          index = run.run().getEndIndex();
+        } while (endRun < block.getRunCount() && index < limitIndex && byteCount < RANGE_BYTES);
+        slices.add(readSlice(block, firstRun, endRun, checkpoint));
+      } catch (HistoryUnavailableException e) {
+        if (slices.isEmpty()) {
+          throw e;
+        }
+        return new Range(slices, sliceIndex);
+      }
     }
     return new Range(slices, index);
   }
@@ -173,11 +185,9 @@ public final class ProofBuilder {
     List<Proposal> chain = new ArrayList<>();
     CommittedBlock block = blocks.getBlock(height).getBlock();
     while (block.certificate() == null) {
-      Checks.checkState(
-          chain.size() < CheckpointProof.MAX_BLOCKS,
-          "no certificate follows block %d within %d blocks",
-          height,
-          chain.size());
+      if (chain.size() == CheckpointProof.MAX_BLOCKS - 1) {
+        return proveByEmbeddedCertificate(chain);
+      }
       chain.add(block.proposal());
       block = blocks.getBlock(height + chain.size()).getBlock();
     }
@@ -186,6 +196,24 @@ public final class ProofBuilder {
       chain.addAll(block.descendants());
     }
     return new CheckpointProof(Objects.requireNonNull(block.getOrderCertificate()), chain);
+  }
+
+  /** An interrupted backfill of release 0.2.0 stored long chains without any certificate. */
+  private static CheckpointProof proveByEmbeddedCertificate(List<Proposal> chain) {
+    Map<ProposalRef, QuorumCertificate> certificates =
+        CommittedBlock.findEmbeddedCertificates(chain);
+    for (int index = 0; index < chain.size(); index++) {
+      Proposal block = chain.get(index);
+      QuorumCertificate certificate = certificates.get(block.getRef());
+      if (certificate != null) {
+        return new CheckpointProof(
+            new OrderCertificate(
+                block.getBlock().checkpoint(), block.getHeaderDigest(), certificate),
+            chain.subList(0, index + 1));
+      }
+    }
+    throw new HistoryUnavailableException(
+        "the certificate of block " + chain.getFirst().getHeight());
   }
 
   /** Returns the certificates of the boundaries that end {@code firstEpoch} and the next epochs. */

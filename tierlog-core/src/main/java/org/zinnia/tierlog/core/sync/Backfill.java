@@ -1,19 +1,23 @@
 package org.zinnia.tierlog.core.sync;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.BlocksRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
-import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogLeaves;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 
@@ -23,8 +27,8 @@ import org.zinnia.tierlog.core.port.SpanStart;
  * the rate of a {@link BackfillPacer}. A source keeps its turn for a limited time, and loses it at
  * once if it is much slower than others.
  *
- * <p>If a range stalls at a block that no peer has, the blocks above are still restored: those of a
- * gap in a span of their own, and lost ones from the top down.
+ * <p>If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers
+ * have of the rest.
  */
 public final class Backfill {
   private static final int TIMEOUTS_PER_TURN = 4;
@@ -47,13 +51,21 @@ public final class Backfill {
   /** By the height that they have reached. They keep the batches of their incomplete block. */
   private final Map<Long, SpanExtender> stalledExtenders = new HashMap<>();
 
-  /** The lost range whose last block {@link #extender} restores, after a stall at its first. */
-  private @Nullable Span descendingRange;
+  private final CommitVerifier verifier;
+  private final PeerSweep sweep;
 
-  private @Nullable SpanStartQuery spanStartQuery;
+  /** Whether the result of the sweep's last round has yet to be used. */
+  private boolean isSweeping;
+
+  /** The height that {@link #extender} had at the last poll. */
+  private long lastHeight;
+
   private int requestsSinceProgress;
 
-  /** The end of the last range that stalled. The search for a range continues above it. */
+  /**
+   * The end of the last range that stalled since the sweep, or 0. The search for a range continues
+   * above it.
+   */
   private long stalledHeight;
 
   /** Whether a batch has been stored since the last request. */
@@ -70,6 +82,8 @@ public final class Backfill {
     this.pacer =
         new BackfillPacer(options.backfillBytesPerSecond(), context.listener().createCpuMeter());
 
+    this.verifier = new CommitVerifier(context);
+    this.sweep = new PeerSweep(context, verifier, pacer);
     this.retryDeadline = context.createDeadline();
   }
 
@@ -84,6 +98,20 @@ public final class Backfill {
       extender = null;
     }
     nextSearchMs = Long.MIN_VALUE;
+    sweep.resetAnswers();
+  }
+
+  /** Returns how many blocks lack their commit record, a batch or their outcomes. */
+  public long countMissingBlocks() {
+    ReplicaStore store = context.store();
+    return store.getMissingBlockCount()
+        + store.getSalvage().getTipLag()
+        + store.getOutcomeTransfer().countBlocksWithoutOutcomes();
+  }
+
+  /** Returns the members that have not answered that they lack all that is missing here. */
+  public List<Integer> listPossibleSources() {
+    return countMissingBlocks() == 0 ? List.of() : sweep.listPossibleSources();
   }
 
   /**
@@ -92,8 +120,12 @@ public final class Backfill {
   public void poll() {
     try {
       if (context.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
-        selectRange();
-        if (extender != null) {
+        if (!sweep.isRunning()) {
+          selectRange();
+        }
+        if (sweep.isRunning()) {
+          sweep.poll();
+        } else if (extender != null) {
           extendRange(extender);
         }
       }
@@ -104,21 +136,25 @@ public final class Backfill {
 
   /** The store has found further damage, or cannot read its archive. */
   private void abandonRange() {
+    if (sweep.isRunning()) {
+      sweep.abandonTurn();
+    }
     extender = null;
     retryDeadline.restart(getTimeoutMs());
   }
 
   private void extendRange(SpanExtender current) {
     pacer.updateRate(context.getNowMs());
-    long height = current.getHeight();
+
     while (current.isSalvageDue() && context.clock().isDue(pacer.getAvailableAtMs())) {
       pacer.chargeBytes(current.salvageNextBlock(), context.getNowMs());
     }
-    if (current.getHeight() > height) {
+    if (current.getHeight() != lastHeight) {
+      lastHeight = current.getHeight();
       requestsSinceProgress = 0;
     }
     sources.replaceIfOverdue();
-    if (current.isComplete()) {
+    if (current.isComplete() || current.needsRuns()) {
       context.clock().requestPoll();
     } else if (sources.isReady() && context.clock().isDue(pacer.getAvailableAtMs())) {
       sources.limitTurn(TIMEOUTS_PER_TURN * getTimeoutMs());
@@ -130,9 +166,18 @@ public final class Backfill {
     }
   }
 
-  public void onBlocks(int sender, Blocks answer) {
+  /** Delivers an answer to a request of backfill or of its sweep. */
+  public void onAnswer(int sender, SyncMessage answer) {
     try {
-      addBlocks(sender, answer);
+      if (sweep.isRunning()) {
+        sweep.onAnswer(sender, answer);
+      } else if (answer instanceof Blocks blocks) {
+        addBlocks(sender, blocks);
+      } else if (answer instanceof HashedBatch batch) {
+        onBatch(sender, batch);
+      } else if (answer instanceof BatchesEnd end) {
+        onBatchesEnd(sender, end);
+      }
     } catch (HistoryUnavailableException _) {
       abandonRange();
     }
@@ -146,7 +191,7 @@ public final class Backfill {
     if (!extender.createRequest().equals(sources.getRequestTo(sender))) {
       // The request was that of an earlier extender.
       sources.acceptAnswer();
-    } else if (extender.addBlocks(answer.blocks(), answer.certificate())) {
+    } else if (extender.addBlocks(sender, answer)) {
       pacer.chargeBytes(
           (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES, context.getNowMs());
       sources.acceptAnswer();
@@ -158,19 +203,8 @@ public final class Backfill {
     }
   }
 
-  public void onSpanStartOffer(int sender, SpanStartOffer offer) {
-    SpanStart start = spanStartQuery == null ? null : spanStartQuery.onOffer(sender, offer);
-    if (start != null) {
-      context.store().appendSpanStart(start);
-      spanStartQuery = null;
-      // Its gap may now end earlier.
-      extender = null;
-      nextSearchMs = Long.MIN_VALUE;
-    }
-  }
-
   /** A batch proves itself, so a late one from an earlier source is taken too. */
-  public void onBatch(int sender, HashedBatch batch) {
+  private void onBatch(int sender, HashedBatch batch) {
 
     if (extender != null && extender.addBatch(sender, batch)) {
       pacer.chargeBytes(batch.batch().body().getLength(), context.getNowMs());
@@ -180,7 +214,7 @@ public final class Backfill {
     }
   }
 
-  public void onBatchesEnd(int sender, BatchesEnd end) {
+  private void onBatchesEnd(int sender, BatchesEnd end) {
 
     if (!end.request().equals(sources.getRequestTo(sender))) {
       return;
@@ -205,78 +239,103 @@ public final class Backfill {
   }
 
   private void selectRange() {
-    if (extender != null && extender.isComplete()) {
-      extender = null;
-      if (descendingRange != null) {
-        tryDescend(new Span(descendingRange.baseHeight(), descendingRange.endHeight() - 1));
+    if (extender != null && !extender.isComplete()) {
+      if (isExtendingTip || !(extender.needsRuns() || isStalled())) {
+        return;
+      }
+      onStall(extender);
+    }
+    extender = null;
+    requestsSinceProgress = 0;
+    ReplicaStore store = context.store();
+    long tipLag = store.getSalvage().getTipLag();
+    isExtendingTip = tipLag > 0;
+    if (isExtendingTip) {
+      long height = store.getCommittedHeight();
+      extender = new SpanExtender(context, verifier, new Span(height, height + tipLag));
+      return;
+    }
+    List<Span> ranges = listMissingRanges(store);
+    if (isSweeping) {
+      isSweeping = false;
+      stalledHeight = Math.max(0, sweep.getCompletableHeight() - 1);
+      if (sweep.hasStoredBlocks()) {
+        stalledExtenders.clear();
       }
     }
-    if (extender != null && (isExtendingTip || !isStalled())) {
-      return;
-    }
-    boolean wasDescending = descendingRange != null;
-    descendingRange = null;
-    if (extender != null && !wasDescending && onStall(extender)) {
-      return;
-    }
-    long tipLag = context.store().getSalvage().getTipLag();
-    long height = context.store().getCommittedHeight();
-    isExtendingTip = tipLag > 0;
-    List<Span> ranges =
-        isExtendingTip ? List.of(new Span(height, height + tipLag)) : listMissingRanges();
-    if (ranges.isEmpty()) {
-      extender = null;
+    if (ranges.isEmpty() && store.getOutcomeTransfer().listMissingOutcomes().isEmpty()) {
+      stalledHeight = 0;
       // An idle search sets no timer: the next block causes a poll.
       nextSearchMs = context.getNowMs() + getTimeoutMs();
       return;
     }
-
-    Span next =
-        ranges.stream()
-            .filter(range -> range.baseHeight() >= stalledHeight)
-            .findFirst()
-            .orElse(ranges.getFirst());
-    SpanExtender stalled = stalledExtenders.remove(next.baseHeight());
-    extender =
-        stalled != null && stalled.getTargetHeight() == next.endHeight()
-            ? stalled
-            : new SpanExtender(context, next);
-    requestsSinceProgress = 0;
-  }
-
-  /** Returns whether the stalled range now continues from its last block. */
-  private boolean onStall(SpanExtender stalled) {
-    Span rest = new Span(stalled.getHeight(), stalled.getTargetHeight());
-    stalledHeight = rest.endHeight();
-    stalledExtenders.put(rest.baseHeight(), stalled);
-    if (context.store().getContiguousHeight(rest.baseHeight()) >= rest.endHeight()) {
-      return tryDescend(rest);
+    for (Span range : ranges) {
+      if (range.endHeight() > stalledHeight
+          && tryExtend(new Span(Math.max(stalledHeight, range.baseHeight()), range.endHeight()))) {
+        return;
+      }
     }
-    spanStartQuery = new SpanStartQuery(context, rest);
-    return false;
+    if (store.listGaps().stream().anyMatch(this::trySalvageSpan)) {
+      stalledHeight = 0;
+      context.clock().requestPoll();
+    } else {
+      isSweeping = true;
+      sweep.startRound();
+    }
   }
 
-  private boolean tryDescend(Span lostRange) {
-    if (lostRange.endHeight() - lostRange.baseHeight() < 2) {
+  /** Returns false if the block before {@code range} cannot be read. */
+  private boolean tryExtend(Span range) {
+    SpanExtender stalled = stalledExtenders.remove(range.baseHeight());
+    try {
+      extender =
+          stalled != null && stalled.getTargetHeight() == range.endHeight()
+              ? stalled
+              : new SpanExtender(context, verifier, range);
+      return true;
+    } catch (HistoryUnavailableException _) {
       return false;
     }
-    descendingRange = lostRange;
-    extender = SpanExtender.createForLastBlock(context, lostRange);
-    requestsSinceProgress = 0;
+  }
+
+  private void onStall(SpanExtender stalled) {
+    stalledHeight = stalled.getTargetHeight();
+    sources.acceptAnswer();
+    if (!stalled.needsRuns()) {
+      stalledExtenders.put(stalled.getHeight(), stalled);
+    }
+  }
+
+  /**
+   * Starts a span at the gap's first detached block from this replica's own files, if they suffice.
+   */
+  private boolean trySalvageSpan(Span gap) {
+    Salvage salvage = context.store().getSalvage();
+    LogLeaves leaves = salvage.findLeaves(gap);
+    if (leaves == null) {
+      return false;
+    }
+    long firstIndex = leaves.previousAccumulator().leafCount();
+    long leafCount = firstIndex + leaves.leaves().size();
+    if (salvage.findMissingLeaf(firstIndex) < leafCount) {
+      context.store().appendLeaves(leaves);
+    }
+    CommittedBlock base = salvage.findNextBlock(gap.baseHeight() + 1);
+    if (base == null || base.getHeight() >= gap.endHeight() || leafCount == 0) {
+      return false;
+    }
+    context
+        .store()
+        .appendSpanStart(
+            SpanStart.create(base.proposal(), salvage.getLogNodes().getAccumulator(leafCount)));
     return true;
   }
 
-  private List<Span> listMissingRanges() {
-    List<Span> ranges = new ArrayList<>(context.store().getSalvage().listLostRanges());
-    List<Span> spans = context.store().getSpans();
-    for (int index = 1; index < spans.size(); index++) {
-      long endHeight = spans.get(index - 1).endHeight();
-      if (endHeight < spans.get(index).baseHeight()) {
-        ranges.add(new Span(endHeight, spans.get(index).baseHeight()));
-      }
-    }
-    ranges.sort(Comparator.comparingLong(Span::baseHeight));
-    return ranges;
+  /** Returns the gaps and the lost blocks in ascending order. */
+  static List<Span> listMissingRanges(ReplicaStore store) {
+    return Stream.concat(store.getSalvage().listLostRanges().stream(), store.listGaps().stream())
+        .sorted(Comparator.comparingLong(Span::baseHeight))
+        .toList();
   }
 
   private boolean isStalled() {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
@@ -11,29 +12,25 @@ import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
-import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
-import org.zinnia.tierlog.core.message.SyncMessage.SpanStartRequest;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
-import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Reads answers from the store and sends them, on a read thread. Each method returns roughly how
  * many bytes it read. An answer ends where the store has a gap, unless its {@link Salvage} has the
  * data.
  */
-record HistoryReader(ReplicaStore store, Network network) {
+record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
   private static final int MAX_SCANNED_BLOCKS = 512;
   private static final int MAX_ANSWER_BATCHES = 256;
   private static final int MAX_BACKFILL_BATCHES = 1024;
@@ -106,19 +103,6 @@ record HistoryReader(ReplicaStore store, Network network) {
     return computeCost(answer.blocks());
   }
 
-  long sendSpanStart(int peer, SpanStartRequest request) {
-    SpanStart start =
-        store.getSalvage().findSpanStart(new Span(request.baseHeight(), request.endHeight()));
-    if (start == null) {
-      return RECORD_COST_BYTES;
-    }
-    Bytes encoding = start.toBytes();
-    if (encoding.getLength() <= SpanStartOffer.MAX_LENGTH) {
-      network.send(peer, new PeerMessage.Sync(new SpanStartOffer(request, encoding)));
-    }
-    return encoding.getLength() + (long) start.nextSequences().size() * RECORD_COST_BYTES;
-  }
-
   long sendBackfillBatches(int peer, BatchesRequest request) {
     try {
       return sendOrderedBatches(peer, request);
@@ -134,7 +118,7 @@ record HistoryReader(ReplicaStore store, Network network) {
     long byteCount = 0;
     int batchCount = 0;
     StoredBatch salvaged =
-        lastHeight < request.firstHeight() || findIntactBlock(request.firstHeight()) == null
+        lastHeight < request.firstHeight() || findCompleteBlock(request.firstHeight()) == null
             ? store.getSalvage().findBatch(request.firstHeight(), request.firstBatch())
             : null;
     if (salvaged != null) {
@@ -144,7 +128,7 @@ record HistoryReader(ReplicaStore store, Network network) {
     for (long height = request.firstHeight();
         height <= lastHeight && hasRoom(byteCount, batchCount);
         height++) {
-      CommittedBlock block = findIntactBlock(height);
+      CommittedBlock block = findCompleteBlock(height);
       if (block == null) {
         break;
       }
@@ -175,6 +159,11 @@ record HistoryReader(ReplicaStore store, Network network) {
     return batch.body().getLength();
   }
 
+  private @Nullable CommittedBlock findCompleteBlock(long height) {
+    CommittedBlock block = findIntactBlock(height);
+    return block == null || !store.getSalvage().hasAllBatches(block) ? null : block;
+  }
+
   private @Nullable CommittedBlock findIntactBlock(long height) {
     try {
       return store.readBlock(height);
@@ -202,7 +191,8 @@ record HistoryReader(ReplicaStore store, Network network) {
         return scannedCount;
       }
       CommittedBlock block = store.readBlock(height);
-      if (block.getCheckpoint().epoch() != request.engine().epoch()) {
+      if (block.getCheckpoint().epoch() != request.engine().epoch()
+          || block.batches().contains(StoredBatch.ABSENT)) {
         return scannedCount;
       }
       block.batches().stream()
@@ -250,6 +240,23 @@ record HistoryReader(ReplicaStore store, Network network) {
       }
     }
 
-    return new Blocks(baseHeight, List.copyOf(blocks.subList(0, answerCount)), certificate);
+    List<Proposal> answer = List.copyOf(blocks.subList(0, answerCount));
+    return certificate == null
+        ? certifyPrefix(baseHeight, answer)
+        : new Blocks(baseHeight, answer, certificate);
+  }
+
+  /** Ends blocks that have no stored certificate at one that a later block carries, if any does. */
+  private Blocks certifyPrefix(long baseHeight, List<Proposal> blocks) {
+    Map<ProposalRef, QuorumCertificate> certificates =
+        CommittedBlock.findEmbeddedCertificates(blocks);
+    for (int count = Math.min(blocks.size(), BatchesRequest.MAX_BLOCKS); count > 0; count--) {
+      QuorumCertificate certificate = certificates.get(blocks.get(count - 1).getRef());
+      if (certificate != null
+          && epochs.getEpochAfter(baseHeight).getValidators().verifyCertificate(certificate)) {
+        return new Blocks(baseHeight, blocks.subList(0, count), certificate);
+      }
+    }
+    return new Blocks(baseHeight, blocks, null);
   }
 }

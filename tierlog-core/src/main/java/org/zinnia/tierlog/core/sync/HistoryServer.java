@@ -36,6 +36,7 @@ public final class HistoryServer {
   private final LogStore store;
   private final Network network;
   private final HistoryReader reader;
+  private final SweepReader sweepReader;
   private final SnapshotSource snapshots;
   private final ReadQueue recentReads;
   private final ReadQueue bulkReads;
@@ -50,7 +51,8 @@ public final class HistoryServer {
       SyncOptions options) {
     this.store = context.store();
     this.network = network;
-    this.reader = new HistoryReader(context.store(), network);
+    this.reader = new HistoryReader(context.store(), network, context.epochs());
+    this.sweepReader = new SweepReader(context.store(), network);
     this.snapshots = new SnapshotSource(context, network, states, options);
     Predicate<Runnable> readThreads = context.listener()::submitRead;
     int timeoutMs = 2 * parameters.blockTimeoutMs();
@@ -130,7 +132,9 @@ public final class HistoryServer {
           case SyncMessage.StateRequest range -> snapshots.prepareRange(peer, range);
           case SyncMessage.BlocksRequest(long height) ->
               () -> reader.sendBackfillBlocks(peer, height);
-          case SyncMessage.SpanStartRequest start -> () -> reader.sendSpanStart(peer, start);
+          case SyncMessage.RunsRequest runs -> () -> sweepReader.sendRuns(peer, runs);
+          case SyncMessage.RunBatchRequest batch -> () -> sweepReader.sendBatch(peer, batch);
+          case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
           case SyncMessage.BatchesRequest batches ->
               () -> reader.sendBackfillBatches(peer, batches);
         });

@@ -13,7 +13,8 @@ import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
-import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -21,6 +22,9 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * Fetches a certified snapshot while the replica is far behind, or its replay is stalled, as at a
@@ -43,7 +47,7 @@ public final class SnapshotFetcher {
    */
   private static final int REPLAY_TIMEOUTS = 4;
 
-  private final LogStore store;
+  private final ReplicaStore store;
   private final StateTransfer states;
   private final SyncOptions options;
   private final SourceRotation sources;
@@ -122,6 +126,25 @@ public final class SnapshotFetcher {
     }
   }
 
+  /**
+   * Returns this replica's own stored state if replay has stalled below it. No peer may have one,
+   * if all have rebuilt their indexes after losing the same block.
+   */
+  public @Nullable CertifiedSnapshot findStoredSnapshot() {
+    StoredState stored =
+        replayHeight == store.getCommittedHeight() && stallDeadline.hasExpired()
+            ? store.getSalvage().findStoredState()
+            : null;
+    return stored == null
+        ? null
+        : verifyState(
+            states.readSummary(stored.chunks()),
+            stored.block(),
+            stored.boundaries(),
+            stored.logAccumulator(),
+            stored.chunks());
+  }
+
   /** Returns whether blocks are missing, and none has been committed for the replay timeout. */
   private boolean pollStall(long commitLag) {
     if (commitLag == 0) {
@@ -158,7 +181,7 @@ public final class SnapshotFetcher {
       verifiedEpoch = verifiedEpoch.createNext(boundary.checkpoint());
     }
     if (manifest == null && offer.boundaries().size() == SnapshotOffer.MAX_BOUNDARIES) {
-      sources.acceptAnswer();
+      sources.acceptPart();
     } else if (manifest == null
         || manifest.getHeight() < request.minHeight()
         || manifest.certificate().checkpoint().epoch() != verifiedEpoch.getNumber()) {
@@ -183,7 +206,7 @@ public final class SnapshotFetcher {
     if (current.bytes().writeFixedBytes(range.bytes()).getLength()
         < current.manifest().byteCount()) {
       download = current;
-      sources.acceptAnswer();
+      sources.acceptPart();
       return null;
     }
     try {
@@ -220,7 +243,7 @@ public final class SnapshotFetcher {
               manifest,
               new Encoder(manifest.byteCount()),
               isFarAhead ? manifest.getHeight() : minHeight);
-      sources.acceptAnswer();
+      sources.acceptPart();
     } else {
       sources.rejectSource(
           "the snapshot at height " + manifest.getHeight() + " is invalid: " + fault);
@@ -243,21 +266,25 @@ public final class SnapshotFetcher {
                     boundary.checkpoint().height() > store.getCommittedHeight()
                         && boundary.checkpoint().height() <= manifest.getHeight())
             .toList();
+    return verifyState(
+        manifest.summary(), manifest.block(), skipped, manifest.logAccumulator(), chunks);
+  }
+
+  private CertifiedSnapshot verifyState(
+      StateSummary summary,
+      Proposal block,
+      List<OrderCertificate> skipped,
+      MerkleAccumulator logAccumulator,
+      List<Bytes> chunks) {
     Configuration configuration =
         Configuration.createFirst(verifiedEpoch.getGenesis())
             .advanceTo(
-                manifest.getHeight(),
+                block.getHeight(),
                 Stream.concat(store.getBoundaries().stream(), skipped.stream())
                     .map(OrderCertificate::checkpoint)
                     .toList());
-    StateTransfer.VerifiedState state =
-        states.verifyState(manifest.summary(), chunks, configuration);
+    StateTransfer.VerifiedState state = states.verifyState(summary, chunks, configuration);
     return new CertifiedSnapshot(
-        manifest.block(),
-        skipped,
-        manifest.logAccumulator(),
-        state.outcomeAccumulator(),
-        state.nextSequences(),
-        chunks);
+        block, skipped, logAccumulator, state.outcomeAccumulator(), state.nextSequences(), chunks);
   }
 }

@@ -42,7 +42,8 @@ final class SourceRotation {
     return request == null && deadline.hasExpired();
   }
 
-  void sendRequest(SyncMessage.Request next) {
+  /** Returns the source of the next request. */
+  int selectSource() {
     Configuration configuration = context.getLatestEpoch().getConfiguration();
     if (configuration.number() != configurationNumber) {
       configurationNumber = configuration.number();
@@ -53,11 +54,16 @@ final class SourceRotation {
       Collections.shuffle(peers, context.random());
       turnStartMs = context.getNowMs();
     }
+    return getSource();
+  }
+
+  void sendRequest(SyncMessage.Request next) {
+    int source = selectSource();
     request = next;
     deadline.restart(
-        (2L * configuration.computeEffectiveParameters().blockTimeoutMs())
+        (2L * context.getLatestEpoch().getParameters().blockTimeoutMs())
             << Math.min(MAX_DOUBLINGS, timeoutCount / TIMEOUTS_PER_DOUBLING));
-    context.outbox().send(getSource(), new PeerMessage.Sync(next));
+    context.outbox().send(source, new PeerMessage.Sync(next));
   }
 
   /** Returns the request that {@code sender} has yet to answer, if any. */
@@ -77,8 +83,15 @@ final class SourceRotation {
 
   /** Ends the request, and keeps the source. */
   void acceptAnswer() {
-    request = null;
     timeoutCount = 0;
+    acceptPart();
+  }
+
+  /**
+   * Like {@link #acceptAnswer}, but keeps the timeout, which the transfer's later parts may need.
+   */
+  void acceptPart() {
+    request = null;
     deadline.expire();
   }
 

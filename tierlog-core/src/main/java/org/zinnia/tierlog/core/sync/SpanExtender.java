@@ -6,7 +6,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
@@ -15,6 +19,7 @@ import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBundle;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
@@ -34,8 +39,10 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
@@ -50,14 +57,25 @@ final class SpanExtender {
   /** The approximate size of a run in a commit record. */
   private static final int RUN_BYTES = 96;
 
+  /** An empty block gets a certificate if none of this many before it has got one. */
+  private static final int MAX_UNCERTIFIED_BLOCKS = 32;
+
   private final ReplicaContext context;
   private final ReplicaStore store;
   private final long targetHeight;
 
-  /** Until the span's end has this height, the extender only looks for the block that has it. */
-  private final long startHeight;
+  private final CommitVerifier verifier;
 
-  private StreamCounters counters;
+  /** Above a {@link SpanStart}, it lacks the streams that have had no run since. */
+  private final StreamCounters counters;
+
+  /** The certificates that the last answer's blocks carry. */
+  private Map<ProposalRef, QuorumCertificate> embeddedCertificates = Map.of();
+
+  /** Whether the next block's runs depend on stream counters that are unknown. */
+  private boolean needsRuns;
+
+  private int uncertifiedCount = MAX_UNCERTIFIED_BLOCKS;
 
   /** The span's end, as the state that its next block extends. */
   private EpochStart end;
@@ -72,26 +90,21 @@ final class SpanExtender {
   private boolean isSalvageDue = true;
 
   /** Starts on the blocks of {@code range}. */
-  SpanExtender(ReplicaContext context, Span range) {
-    this(context, range, range.baseHeight());
-  }
-
-  private SpanExtender(ReplicaContext context, Span range, long startHeight) {
+  SpanExtender(ReplicaContext context, CommitVerifier verifier, Span range) {
     this.context = context;
-    this.startHeight = startHeight;
+    this.verifier = verifier;
     this.store = context.store();
     this.targetHeight = range.endHeight();
-    resumeAt(range.baseHeight(), store.readTip(range.baseHeight()));
-  }
-
-  /** Restores only the last block of a lost range. The indexes have the state that it extends. */
-  static SpanExtender createForLastBlock(ReplicaContext context, Span lostRange) {
-    return new SpanExtender(context, lostRange, lostRange.endHeight() - 1);
-  }
-
-  private void resumeAt(long height, LogTip tip) {
+    context.epochs().addVerifiedBoundaries(store.getBoundaries());
+    LogTip tip = store.readTip(range.baseHeight());
     counters = new StreamCounters(tip.nextSequences());
-    end = EpochStart.createAtTip(context.epochs().getEpochAfter(height), tip, List.of());
+    end =
+        EpochStart.createAtTip(context.epochs().getEpochAfter(range.baseHeight()), tip, List.of());
+  }
+
+  /** Returns whether it cannot go on until a {@link PeerSweep} has stored the next block's runs. */
+  boolean needsRuns() {
+    return needsRuns;
   }
 
   long getTargetHeight() {
@@ -104,7 +117,7 @@ final class SpanExtender {
 
   SyncMessage.Request createRequest() {
     if (pendingBlocks.isEmpty()) {
-      return new SyncMessage.BlocksRequest(getRequestHeight());
+      return new SyncMessage.BlocksRequest(getHeight());
     }
 
     int laneCount = end.epoch().getLaneCount();
@@ -124,12 +137,8 @@ final class SpanExtender {
     }
   }
 
-  private long getRequestHeight() {
-    return Math.max(getHeight(), startHeight - 1);
-  }
-
   boolean isSalvageDue() {
-    return isSalvageDue && getHeight() >= startHeight && !isComplete();
+    return isSalvageDue && !needsRuns && !isComplete();
   }
 
   /** Takes what the store still has of the next block, and returns roughly the bytes read. */
@@ -137,9 +146,10 @@ final class SpanExtender {
     isSalvageDue = false;
     Salvage salvage = store.getSalvage();
     CommittedBlock detached = salvage.findBlock(getHeight() + 1);
-    if (detached != null && salvage.hasAllBatches(detached)) {
+    if (detached != null && (salvage.hasAllBatches(detached) || canIndexAsLost(detached))) {
       pendingBlocks.pollFirst();
-      appendBlock(detached);
+      appendBlock(
+          salvage.hasAllBatches(detached) ? detached : detached.retainBatches(salvage::isIntact));
       commitCompleteBlocks();
       return HistoryReader.RECORD_COST_BYTES + (long) RUN_BYTES * detached.runs().size();
     }
@@ -159,41 +169,28 @@ final class SpanExtender {
     return byteCount;
   }
 
+  /** In a gap, a missing batch must not keep the later blocks from being served. */
+  private boolean canIndexAsLost(CommittedBlock block) {
+    return store.listGaps().stream().anyMatch(gap -> gap.containsHeight(block.getHeight()))
+        && block
+            .extendAccumulator(end.logAccumulator())
+            .computeRoot()
+            .equals(block.getCheckpoint().logRoot());
+  }
+
   /**
    * Takes blocks that answer the last request. Returns false unless they are committed and follow
    * the span's end.
-   *
-   * @param certificate if it is null, a {@link SpanStart} must name the last block
    */
-  boolean addBlocks(List<Proposal> blocks, @Nullable QuorumCertificate certificate) {
-    if (blocks.isEmpty() || blocks.getFirst().getHeight() != getRequestHeight() + 1) {
+  boolean addBlocks(int sender, Blocks answer) {
+    List<Proposal> blocks = verifier.verifyBlocks(sender, answer, end.epoch());
+    if (blocks.isEmpty() || !blocks.getFirst().getParent().equals(end.getRoot())) {
       return false;
     }
-    boolean isBelowStart = getHeight() < startHeight;
-    ProposalRef parent = isBelowStart ? blocks.getFirst().getParent() : end.getRoot();
-    for (Proposal block : blocks) {
-      if (!block.getParent().equals(parent)) {
-        return false;
-      }
-      parent = block.getRef();
-    }
-    // A boundary is stored with its certificate.
-    boolean hasBoundary =
-        blocks.stream()
-            .anyMatch(
-                block ->
-                    block.getEngine().isTopLayer() && block.getBlock().checkpoint().isBoundary());
-    if ((hasBoundary && certificate == null) || !isCommitted(parent, certificate)) {
-      return false;
-    }
-    if (isBelowStart) {
-      CommittedBlock base = CommittedBlock.createFromProposal(blocks.getFirst());
-      resumeAt(startHeight, store.getSalvage().readTipAfter(base));
-    } else {
-      queueBlocks(blocks, certificate);
-      isSalvageDue = true;
-      commitCompleteBlocks();
-    }
+    embeddedCertificates = CommittedBlock.findEmbeddedCertificates(blocks);
+    queueBlocks(blocks, answer.certificate());
+    isSalvageDue = true;
+    commitCompleteBlocks();
     return true;
   }
 
@@ -216,18 +213,6 @@ final class SpanExtender {
         break;
       }
     }
-  }
-
-  private boolean isCommitted(ProposalRef block, @Nullable QuorumCertificate certificate) {
-    if (certificate != null) {
-      Epoch epoch =
-          getHeight() < startHeight
-              ? context.epochs().getEpochAfter(getRequestHeight())
-              : end.epoch();
-      return certificate.commits(block) && epoch.getValidators().verifyCertificate(certificate);
-    }
-    SpanStart next = store.getSalvage().findSpanStart(new Span(block.height(), targetHeight + 1));
-    return next != null && block.equals(next.previousBlock());
   }
 
   /** Stores a batch if it is the next one that its lane lacks, and returns whether it was. */
@@ -264,14 +249,18 @@ final class SpanExtender {
   }
 
   private void holdBatch(int source, HashedBatch hashed, StoredBatch stored) {
+    getBatches(stored.lane())
+        .addFirst(new HeldBatch(hashed.batch().proposal(), stored, listSlots(hashed), source, 0));
+  }
+
+  static List<HeldBatch.Slot> listSlots(HashedBatch hashed) {
     List<HeldBatch.Slot> slots = new ArrayList<>();
     int offset = 0;
     for (HashedBundle bundle : hashed.bundles()) {
       slots.add(new HeldBatch.Slot(bundle.header(), offset, bundle.byteCount()));
       offset += bundle.byteCount();
     }
-    getBatches(stored.lane())
-        .addFirst(new HeldBatch(hashed.batch().proposal(), stored, slots, source, 0));
+    return slots;
   }
 
   long getHeight() {
@@ -301,37 +290,89 @@ final class SpanExtender {
   }
 
   private void commitBlock(CommittedBlock pending) {
-    Checkpoint checkpoint = pending.getCheckpoint();
     LogState log =
-        Sequencer.sequenceBatches(
-            pending.getHeight(),
-            LogState.createAt(end),
-            counters::getNextSequence,
-            pending.proposal().getBlock().cut(),
-            lane -> List.copyOf(getBatches(lane)));
-    Checks.checkState(
-        log.logSize() == checkpoint.logSize()
-            && log.accumulator().computeRoot().equals(checkpoint.logRoot()),
-        "backfill computes another log than committed %s",
-        pending.proposal());
+        sequenceBlock(pending, counters::getNextSequence)
+            .or(() -> sequenceBlock(pending, deriveCountersFromBundles()))
+            .or(() -> sequenceBlock(pending, deriveCountersFromStoredRuns()))
+            .orElse(null);
+    if (log == null) {
+      Checks.checkState(
+          pending.getHeight() <= store.getCommittedHeight(),
+          "backfill computes another log than committed %s",
+          pending.proposal());
+      needsRuns = true;
+      pendingBlocks.clear();
+      return;
+    }
+    QuorumCertificate certificate = pending.certificate();
+    if (certificate == null
+        && (!log.runs().isEmpty() || uncertifiedCount >= MAX_UNCERTIFIED_BLOCKS)) {
+      certificate = findEmbeddedCertificate(pending.proposal());
+    }
+    uncertifiedCount = certificate == null ? uncertifiedCount + 1 : 0;
     appendBlock(
         new CommittedBlock(
-            pending.proposal(),
-            pending.certificate(),
-            pending.descendants(),
-            log.batches(),
-            log.runs()));
+            pending.proposal(), certificate, pending.descendants(), log.batches(), log.runs()));
+  }
+
+  /** The block that ends the answer may never be stored, or may be lost later. */
+  private @Nullable QuorumCertificate findEmbeddedCertificate(Proposal block) {
+    QuorumCertificate certificate = embeddedCertificates.get(block.getRef());
+    return certificate != null && end.epoch().getValidators().verifyCertificate(certificate)
+        ? certificate
+        : null;
+  }
+
+  /** Returns none unless {@code nextSequences} give the block's certified log root. */
+  private Optional<LogState> sequenceBlock(
+      CommittedBlock block, ToLongFunction<StreamId> nextSequences) {
+    Checkpoint checkpoint = block.getCheckpoint();
+    return Optional.of(
+            Sequencer.sequenceBatches(
+                block.getHeight(),
+                LogState.createAt(end),
+                nextSequences,
+                block.proposal().getBlock().cut(),
+                lane -> List.copyOf(getBatches(lane))))
+        .filter(
+            log ->
+                log.logSize() == checkpoint.logSize()
+                    && log.accumulator().computeRoot().equals(checkpoint.logRoot()));
+  }
+
+  /**
+   * Starts each stream without a counter at its lowest bundle, which is right unless that is a
+   * resend.
+   */
+  private ToLongFunction<StreamId> deriveCountersFromBundles() {
+    Map<StreamId, Long> lowestSequences =
+        batchesByLane.values().stream()
+            .flatMap(Deque::stream)
+            .flatMap(batch -> batch.bundles().stream())
+            .map(HeldBatch.Slot::header)
+            .filter(bundle -> counters.getNextSequence(bundle.stream()) == 0)
+            .collect(
+                Collectors.toMap(BundleHeader::stream, BundleHeader::firstSequence, Math::min));
+    return stream -> lowestSequences.getOrDefault(stream, counters.getNextSequence(stream));
+  }
+
+  /** A stream without a stored run gets -1, which accepts no bundle. */
+  private ToLongFunction<StreamId> deriveCountersFromStoredRuns() {
+    Map<StreamId, Long> firstSequences =
+        Stream.ofNullable(store.getSalvage().findBlock(getHeight() + 1))
+            .flatMap(block -> block.runs().stream())
+            .map(StoredRun::run)
+            .collect(
+                Collectors.toMap(run -> run.bundle().stream(), Run::getFirstSequence, Math::min));
+    return stream -> firstSequences.getOrDefault(stream, -1L);
   }
 
   private void appendBlock(CommittedBlock block) {
     store.appendCommit(block);
-    List<Run> runs = block.runs().stream().map(StoredRun::run).toList();
-    runs.forEach(
-        run -> counters.advance(Map.of(run.bundle().stream(), run.bundle().getEndSequence())));
-    MerkleAccumulator accumulator =
-        runs.isEmpty()
-            ? end.logAccumulator()
-            : end.logAccumulator().appendLeaf(Run.computeBlockRoot(runs));
+    block.runs().stream()
+        .map(stored -> stored.run().bundle())
+        .forEach(bundle -> counters.advance(Map.of(bundle.stream(), bundle.getEndSequence())));
+    MerkleAccumulator accumulator = block.extendAccumulator(end.logAccumulator());
     Checkpoint checkpoint = block.getCheckpoint();
     Epoch epoch = checkpoint.isBoundary() ? end.epoch().createNext(checkpoint) : end.epoch();
     end = EpochStart.createAtTip(epoch, new LogTip(block, Map.of(), accumulator), List.of());

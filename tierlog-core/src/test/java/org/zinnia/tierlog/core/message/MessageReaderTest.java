@@ -23,6 +23,12 @@ import org.zinnia.tierlog.core.message.PeerMessage.InvalidBatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.Leaves;
+import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.OfferedRun;
+import org.zinnia.tierlog.core.message.SyncMessage.RunBatchRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.Runs;
+import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -47,11 +53,14 @@ import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 
 class MessageReaderTest {
   private static final StreamId STREAM = new StreamId(1, 0);
@@ -148,10 +157,25 @@ class MessageReaderTest {
           new PeerMessage.Sync(
               new SyncMessage.BatchesEnd(
                   new SyncMessage.BatchesRequest(4, 1, new ProposalRef(2, Hash.ZERO), 6))),
-          new PeerMessage.Sync(new SyncMessage.SpanStartRequest(4, 9)),
+          new PeerMessage.Sync(new RunsRequest(4, 9)),
           new PeerMessage.Sync(
-              new SyncMessage.SpanStartOffer(
-                  new SyncMessage.SpanStartRequest(4, 9), body.getEncoding())),
+              new Runs(
+                  new RunsRequest(4, 0),
+                  5,
+                  3,
+                  true,
+                  1,
+                  List.of(
+                      new OfferedRun(new Run(bundle.getBundle().computeHeader(), 0, 7), false)))),
+          new PeerMessage.Sync(new RunBatchRequest(5, 2)),
+          new PeerMessage.Sync(new LeavesRequest(SyncMessage.LeafType.LOG, 1, 3, 8)),
+          new PeerMessage.Sync(
+              new Leaves(
+                  new LeavesRequest(SyncMessage.LeafType.OUTCOMES, 0, 1, 1),
+                  List.of(new OutcomeLeaf(Hash.ZERO, null)),
+                  new MerkleRangeProof(
+                      new MerkleProof(0, 1, List.of()), new MerkleProof(0, 1, List.of())),
+                  6)),
           new PeerMessage.ClockQuery(1234),
           new PeerMessage.ClockReply(1234, 5678),
           new ReplyRequest(4),

@@ -34,7 +34,7 @@ class HistoryReaderTest {
     }
     List<PeerMessage> sent = new ArrayList<>();
 
-    new HistoryReader(null, (_, message) -> sent.add(message))
+    new HistoryReader(null, (_, message) -> sent.add(message), null)
         .sendHeldBlocks(1, genesis.statement().engine(), blocks);
 
     PeerMessage.BlockResponse response = (PeerMessage.BlockResponse) sent.getFirst();

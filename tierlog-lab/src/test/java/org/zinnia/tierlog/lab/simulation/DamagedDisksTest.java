@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.SyncMessage.SpanStartOffer;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
@@ -29,7 +29,6 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -51,6 +50,8 @@ class DamagedDisksTest {
 
   /** Whether member 0 offers false starts of spans. */
   private boolean forgesSpanStarts;
+
+  private final RandomGenerator forgeryRandom = new SplittableRandom(0);
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 3));
@@ -370,8 +371,8 @@ class DamagedDisksTest {
                 members,
                 forgesSpanStarts
                         && member == 0
-                        && message instanceof PeerMessage.Sync(SpanStartOffer offer)
-                    ? new PeerMessage.Sync(new SpanStartOffer(offer.request(), Bytes.EMPTY))
+                        && message instanceof PeerMessage.Sync(SyncMessage answer)
+                    ? new PeerMessage.Sync(RepairCluster.forgeAnswer(answer, forgeryRandom))
                     : message);
       }
     };

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.merkle;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
@@ -43,6 +44,22 @@ public record MerkleProof(long index, long leafCount, List<Hash> siblings) imple
       }
     }
     return hash;
+  }
+
+  /**
+   * Returns the accumulator of the leaves before {@code index}, whose peaks are the left siblings.
+   */
+  public MerkleAccumulator getPreviousAccumulator() {
+    List<Hash> peaks = new ArrayList<>();
+    Iterator<Hash> remaining = siblings.iterator();
+    for (long node = index, last = leafCount - 1; last > 0; node >>= 1, last >>= 1) {
+      if ((node & 1) == 1) {
+        peaks.addFirst(remaining.next());
+      } else if (node < last) {
+        remaining.next();
+      }
+    }
+    return new MerkleAccumulator(index, peaks);
   }
 
   @Override

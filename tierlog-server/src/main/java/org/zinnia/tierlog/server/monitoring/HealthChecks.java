@@ -43,12 +43,18 @@ public final class HealthChecks {
     if (replica == null || failure.isPresent()) {
       return failure;
     }
-    return checkHistory(replica.getStatus().missingBlockCount()).or(replica::findArchiveFailure);
+    return checkHistory(replica.getStatus()).or(replica::findArchiveFailure);
   }
 
-  private static Optional<String> checkHistory(long missingCount) {
-    return missingCount > 0
-        ? Optional.of("backfilling: " + missingCount + " blocks of the history are missing")
+  private static Optional<String> checkHistory(ReplicaStatus status) {
+    return status.missingBlockCount() > 0
+        ? Optional.of(
+            "backfilling: %d blocks of the history are missing; %s"
+                .formatted(
+                    status.missingBlockCount(),
+                    status.possibleSources().isEmpty()
+                        ? "no member has more of them"
+                        : "members " + status.possibleSources() + " may have more of them"))
         : Optional.empty();
   }
 

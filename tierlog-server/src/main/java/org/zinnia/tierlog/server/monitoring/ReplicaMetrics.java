@@ -114,8 +114,12 @@ final class ReplicaMetrics {
         status -> status.checkpoint().logSize());
     addStatusMetric(
         "backfill_blocks",
-        "Blocks of the history that are missing: skipped by a snapshot, or damaged.",
+        "Blocks of the history that are missing: skipped by a snapshot, damaged, or without outcomes.",
         ReplicaStatus::missingBlockCount);
+    addStatusMetric(
+        "backfill_sources",
+        "Members that may have some of the missing history.",
+        status -> status.possibleSources().size());
     addStatusMetric(
         "top_layer_round",
         "Tier 2's round, which counts its view changes in this epoch.",

@@ -253,7 +253,8 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         Checkpoint.GENESIS,
         0,
         0,
-        0);
+        0,
+        List.of());
   }
 
   @Override

@@ -8,7 +8,9 @@ import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
+import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -124,6 +126,16 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public void appendSpanStart(SpanStart start) {
     store.appendSpanStart(start);
+  }
+
+  @Override
+  public void appendLeaves(LogLeaves leaves) {
+    store.appendLeaves(leaves);
+  }
+
+  @Override
+  public OutcomeTransfer getOutcomeTransfer() {
+    return store.getOutcomeTransfer();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -8,6 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -25,6 +28,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
  * index has it there: at each commit, after each restart, and at the end.
  */
 public final class SavedKeepsIndex implements Invariant {
+  private final Set<Machine> damagedMachines = new HashSet<>();
   private final Cluster cluster;
   private final NavigableMap<Long, Run> savedRunsByIndex = new TreeMap<>();
 
@@ -58,7 +62,20 @@ public final class SavedKeepsIndex implements Invariant {
    */
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
-    lookUpLastRun(machine, store);
+    try {
+      lookUpLastRun(machine, store);
+    } catch (DamagedStoreException | HistoryUnavailableException e) {
+      // Only injected damage may make the store refuse the look-up. A wrong answer is never
+      // allowed.
+      if (!damagedMachines.contains(machine)) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void onDiskDamaged(Machine machine) {
+    damagedMachines.add(machine);
   }
 
   @Override

@@ -1,0 +1,203 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.query.BlockCache;
+import org.zinnia.tierlog.core.query.ProofBuilder;
+import org.zinnia.tierlog.lab.simulation.RepairCluster.Item;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.storage.SegmentStore;
+
+/** Repair and disk replacement after every replica has lost the same part of the log. */
+class LostBlockTest {
+  private static final long LOST_INDEX = 40;
+
+  /** Bug 30: a rebuild deleted the execution snapshots, which replay could not reproduce. */
+  @ParameterizedTest(name = "isWholeSegment={0}, deleting {1}")
+  @CsvSource({
+    "false,heights.index",
+    "true,streams.index",
+    "true,index-checkpoint",
+    "false,outcomes.index",
+    "true,outcome-nodes.index"
+  })
+  void keepsTheLedgerAndAllItemsWhenEveryReplicaRebuilds(boolean isWholeSegment, String fileName) {
+    RepairCluster cluster = new RepairCluster(1);
+    Map<Item, Object> expected = loseEverywhere(cluster, isWholeSegment);
+
+    for (Machine machine : cluster.machines) {
+      machine.damageDisk(disk -> disk.deleteFile(fileName));
+      RepairCluster.requestVerification(machine);
+    }
+    cluster.machines.forEach(Machine::startProcess);
+
+    cluster.waitUntilCurrent();
+    cluster.machines.forEach(machine -> cluster.checkItems(machine, expected));
+  }
+
+  /** Bug 30: the earlier span was executed again, which failed at the lost block. */
+  @Test
+  void keepsItsOutcomesAboveALostBlockWhenItInstallsASnapshot() {
+    RepairCluster cluster = new RepairCluster(2);
+    Machine paused = cluster.machines.getLast();
+    cluster.loseBatchEverywhere(LOST_INDEX);
+    Map<Item, Object> expected = cluster.readItems(paused);
+
+    paused.setPaused(true);
+    cluster.run.commitBlocks(200);
+    paused.setPaused(false);
+    cluster.waitUntilCurrent();
+
+    assertThat(paused.getLog().getSpans()).hasSizeGreaterThan(1);
+    assertThat(cluster.readItems(paused)).isEqualTo(expected);
+  }
+
+  /** Bugs 9 and 10: entries needed more than f sources, and outcomes were never copied. */
+  @ParameterizedTest(name = "isWholeSegment={0}")
+  @ValueSource(booleans = {false, true})
+  void eachNewDiskGetsEveryItemFromThePreviousOneAlone(boolean isWholeSegment) {
+    RepairCluster cluster = new RepairCluster(3);
+    Map<Item, Object> expected = loseEverywhere(cluster, isWholeSegment);
+
+    Machine source = cluster.machines.getLast();
+    for (Machine machine : cluster.machines) {
+      cluster.replaceDisk(machine, source, expected);
+      source = machine;
+    }
+  }
+
+  /** Bug 9: nothing told an operator whose disks still held the last copy of an item. */
+  @Test
+  void listsAMemberAsASourceUntilItHasEveryItemOfThatMember() {
+    RepairCluster cluster = new RepairCluster(7);
+    Map<Item, Object> expected = loseEverywhere(cluster, /* isWholeSegment= */ true);
+    Machine wiped = cluster.machines.getFirst();
+    cluster.restrictSourcesTo(cluster.machines.get(1));
+
+    wiped.wipeDisk();
+    wiped.startProcess();
+    cluster.run.waitUntilActive(wiped);
+    cluster.run.waitUntil(
+        () -> !wiped.getStatus().possibleSources().contains(1), "member 1 is exhausted");
+
+    assertThat(cluster.readItems(wiped)).isEqualTo(expected);
+    cluster.runFor(10_000);
+    assertThat(wiped.getStatus().possibleSources()).containsExactly(2, 3);
+  }
+
+  /** Bug 46: one lost block failed a whole page, including the intact entries before it. */
+  @Test
+  void rangeReadEndsBeforeALostBatch() {
+    RepairCluster cluster = new RepairCluster(8);
+    loseEverywhere(cluster, /* isWholeSegment= */ false);
+    Machine machine = cluster.machines.getFirst();
+    SegmentStore store = RepairCluster.getStore(machine);
+    ProofBuilder proofs = new ProofBuilder(store, store, new BlockCache(store));
+    Checkpoint checkpoint = machine.getStatus().checkpoint();
+
+    long nextIndex = proofs.readRange(0, cluster.getLogSize(), checkpoint).nextIndex();
+
+    assertThat(store.findHeightByIndex(nextIndex)).isEqualTo(store.findHeightByIndex(LOST_INDEX));
+  }
+
+  /** Bug 9: one source suffices only because nothing that it sends is trusted. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void newDiskGetsEveryItemAlthoughAllSourcesButOneLie(int seed) {
+    RepairCluster cluster = new RepairCluster(seed);
+    Map<Item, Object> expected = loseEverywhere(cluster, seed % 2 == 0);
+    cluster.machines.subList(1, 3).forEach(cluster::forgeAnswersOf);
+    Machine wiped = cluster.machines.getFirst();
+
+    wiped.wipeDisk();
+    wiped.startProcess();
+
+    cluster.checkItems(wiped, expected);
+  }
+
+  /** Bugs 10 and 31: a restored block left outcomes missing, and made spans overlap. */
+  @Test
+  void everyReplicaIsWholeOnceALostBlockIsRestored() {
+    RepairCluster cluster = new RepairCluster(4);
+    Machine restored = cluster.machines.getFirst();
+    Map<Item, Object> expected = cluster.readItems(restored);
+    long position = RepairCluster.findBatchPosition(restored, LOST_INDEX);
+    cluster.loseBatchEverywhere(LOST_INDEX);
+    // Without a quorum, the peers' certified state stays below this replica's earlier tip.
+    cluster.machines.getLast().setPaused(true);
+    RepairCluster.requestVerification(restored);
+    restored.startProcess();
+    cluster.run.commitBlocks(8);
+    cluster.machines.getLast().wipeDisk();
+    cluster.machines.getLast().startProcess();
+    cluster.waitUntilCurrent();
+
+    RepairCluster.requestVerification(restored);
+    cluster.flipLogByte(restored, position);
+    restored.startProcess();
+
+    cluster.machines.forEach(machine -> cluster.checkWholeOnceReady(machine, expected));
+  }
+
+  /** Bug 11: a certificate was stored only with the last block of an answer. */
+  @Test
+  void repeatedlyKilledBackfillLeavesACopyThatSuppliesANewDisk() {
+    RepairCluster cluster = new RepairCluster(5, Integer.MAX_VALUE);
+    Machine killed = cluster.machines.getFirst();
+    for (int round = 0; round < 13; round++) {
+      cluster.run.commitBlocks(100);
+    }
+    cluster.extendHistory();
+    Map<Item, Object> expected = cluster.readItems(killed);
+
+    killed.wipeDisk();
+    killed.startProcess();
+    for (int round = 1; round <= 12; round++) {
+      long height = 100L * round;
+      cluster.run.waitUntil(
+          () -> killed.getLog().getContiguousHeight(0) >= height, "backfill reaches " + height);
+      RepairCluster.getStore(killed).sync();
+      RepairCluster.restartProcess(killed);
+    }
+
+    cluster.checkWholeOnceReady(killed, expected);
+    cluster.waitUntilCurrent();
+    cluster.replaceDisk(cluster.machines.getLast(), killed, expected);
+  }
+
+  /** Bug 47: no intact byte determines the ledger after the lost batch. */
+  @Test
+  @ExpectedToFail(
+      "Bug 47: the log halts if all replicas crash and lose a batch above their stored state")
+  void goesOnAfterAllCrashAndLoseABatchAboveTheStoredState() {
+    RepairCluster cluster = new RepairCluster(6);
+    for (Machine machine : cluster.machines) {
+      long position = RepairCluster.findBatchPosition(machine, cluster.getLogSize() - 1);
+      machine.damageDisk(_ -> cluster.flipLogByte(machine, position));
+    }
+    cluster.machines.forEach(Machine::startProcess);
+
+    cluster.waitUntilCurrent();
+  }
+
+  private static Map<Item, Object> loseEverywhere(RepairCluster cluster, boolean isWholeSegment) {
+    if (isWholeSegment) {
+      cluster.loseSegmentEverywhere(LOST_INDEX);
+    } else {
+      cluster.loseBatchEverywhere(LOST_INDEX);
+    }
+    Map<Item, Object> items = cluster.readSurvivingItems();
+    assertThat(items)
+        .doesNotContainKey(new Item(RepairCluster.ItemKind.ENTRY, LOST_INDEX))
+        .hasSizeGreaterThan((int) cluster.getLogSize());
+    cluster.waitUntilCurrent();
+    return items;
+  }
+}

@@ -1,0 +1,56 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+
+/**
+ * Describes the synced outcomes of one span. It needs neither the log nor the execution snapshot,
+ * so the outcomes outlive damage to both.
+ *
+ * @param baseLogSize the log index of the first outcome
+ * @param lostLeaves leaf {@code i} has no outcomes if this set contains {@code i + 1}
+ */
+record OutcomeCheckpoint(
+    long baseLogSize,
+    MerkleAccumulator baseAccumulator,
+    MerkleAccumulator accumulator,
+    long dataBytes,
+    HeightRanges lostLeaves)
+    implements Encodable {
+  /** The two copies, in the order in which they are written. */
+  static final List<String> FILE_NAMES =
+      List.of("outcomes-checkpoint", "outcomes-spare-checkpoint");
+
+  static OutcomeCheckpoint create(SpanBase base, MerkleAccumulator accumulator, long dataBytes) {
+    return new OutcomeCheckpoint(
+        base.entry().logSize(),
+        base.outcomeAccumulator(),
+        accumulator,
+        dataBytes,
+        new HeightRanges());
+  }
+
+  static OutcomeCheckpoint decode(Decoder in) {
+    OutcomeCheckpoint checkpoint =
+        new OutcomeCheckpoint(
+            in.readLong(),
+            MerkleAccumulator.decode(in),
+            MerkleAccumulator.decode(in),
+            in.readLong(),
+            new HeightRanges());
+    checkpoint.lostLeaves.decodeRanges(in);
+    return checkpoint;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeLong(baseLogSize)
+        .write(baseAccumulator)
+        .write(accumulator)
+        .writeLong(dataBytes)
+        .write(lostLeaves);
+  }
+}
