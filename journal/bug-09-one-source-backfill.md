@@ -21,7 +21,8 @@ would trust the source on whether that block is empty, since its parent's log ro
 
 **Still open.** Three cases, listed in [catch-up.md](../docs/catch-up.md#blocks-that-no-peer-has), are not copied. In each the holder stays on the
 list, so the documented procedure keeps its disk. For blocks whose only certificate is lost, nothing proves one source's timestamp, on which outcomes depend.
-The other two need further damage on every replica, or a block of over 4 Mi instructions, and were not attempted.
+If a hash on a Merkle path is lost everywhere, no proof over that path exists (`LostBlockTest.keepsOtherEntriesAfterALostBlocksRootIsLostEverywhere`,
+expected to fail); copying the entries whose paths avoid it was not attempted. Nor was splitting one block's outcomes over several messages.
 
 **Tests.** `LostBlockTest.eachNewDiskGetsEveryItemFromThePreviousOneAlone`, `newDiskGetsEveryItemAlthoughAllSourcesButOneLie` and
 `listsAMemberAsASourceUntilItHasEveryItemOfThatMember`, and `RandomRepairTest`.

@@ -293,7 +293,7 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
       }
 
       @Override
-      public void writeLeaves(long firstIndex, List<OutcomeLeaf> leaves) {
+      public void writeLeaves(MerkleAccumulator previous, List<OutcomeLeaf> leaves) {
         throw new UnsupportedOperationException();
       }
     };

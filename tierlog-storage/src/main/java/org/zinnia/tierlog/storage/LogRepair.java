@@ -36,7 +36,7 @@ final class LogRepair {
     scan.replayRecords(() -> index.writeBuffers(indexBufferBytes));
     describeDamage();
     rewriteUnsyncedRecords();
-    deleteLostSpans(index);
+
     if (!scan.isEndLost()) {
       // The torn tail may hold the only evidence that a hole was synced.
       SyncWatermark.writeStampDurably(disk, scan.getEndStamp());
@@ -109,20 +109,6 @@ final class LogRepair {
         file.write(offset, List.of(disk.read(fileName, offset, length)));
       }
       file.sync();
-    }
-  }
-
-  /**
-   * Removes the recomputable indexes of spans whose first record has been lost. Their snapshots,
-   * outcomes and Merkle nodes may be the last copies, and stay.
-   */
-  private void deleteLostSpans(LogIndex index) {
-    List<Long> baseHeights =
-        index.getSpans().stream().map(span -> span.getBase().height()).toList();
-    for (String kind : List.of(SpanIndex.HEIGHTS_FILE, SpanIndex.STREAMS_FILE)) {
-      SpanBase.listBaseHeights(disk, kind).stream()
-          .filter(height -> !baseHeights.contains(height))
-          .forEach(height -> disk.deleteFile(SpanBase.getFileName(height, kind)));
     }
   }
 

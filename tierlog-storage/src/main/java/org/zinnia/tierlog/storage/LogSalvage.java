@@ -135,7 +135,8 @@ record LogSalvage(Disk disk, DerivedState state, CommittedLog log, SnapshotStore
     return block;
   }
 
-  private @Nullable CommittedBlock findNextCommit(long height) {
+  /** Returns the first block from {@code height} on whose commit record is intact, or null. */
+  @Nullable CommittedBlock findNextCommit(long height) {
     Map.Entry<Long, Long> detached = state.queryDamage(damage -> damage.findDetachedBlock(height));
     long maxHeight = detached == null ? Long.MAX_VALUE : detached.getKey();
     LogIndex index = state.getIndex();

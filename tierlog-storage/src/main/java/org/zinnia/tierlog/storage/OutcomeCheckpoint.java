@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * @param lostLeaves leaf {@code i} has no outcomes if this set contains {@code i + 1}
  */
 record OutcomeCheckpoint(
+    long baseHeight,
     long baseLogSize,
     MerkleAccumulator baseAccumulator,
     MerkleAccumulator accumulator,
@@ -26,6 +27,7 @@ record OutcomeCheckpoint(
 
   static OutcomeCheckpoint create(SpanBase base, MerkleAccumulator accumulator, long dataBytes) {
     return new OutcomeCheckpoint(
+        base.height(),
         base.entry().logSize(),
         base.outcomeAccumulator(),
         accumulator,
@@ -37,6 +39,7 @@ record OutcomeCheckpoint(
     OutcomeCheckpoint checkpoint =
         new OutcomeCheckpoint(
             in.readLong(),
+            in.readLong(),
             MerkleAccumulator.decode(in),
             MerkleAccumulator.decode(in),
             in.readLong(),
@@ -47,7 +50,8 @@ record OutcomeCheckpoint(
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(baseLogSize)
+    out.writeLong(baseHeight)
+        .writeLong(baseLogSize)
         .write(baseAccumulator)
         .write(accumulator)
         .writeLong(dataBytes)

@@ -74,17 +74,41 @@ final class OutcomeStore implements OutcomeTransfer {
   }
 
   @Override
-  public void writeLeaves(long firstIndex, List<OutcomeLeaf> leaves) {
-    long leafIndex = firstIndex;
+  public void writeLeaves(MerkleAccumulator previous, List<OutcomeLeaf> leaves) {
+    MerkleAccumulator accumulator = previous;
     for (OutcomeLeaf leaf : leaves) {
-      SpanOutcomes outcomes = findWritableOutcomes(leafIndex);
-      if (outcomes == null) {
-        return;
+      BlockOutcomes block = leaf.outcomes();
+      SpanOutcomes outcomes = findWritableOutcomes(accumulator.leafCount());
+      if (outcomes == null && block != null) {
+        outcomes = startOutcomesAt(block.firstIndex(), accumulator);
       }
-      outcomes.writeLeaf(
-          leafIndex++, leaf.hash(), leaf.outcomes() == null ? null : leaf.outcomes().codes());
+      if (outcomes != null) {
+        outcomes.writeLeaf(
+            accumulator.leafCount(), leaf.hash(), block == null ? null : block.codes());
+      }
+      accumulator = accumulator.appendLeaf(leaf.hash());
     }
     sync();
+  }
+
+  /**
+   * Starts new files above leaves whose hashes are lost. Returns null if {@code logIndex} is in a
+   * gap.
+   */
+  private @Nullable SpanOutcomes startOutcomesAt(long logIndex, MerkleAccumulator previous) {
+    return index.getSpans().stream()
+        .flatMapToLong(span -> span.findHeightByIndex(logIndex).stream())
+        .mapToObj(
+            height ->
+                new SpanBase(
+                    height - 1,
+                    new HeightEntry(0, logIndex, previous.leafCount()),
+                    MerkleAccumulator.EMPTY,
+                    previous,
+                    Map.of()))
+        .findFirst()
+        .map(this::getOutcomes)
+        .orElse(null);
   }
 
   private @Nullable SpanOutcomes findWritableOutcomes(long leafIndex) {

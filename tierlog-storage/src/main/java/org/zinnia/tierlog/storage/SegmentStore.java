@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
@@ -363,6 +364,15 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public CommittedBlock readBlock(long height) {
     CommittedBlock gapEnd = salvage.findGapEnd(height);
     return gapEnd == null ? isolator.readBlock(height) : gapEnd;
+  }
+
+  @Override
+  public CommittedBlock readNextBlock(long height) {
+    try {
+      return readBlock(height);
+    } catch (HistoryUnavailableException e) {
+      return Optional.ofNullable(salvage.findNextCommit(height)).orElseThrow(() -> e);
+    }
   }
 
   @Override

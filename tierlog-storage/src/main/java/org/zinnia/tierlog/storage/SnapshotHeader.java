@@ -15,7 +15,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * accumulator}.
  *
  * @param dataBytes with {@code accumulator}, the outcomes that were synced before the snapshot
- * @param resumePoint absent if the snapshot's block was lost when it was written
+ * @param resumePoint absent if the snapshot's block was unreadable when it was written
  */
 record SnapshotHeader(
     long height, long dataBytes, MerkleAccumulator accumulator, @Nullable ResumePoint resumePoint)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -47,7 +48,7 @@ record SnapshotStore(Hash clusterId, LogIndex index, CommittedLog log, OutcomeSt
   /** The log must be durable up to {@code height}. */
   void writeSnapshot(long height, List<Bytes> chunks) {
     outcomes.checkRecorded(height, index.readLeafCount(height));
-    CommittedBlock block = height == 0 ? null : log.findBlock(height);
+    CommittedBlock block = findBlock(height);
     SnapshotHeader.ResumePoint point =
         block == null
             ? null
@@ -60,6 +61,17 @@ record SnapshotStore(Hash clusterId, LogIndex index, CommittedLog log, OutcomeSt
                 index.readAccumulator(height));
     outcomes.sync();
     outcomes.getOutcomesAt(height).writeSnapshot(height, point, chunks);
+  }
+
+  /**
+   * Returns null if the block is damaged or its archive is down, which must not cost the snapshot.
+   */
+  private @Nullable CommittedBlock findBlock(long height) {
+    try {
+      return height == 0 ? null : log.findBlock(height);
+    } catch (HistoryUnavailableException _) {
+      return null;
+    }
   }
 
   /** See {@link ExecutionStore#readSnapshot}. */

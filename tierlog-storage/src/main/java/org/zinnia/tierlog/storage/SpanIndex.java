@@ -21,9 +21,9 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * no lock is held during a read from the disk.
  */
 final class SpanIndex implements Encodable {
-  static final String HEIGHTS_FILE = "heights.index";
+  private static final String HEIGHTS_FILE = "heights.index";
   static final String NODES_FILE = "log-nodes.index";
-  static final String STREAMS_FILE = "streams.index";
+  private static final String STREAMS_FILE = "streams.index";
 
   private final SpanBase base;
   private final EntryFile heights;

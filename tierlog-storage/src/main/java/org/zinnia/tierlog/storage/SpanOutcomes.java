@@ -105,6 +105,8 @@ final class SpanOutcomes {
                     Stream.ofNullable(
                         readFirstChunk(
                             getFile(reporter.disk(), baseHeight, kind), OutcomeCheckpoint::decode)))
+            // An operator's copy may have a date where a span's file has its base height.
+            .filter(copy -> copy.baseHeight() == baseHeight)
             .toList();
     OutcomeCheckpoint checkpoint = copies.isEmpty() ? null : copies.getFirst();
     // A snapshot's header does not list the lost leaves, of which earlier releases had none.
@@ -298,7 +300,12 @@ final class SpanOutcomes {
 
   private OutcomeCheckpoint createCheckpoint() {
     return new OutcomeCheckpoint(
-        baseLogSize, nodes.getBase(), nodes.getLatestAccumulator(), dataBytes, lostLeaves);
+        baseHeight,
+        baseLogSize,
+        nodes.getBase(),
+        nodes.getLatestAccumulator(),
+        dataBytes,
+        lostLeaves);
   }
 
   synchronized void writeSnapshot(

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
@@ -442,6 +443,56 @@ class DamageTest {
         .containsExactly(new Span(0, height), new Span(height, blocks.size()));
     assertThat(store.getMissingBlockCount()).isZero();
     new StoreChecker(model).checkLog(store);
+  }
+
+  /** Bug 32: any name that began with a number and a dash counted as the file of a lost span. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-08-backup.log",
+        "20270108-00000000.log",
+        "20270108-snapshot",
+        "old-snapshot",
+        "20270108-heights.index"
+      })
+  void keepsAnOperatorsFile(String name) {
+    MemoryDisk disk = createClosedStore();
+    Bytes content = Bytes.encodeUtf8("a backup");
+    disk.openFile(name).write(0, List.of(content));
+    VerifyFlag.setDurably(disk);
+
+    openStore(disk).close();
+
+    assertThat(disk.read(name, 0, content.getLength())).isEqualTo(content);
+  }
+
+  /** Bug 32: a dated copy of a checkpoint must not make its siblings the files of a span. */
+  @Test
+  void ignoresDatedCopiesOfAllItsFiles() {
+    MemoryDisk disk = createClosedStore();
+    for (String name : disk.listFiles()) {
+      disk.openFile("20270108-" + name)
+          .write(0, List.of(disk.read(name, 0, (int) disk.getSize(name))));
+    }
+    MemoryDisk before = disk.copy();
+
+    try (SegmentStore store = openStore(disk)) {
+      assertThat(store.getOutcomeTransfer().findNextOutcomes(0)).isZero();
+    }
+    disk.deleteFile("outcomes.data");
+
+    assertThat(openStore(disk).getOutcomeTransfer().findNextOutcomes(0)).isEqualTo(Long.MAX_VALUE);
+    assertThat(disk.listFiles()).containsAll(before.listFiles());
+  }
+
+  /** Bug 57: no index file can be repaired by itself. */
+  @Test
+  @ExpectedToFail("Bug 57: one damaged index file costs a replay of the whole log")
+  void repairsATruncatedIndexWithoutReplayingTheWholeLog() {
+    MemoryDisk disk = createClosedStore();
+    disk.openFile("heights.index").truncate(disk.getSize("heights.index") - 1);
+
+    assertThat(openStore(disk).getRepairReport().orElse("")).doesNotContain("whole log");
   }
 
   /** Damages the first commit record, and appends every block again as backfill does. */

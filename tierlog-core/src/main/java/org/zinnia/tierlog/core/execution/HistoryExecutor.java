@@ -20,7 +20,7 @@ final class HistoryExecutor {
   /**
    * A retry restores a whole state, which must not delay every new block while an archive is down.
    */
-  private static final int CALLS_PER_RETRY = 16;
+  static final int CALLS_PER_RETRY = 16;
 
   private final Genesis genesis;
   private final LogStore log;

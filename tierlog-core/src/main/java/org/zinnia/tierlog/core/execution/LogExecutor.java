@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
@@ -33,6 +34,9 @@ public final class LogExecutor implements StateTransfer {
 
   private volatile BlockExecutor live;
   private final HistoryExecutor history;
+  private int callsUntilRetry;
+  private long reportedHeight;
+  private volatile @Nullable CertifiedState certifiedState;
 
   /**
    * Creates an executor that reads nothing yet.
@@ -66,9 +70,39 @@ public final class LogExecutor implements StateTransfer {
       // The earlier span may have a lost block, above which nothing can be executed again.
       storeCertifiedState();
       store.syncOutcomes();
+      certifiedState = null;
       live = createExecutor(spans.getLast());
     }
-    return live.executeNextBlock() || history.executeNextBlock();
+    return executeLatestBlock(spans.getLast()) || history.executeNextBlock();
+  }
+
+  private boolean executeLatestBlock(Span span) {
+    if (callsUntilRetry > 0) {
+      callsUntilRetry--;
+      return false;
+    }
+    try {
+      boolean hasExecuted = live.executeNextBlock();
+      CertifiedState state = live.getCertifiedState();
+      if (state != null) {
+        certifiedState = state;
+      }
+      return hasExecuted;
+    } catch (HistoryUnavailableException _) {
+      // The archive is down, and the state may be that of half a block.
+      storeCertifiedState();
+      live = createExecutor(span);
+      callsUntilRetry = HistoryExecutor.CALLS_PER_RETRY;
+      return false;
+    }
+  }
+
+  /** Drops the summaries that execution repeats after a retry. */
+  private void reportSummary(StateSummary summary) {
+    if (summary.block().height() > reportedHeight) {
+      reportedHeight = summary.block().height();
+      summaryListener.accept(summary);
+    }
   }
 
   /** Stores the latest certified state, so that a restart needs none of the blocks below it. */
@@ -82,7 +116,7 @@ public final class LogExecutor implements StateTransfer {
 
   @Override
   public @Nullable CertifiedState getCertifiedState() {
-    return live.getCertifiedState();
+    return certifiedState;
   }
 
   @Override
@@ -112,6 +146,6 @@ public final class LogExecutor implements StateTransfer {
 
   private BlockExecutor createExecutor(Span span) {
     return new BlockExecutor(
-        genesis, span.baseHeight(), log, store, machineFactory.get(), summaryListener);
+        genesis, span.baseHeight(), log, store, machineFactory.get(), this::reportSummary);
   }
 }

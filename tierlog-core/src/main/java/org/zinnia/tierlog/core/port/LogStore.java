@@ -38,6 +38,14 @@ public interface LogStore {
     return endHeight;
   }
 
+  /**
+   * Returns the first block from {@code height} on that is neither in a gap nor without its commit
+   * record.
+   */
+  default CommittedBlock readNextBlock(long height) {
+    return readBlock(height);
+  }
+
   /** Returns the gaps in ascending order. */
   default List<Span> listGaps() {
     List<Span> spans = getSpans();

@@ -38,9 +38,6 @@ public interface OutcomeTransfer {
   /** Returns the accumulator's nodes. An unknown one throws {@link HistoryUnavailableException}. */
   MerkleNodes getNodes();
 
-  /**
-   * Durably stores verified leaves. It has no effect if the store lacks the hash before {@code
-   * firstIndex}.
-   */
-  void writeLeaves(long firstIndex, List<OutcomeLeaf> leaves);
+  /** Durably stores verified leaves, which follow those of {@code previous}. */
+  void writeLeaves(MerkleAccumulator previous, List<OutcomeLeaf> leaves);
 }

@@ -172,8 +172,9 @@ public final class ProofBuilder {
     return proveBounds(laterHeight);
   }
 
+  /** A missing block counts as the next intact one, so it fails only a search that ends at it. */
   private boolean isLater(long height, long timeMs) {
-    return height > 0 && blocks.getBlock(height).getBlock().getCheckpoint().timestampMs() > timeMs;
+    return height > 0 && log.readNextBlock(height).getCheckpoint().timestampMs() > timeMs;
   }
 
   private BlockBoundsProof proveBounds(long height) {

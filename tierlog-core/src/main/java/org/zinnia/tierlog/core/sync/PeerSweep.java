@@ -34,11 +34,19 @@ final class PeerSweep {
   private static final int TIMEOUTS_PER_TURN = 4;
   private static final int WRITE_POLL_MS = 5;
 
+  /** Each separate range of outcomes may cost files, so a liar must not choose their number. */
+  private static final int MAX_OUTCOME_RANGES_PER_PASS = 8;
+
   /** How far one peer has been asked. A pass over all missing data may take several turns. */
   private static final class Cursor {
     long height = 1;
     long leafIndex;
     boolean hasOfferedData;
+
+    /** The end of the last outcomes received. */
+    long receivedIndex = -1;
+
+    int outcomeRangeCount;
   }
 
   private final ReplicaContext context;
@@ -231,12 +239,20 @@ final class PeerSweep {
         leaves.isEmpty()
             ? Math.max(firstIndex + 1, answer.nextOutcomesIndex())
             : firstIndex + leaves.size();
+    if (leaves.isEmpty()
+        && firstIndex == cursor.receivedIndex
+        && ++cursor.outcomeRangeCount == MAX_OUTCOME_RANGES_PER_PASS) {
+      cursor.leafIndex = Long.MAX_VALUE;
+      cursor.hasOfferedData = true;
+    }
     OutcomeTransfer outcomes = context.store().getOutcomeTransfer();
     if (!leaves.isEmpty()) {
+      cursor.receivedIndex = cursor.leafIndex;
       isWriting = true;
       Runnable write =
           () -> {
-            outcomes.writeLeaves(firstIndex, leaves);
+            outcomes.writeLeaves(
+                Objects.requireNonNull(answer.proof()).first().getPreviousAccumulator(), leaves);
             isWriting = false;
           };
       if (!context.listener().submitRead(write)) {

@@ -2,12 +2,15 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.query.BlockCache;
 import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.lab.simulation.RepairCluster.Item;
@@ -170,6 +173,96 @@ class LostBlockTest {
     cluster.checkWholeOnceReady(killed, expected);
     cluster.waitUntilCurrent();
     cluster.replaceDisk(cluster.machines.getLast(), killed, expected);
+  }
+
+  /** Bug 10: with earlier releases, some outcomes and their hashes have died with the old disks. */
+  @Test
+  void newDiskGetsTheOutcomesAboveThoseThatAllHaveLost() {
+    RepairCluster cluster = new RepairCluster(9);
+    loseEverywhere(cluster, /* isWholeSegment= */ false);
+    deleteEverywhere(cluster, List.of("outcomes.data", "outcome-nodes.index"));
+    cluster.run.commitBlocks(200);
+    cluster.extendHistory();
+    Map<Item, Object> expected = cluster.readSurvivingItems();
+    assertThat(expected)
+        .containsKey(new Item(RepairCluster.ItemKind.OUTCOME, cluster.getLogSize() - 1));
+
+    cluster.replaceDisk(cluster.machines.getFirst(), cluster.machines.getLast(), expected);
+  }
+
+  /** Bug 108: any exception of execution stopped the replica. */
+  @ParameterizedTest(name = "isBackfilling={0}")
+  @ValueSource(booleans = {false, true})
+  void executionWaitsForAnArchiveThatIsDown(boolean isBackfilling) {
+    RepairCluster cluster = new RepairCluster(10);
+    Machine machine = cluster.machines.getFirst();
+    Map<Item, Object> expected = cluster.readItems(machine);
+    machine.setExtraExecutionMs(isBackfilling ? 40 : 1000);
+    cluster.run.commitBlocks(200);
+    if (isBackfilling) {
+      machine.wipeDisk();
+      machine.startProcess();
+      cluster.waitUntil(
+          () -> machine.getLog().getContiguousHeight(0) > 200, "blocks are backfilled");
+    }
+    cluster.archiveSegments(machine);
+
+    cluster.setArchiveDown(true);
+    machine.setExtraExecutionMs(0);
+    cluster.runFor(5000);
+    cluster.setArchiveDown(false);
+
+    cluster.archiveSegments(machine);
+    cluster.waitUntilCurrent();
+    cluster.checkWholeOnceReady(machine, expected);
+  }
+
+  /** Bug 109: the search failed if any block that it probed was lost. */
+  @Test
+  void findsEachIntactBlockByTime() {
+    RepairCluster cluster = new RepairCluster(11);
+    Machine machine = cluster.machines.getFirst();
+    SegmentStore store = RepairCluster.getStore(machine);
+    Checkpoint last = machine.getStatus().checkpoint();
+    List<Checkpoint> checkpoints =
+        LongStream.rangeClosed(1, last.height())
+            .mapToObj(height -> store.readBlock(height).getCheckpoint())
+            .toList();
+    loseEverywhere(cluster, /* isWholeSegment= */ true);
+    Span lost = store.getSalvage().listLostRanges().getFirst();
+    ProofBuilder proofs = new ProofBuilder(store, store, new BlockCache(store));
+
+    for (int index = 1; index < checkpoints.size(); index++) {
+      Checkpoint before = checkpoints.get(index - 1);
+      Checkpoint expected = checkpoints.get(index);
+      if (before.timestampMs() < expected.timestampMs()
+          && !lost.containsHeight(before.height())
+          && !lost.containsHeight(expected.height())) {
+        assertThat(proofs.proveBlockAfter(before.timestampMs(), last).current().verifyChain())
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  /** Bug 9: the proofs of other entries need the root of each lost block. */
+  @Test
+  @ExpectedToFail(
+      "Bug 9: entries are not served if a lost block's root is lost on every replica too")
+  void keepsOtherEntriesAfterALostBlocksRootIsLostEverywhere() {
+    RepairCluster cluster = new RepairCluster(12);
+    Map<Item, Object> expected = loseEverywhere(cluster, /* isWholeSegment= */ true);
+
+    deleteEverywhere(cluster, List.of("log-nodes.index"));
+    cluster.runFor(10_000);
+
+    assertThat(cluster.readSurvivingItems().size()).isEqualTo(expected.size());
+  }
+
+  private static void deleteEverywhere(RepairCluster cluster, List<String> fileNames) {
+    cluster.machines.forEach(
+        machine -> machine.damageDisk(disk -> fileNames.forEach(disk::deleteFile)));
+    cluster.machines.forEach(Machine::startProcess);
+    cluster.waitUntilCurrent();
   }
 
   /** Bug 47: no intact byte determines the ledger after the lost batch. */

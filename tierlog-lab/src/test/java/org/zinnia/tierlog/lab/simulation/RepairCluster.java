@@ -2,6 +2,9 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -66,6 +69,7 @@ final class RepairCluster {
   private final Map<MemoryDisk, MemoryDisk> archivesByDisk = new HashMap<>();
   private final Set<Integer> forgingMembers = new HashSet<>();
   private final Map<MemoryDisk, String> safetySegmentBounds = new HashMap<>();
+  private boolean isArchiveDown;
   private int onlySource = ANY_MEMBER;
 
   /** The items are those up to this height, against which they are proven. */
@@ -97,7 +101,7 @@ final class RepairCluster {
       public Disk decorateDisk(Disk disk) {
         MemoryDisk archive =
             archivesByDisk.computeIfAbsent((MemoryDisk) disk, _ -> new MemoryDisk());
-        TieredDisk tiered = new TieredDisk(disk, _ -> new DiskArchive(archive));
+        TieredDisk tiered = new TieredDisk(disk, _ -> new DiskArchive(failDuringOutage(archive)));
         disksByMember.put(member, (MemoryDisk) disk);
         tieredDisksByMember.put(member, tiered);
         return tiered;
@@ -266,6 +270,23 @@ final class RepairCluster {
   /** Returns the machine's own disk if it has the file, and otherwise its archive. */
   MemoryDisk findDisk(Machine machine, String name) {
     return getDisk(machine).hasFile(name) ? getDisk(machine) : getArchive(machine);
+  }
+
+  void setArchiveDown(boolean isDown) {
+    isArchiveDown = isDown;
+  }
+
+  private Disk failDuringOutage(Disk archive) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              if (isArchiveDown && method.getDeclaringClass() != Object.class) {
+                throw new UncheckedIOException(new IOException("the archive is down"));
+              }
+              return method.invoke(archive, arguments);
+            });
   }
 
   MemoryDisk getArchive(Machine machine) {
