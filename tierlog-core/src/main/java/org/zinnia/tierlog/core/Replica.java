@@ -165,7 +165,7 @@ public final class Replica {
   private void resumeFromStore() {
     ReplicaStore store = context.store();
     isRestoringTip = getTipLag() > 0;
-    formerTipHeight = store.getCommittedHeight() + getTipLag();
+    formerTipHeight = store.getCommittedHeight() + store.getSalvage().getLoggedTipLag();
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
     context.epochs().addVerifiedBoundaries(store.getBoundaries());

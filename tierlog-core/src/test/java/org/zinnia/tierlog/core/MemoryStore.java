@@ -193,6 +193,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
       }
 
       @Override
+      public long getLoggedTipLag() {
+        return 0;
+      }
+
+      @Override
       public long getTipLag() {
         return 0;
       }

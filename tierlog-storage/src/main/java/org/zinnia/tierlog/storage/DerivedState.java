@@ -168,12 +168,18 @@ final class DerivedState implements Encodable {
     return query.apply(damage);
   }
 
-  /**
-   * See {@link Salvage#getTipLag}. A safety state of a later epoch shows that a boundary is lost.
-   */
+  /** See {@link Salvage#getTipLag}. */
   synchronized long getTipLag() {
+    return Math.max(getLoggedTipLag(), snapshotHeight - index.getHeight());
+  }
+
+  /**
+   * See {@link Salvage#getLoggedTipLag}. A safety state of a later epoch shows that a boundary is
+   * lost.
+   */
+  synchronized long getLoggedTipLag() {
     return Math.max(
-        Math.max(snapshotHeight, damage.getLastDetachedHeight()) - index.getHeight(),
+        damage.getLastDetachedHeight() - index.getHeight(),
         Math.max(0, safety.getEpoch() - index.getBoundaries().size()));
   }
 

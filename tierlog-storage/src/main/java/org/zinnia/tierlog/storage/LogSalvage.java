@@ -33,6 +33,11 @@ record LogSalvage(Disk disk, DerivedState state, CommittedLog log, SnapshotStore
   private static final int MAX_ANCESTORS = 32;
 
   @Override
+  public long getLoggedTipLag() {
+    return state.getLoggedTipLag();
+  }
+
+  @Override
   public long getTipLag() {
     return state.getTipLag();
   }

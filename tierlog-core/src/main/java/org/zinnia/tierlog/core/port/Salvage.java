@@ -19,6 +19,12 @@ public interface Salvage {
    */
   long getTipLag();
 
+  /**
+   * Returns the part of that lag which the log itself shows. An execution snapshot may be a later
+   * disk's.
+   */
+  long getLoggedTipLag();
+
   /** Returns the highest stored state above the committed height, or null. */
   @Nullable StoredState findStoredState();
 
