@@ -67,7 +67,7 @@ grpc-java 5966d30 and Netty 5d67df6 (4.2.23), because their source jars were not
 
 | Assumption | Source | Verdict |
 |---|---|---|
-| A channel to a bad host fails its calls | `Grpc.authorityFromHostAndPort` throws for a host that a URI cannot have, such as `bank_1` | **Fixed.** `BoundaryFetcher`, which replicas run against any member, did not catch it, and `keygen` accepted such a client address. The SDK still throws if a configuration has one |
+| A channel to a bad host fails its calls | `Grpc.authorityFromHostAndPort` throws for a host that a URI cannot have, such as `bank_1` | **Fixed.** `BoundaryFetcher`, which replicas run against any member, did not catch it, and `keygen` accepted such a client address. The SDK and gateways followed with [bug 44](bug-44-underscore-host.md) |
 | The call quota bounds the submit thread's queue | `ServerCalls`: a cancellation frees the quota at once | **Fixed.** Since a member over its budget waits, the requests of its cancelled calls stayed queued |
 | A malformed request costs no log space | Observed in `SubmitApiTest`'s run: gRPC logs a stack trace for each. `GetBoundaries` needs no token | **Fixed** by `GrpcLogHandler` |
 | Delayed tasks end with their executor | `ScheduledThreadPoolExecutor` runs them after `shutdown` | **Fixed.** A peer in debt could delay a stop by 5 s |

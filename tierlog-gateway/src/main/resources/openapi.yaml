@@ -113,6 +113,9 @@ paths:
     post:
       operationId: getPayments
       summary: Get the indexes and outcomes of many payments
+      description: |
+        The keys must also fit into a body of 4 MiB. An unknown key has no payment in any block from
+        the start of the gateway's retention to `as_of`. An older payment's key may be unknown too.
       requestBody:
         required: true
         content:
@@ -368,9 +371,9 @@ components:
       description: |
         400: invalid input, which `detail` names. 413: the body is too large. 415: the body is not
         `application/json`. 421: without TLS, `Host` must be `localhost` or an IP address.
-        429: too many requests are in progress. 503: the gateway is starting or stopping, or no
-        replica answered. 504: the log has not answered in time. After a 503 or 504 a payment may
-        still be saved.
+        429: too many requests are in progress. 503: the gateway is starting or stopping, no replica
+        answered, or the writer failed. 504: the log has not answered in time. After a 503 or 504 a
+        payment may still be saved.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }

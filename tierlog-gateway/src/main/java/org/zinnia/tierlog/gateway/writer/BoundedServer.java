@@ -23,7 +23,10 @@ public final class BoundedServer {
       Attributes.Key.create("caller listener");
 
   private static final Logger LOGGER = System.getLogger(BoundedServer.class.getName());
-  private static final long MAX_BUFFER_BYTES = 256 << 20;
+
+  /** Twice what 64 MiB of uploads were seen to occupy: each frame retains a larger read buffer. */
+  private static final long MAX_BUFFER_BYTES = 512 << 20;
+
   private static final long BUFFER_CHECK_INTERVAL_MS = 50;
   private static final int THREAD_COUNT = 4;
   private static final int KEEP_ALIVE_S = 60;

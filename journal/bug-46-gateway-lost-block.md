@@ -1,0 +1,24 @@
+# Bug 46, gateways: one lost block stopped all of a member's gateways
+
+**Found by** independent model testers, who damaged the last announcement, or the member's first record, on all replicas.
+
+**Cause.** A start had to read old entries that it does not need.
+
+| Read | Now |
+|---|---|
+| The last announcement | If the log commits but does not serve it, it is replaced. The fence keeps that safe |
+| The record before a claim | If it is not served, the stream gets fillers |
+| The last releases | The writer records them in its table |
+| The search for expired records | It skips unreadable ones. If no later record proves them expired, it reads the log from the start of the retention |
+| A page that spans another member's lost block | The rebuild continues from its own next record |
+
+**The first fix failed** the tester's script: the key table also read the election stream, and waited for the lost announcement. The test had
+let it expire first. That stream is now read only if an instance of 0.1.0 can have saved keys on it.
+
+**What cannot be fixed.** If a lost block within the retention holds a record of the member that the table lacks, that record may be
+a payment under any key. Serving would risk paying it twice, so the gateway does not become the writer until the block is restored or has expired.
+Another gateway that has the record serves meanwhile.
+
+**Tests.** Four in `KeyIndexTest`; `WriterElectionTest.replacesAnAnnouncementThatItCannotUse`.
+
+**Cost.** About 9 s for each entry that is not served. A start took 26 s after its last payment was lost, and 20 s after a release was (one run each).

@@ -1,0 +1,15 @@
+# Bug 48, gateways: gRPC messages exceeded a default client's 4 MiB
+
+**Found by** independent model testers. Feeds failed at the same index on every resume, after many fillers or one bulk file.
+`GetPayments` of 100,000 keys and `GetStatement` of 200,000 accounts failed too.
+
+**Cause.** A page was bounded in the log's bytes, before fields were added and attachments inflated. The unary answers had no bound.
+
+**Fix.** Feeds are split by encoded size into messages of 1 MiB, each with its own `next_index`. An attachment that alone inflates to 4 MiB,
+which only a payer's own program can write, is omitted over gRPC. `StreamPayments` and `StreamStatement` give the bulk answers in such messages.
+
+**What cannot be fixed.** The unary answers still exceed the limit, so the tester's script, which calls them, still fails; a copy that calls
+the streams gets all rows. 100,000 UUIDs with their identifiers are 5.9 MB, and the limit applies after decompression. Pages would silently
+truncate the answer for existing programs, and a refusal would break those that have raised their limit. `MessagesTest` records this as an expected failure.
+
+**Tests.** `GrpcApiTest.streamsFeedsAndStatesBeyondTheLimitOfOneMessage`; `ResponseSplitterTest`. **Cost.** Two more methods.
