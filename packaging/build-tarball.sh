@@ -35,6 +35,13 @@ echo "tierlog: linking the Java runtime" >&2
 "$jdk_home/bin/jlink" --add-modules "$MODULES" --no-header-files --no-man-pages \
   --generate-cds-archive --output "$home_directory/runtime" >&2
 
+# The native libraries in the jars need these. The runtime's launcher searches its lib/ first.
+for library in libstdc++.so.6 libgcc_s.so.1; do
+  library_path=$(/sbin/ldconfig --print-cache |
+    awk -v name="$library" '$1 == name && /x86-64/ && !found++ {print $NF}')
+  cp "$library_path" "$home_directory/runtime/lib"
+done
+
 echo "tierlog: training the replica's ahead-of-time cache" >&2
 jars=("$home_directory"/lib/*.jar)
 java=("$home_directory/runtime/bin/java" --class-path "$(IFS=: && echo "${jars[*]}")")
