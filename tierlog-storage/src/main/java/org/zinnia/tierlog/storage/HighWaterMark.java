@@ -19,22 +19,29 @@ final class HighWaterMark {
   private final MarkStorage storage;
   private final Disk disk;
   private final Optional<String> mismatch;
+  private final long id;
 
   /** The mark that names this directory, or null while none does. */
   private @Nullable Mark ownMark;
 
   /**
-   * Compares the mark with a directory whose safety state has {@code safetyVersion}.
+   * Compares the mark with a directory whose log ends with {@code safety}.
    *
    * @param predatesMark whether the directory's log shows that it has never had a mark
    */
-  HighWaterMark(MarkStorage storage, Disk disk, long safetyVersion, boolean predatesMark) {
+  HighWaterMark(MarkStorage storage, Disk disk, SafetyState safety, boolean predatesMark) {
     this.storage = storage;
     this.disk = disk;
     Mark mark = storage.readMark();
-    this.mismatch = findMismatch(mark, safetyVersion, predatesMark);
+    this.mismatch = findMismatch(mark, safety, predatesMark);
     // A mark that cannot be advanced would keep matching today's backups, so it loses its id.
     this.ownMark = mismatch.isEmpty() && storage.isOverwritable() ? mark : null;
+    this.id = ownMark == null ? storage.drawId() : ownMark.id();
+  }
+
+  /** Returns the id that the log must store before its replica starts. */
+  long getId() {
+    return id;
   }
 
   /** Returns why the directory may lack something that the replica has signed. */
@@ -46,24 +53,26 @@ final class HighWaterMark {
    * Follows a sync. A directory takes over the mark only once its replica may sign, so a start on
    * the wrong directory leaves the right one valid.
    */
-  void onSynced(long safetyVersion, RecoveryMarker marker) {
-    if (ownMark == null && !marker.equals(RecoveryMarker.BOTH)) {
-      ownMark = new Mark(storage.drawId(), safetyVersion);
+  void onSynced(long safetyVersion, SafetyState latest) {
+    Mark next = new Mark(id, safetyVersion, latest.markId() == id);
+    if (ownMark == null && !latest.marker().equals(RecoveryMarker.BOTH)) {
+      ownMark = next;
       storage.writeMark(ownMark);
       listIdFiles().forEach(disk::deleteFile);
       try (DiskFile file = disk.openFile(getIdFileName(ownMark))) {
         file.sync();
       }
       disk.syncDirectory();
-    } else if (ownMark != null && ownMark.safetyVersion() != safetyVersion) {
-      ownMark = new Mark(ownMark.id(), safetyVersion);
+    } else if (ownMark != null && !ownMark.equals(next)) {
+      ownMark = next;
       storage.writeMark(ownMark);
     }
   }
 
   /** A directory that has never had a mark is adopted, unless its replica has had one. */
   private Optional<String> findMismatch(
-      @Nullable Mark mark, long safetyVersion, boolean predatesMark) {
+      @Nullable Mark mark, SafetyState safety, boolean predatesMark) {
+    long safetyVersion = safety.version();
     if (mark == null) {
       return predatesMark && listIdFiles().isEmpty()
           ? Optional.empty()
@@ -72,7 +81,9 @@ final class HighWaterMark {
     if (mark.equals(Mark.INVALID)) {
       return Optional.of("the high-water mark is damaged or is a copy");
     }
-    if (!listIdFiles().equals(List.of(getIdFileName(mark)))) {
+    // Versions of different logs are unrelated, and a restore can leave the id file in place.
+    if (!listIdFiles().equals(List.of(getIdFileName(mark)))
+        || (mark.isBound() && mark.id() != safety.markId())) {
       return Optional.of("the high-water mark belongs to another data directory");
     }
     return safetyVersion >= mark.safetyVersion()

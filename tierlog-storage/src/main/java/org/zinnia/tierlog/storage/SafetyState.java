@@ -19,34 +19,41 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param version increases with each change
  * @param engineStates the last state of each engine of one epoch
  * @param isInDoubt see {@link ClaimStore#isInDoubt}
+ * @param markId the id of the only {@link HighWaterMark} that may vouch for this log, or 0
  */
 record SafetyState(
     long version,
     RecoveryMarker marker,
     List<EngineState> engineStates,
     DiskIdentity identity,
-    boolean isInDoubt)
+    boolean isInDoubt,
+    long markId)
     implements Encodable {
   /** A log counts as lost until a record, which only formatting writes at first, says otherwise. */
   static final SafetyState INITIAL =
-      new SafetyState(0, RecoveryMarker.BOTH, List.of(), DiskIdentity.NONE, false);
+      new SafetyState(0, RecoveryMarker.BOTH, List.of(), DiskIdentity.NONE, false, 0);
 
   // Releases 0.1.0 and 0.2.0 wrote only the first flag.
   private static final int TOP_LAYER_FLAG = 1;
   private static final int IDENTITY_FLAG = 2;
   private static final int DOUBT_FLAG = 4;
+  private static final int MARK_ID_FLAG = 8;
 
   static SafetyState decode(Decoder in) {
     long version = in.readLong();
     int flags = in.readByte();
     Checks.checkRange(
-        "flags of the safety state", flags, 0, TOP_LAYER_FLAG | IDENTITY_FLAG | DOUBT_FLAG);
+        "flags of the safety state",
+        flags,
+        0,
+        TOP_LAYER_FLAG | IDENTITY_FLAG | DOUBT_FLAG | MARK_ID_FLAG);
     return new SafetyState(
         version,
         new RecoveryMarker((flags & TOP_LAYER_FLAG) != 0, in.readBoolean()),
         in.readList(Integer.MAX_VALUE, EngineState::decode),
         (flags & IDENTITY_FLAG) != 0 ? DiskIdentity.decode(in) : DiskIdentity.NONE,
-        (flags & DOUBT_FLAG) != 0);
+        (flags & DOUBT_FLAG) != 0,
+        (flags & MARK_ID_FLAG) != 0 ? in.readLong() : 0);
   }
 
   @Override
@@ -54,10 +61,14 @@ record SafetyState(
     int flags =
         (marker.topLayer() ? TOP_LAYER_FLAG : 0)
             | (hasIdentity() ? IDENTITY_FLAG : 0)
-            | (isInDoubt ? DOUBT_FLAG : 0);
+            | (isInDoubt ? DOUBT_FLAG : 0)
+            | (markId != 0 ? MARK_ID_FLAG : 0);
     out.writeLong(version).writeByte(flags).writeBoolean(marker.lane()).writeList(engineStates);
     if (hasIdentity()) {
       out.write(identity);
+    }
+    if (markId != 0) {
+      out.writeLong(markId);
     }
   }
 
@@ -70,11 +81,15 @@ record SafetyState(
   }
 
   SafetyState withMarker(RecoveryMarker nextMarker) {
-    return new SafetyState(version + 1, nextMarker, engineStates, identity, isInDoubt);
+    return new SafetyState(version + 1, nextMarker, engineStates, identity, isInDoubt, markId);
   }
 
   SafetyState withIdentity(DiskIdentity nextIdentity, boolean isNextInDoubt) {
-    return new SafetyState(version + 1, marker, engineStates, nextIdentity, isNextInDoubt);
+    return new SafetyState(version + 1, marker, engineStates, nextIdentity, isNextInDoubt, markId);
+  }
+
+  SafetyState withMarkId(long nextMarkId) {
+    return new SafetyState(version + 1, marker, engineStates, identity, isInDoubt, nextMarkId);
   }
 
   SafetyState withEngineState(EngineState state) {
@@ -83,13 +98,18 @@ record SafetyState(
     List<EngineState> states = new ArrayList<>(getEngineStates(engine.epoch()));
     states.removeIf(other -> other.getEngine().equals(engine));
     states.add(state);
-    return new SafetyState(version + 1, marker, List.copyOf(states), identity, isInDoubt);
+    return new SafetyState(version + 1, marker, List.copyOf(states), identity, isInDoubt, markId);
   }
 
   /** Returns the state after the changes up to {@code lostVersion}, if known, have been lost. */
   SafetyState markLost(long lostVersion) {
     return new SafetyState(
-        Math.max(lostVersion, version + 1), RecoveryMarker.BOTH, engineStates, identity, isInDoubt);
+        Math.max(lostVersion, version + 1),
+        RecoveryMarker.BOTH,
+        engineStates,
+        identity,
+        isInDoubt,
+        markId);
   }
 
   /** Returns the last epoch in which the replica is known to have run an engine. */

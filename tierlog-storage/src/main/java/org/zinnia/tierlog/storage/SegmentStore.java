@@ -183,7 +183,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         protocolVersion == 1 && !safety.hasIdentity() && !state.isFromExtendedCheckpoint();
     mark =
         new HighWaterMark(
-            storage, disk, safety.version(), safety.isUnchangedSinceFormat() || isFromFirstRelease);
+            storage, disk, safety, safety.isUnchangedSinceFormat() || isFromFirstRelease);
     Optional<String> mismatch = mark.getMismatch();
     if (mismatch.isPresent() && !recoveredState.marker().equals(RecoveryMarker.BOTH)) {
       findings.add(mismatch.get() + "; the replica catches up from its peers before it votes");
@@ -194,8 +194,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     // An identity makes the mark required, so it is stored after the first mark.
     if (!safety.hasIdentity()) {
       claims.appendIdentity(new DiskIdentity(0, 0, storage.drawId()), safety.isInDoubt());
-      sync();
     }
+    if (safety.markId() != mark.getId()) {
+      appendRecord(new SafetyEntry(state.getSafetyState().withMarkId(mark.getId())));
+    }
+    sync();
   }
 
   /** Syncs the log, and returns a pass over everything that has been written. */
@@ -347,7 +350,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       long syncedPosition = writer.sync();
       claims.syncFile();
       if (mark != null) {
-        mark.onSynced(writer.getWrittenVersion(), state.getSafetyState().marker());
+        mark.onSynced(writer.getWrittenVersion(), state.getSafetyState());
       }
       state.getIndex().writeBuffers(options.indexBufferBytes());
       checkpointer.runNextStep();

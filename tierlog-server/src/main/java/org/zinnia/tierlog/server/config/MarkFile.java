@@ -63,12 +63,14 @@ public final class MarkFile implements MarkStorage {
    * @param generation grows with each write, and so outranks a mark in a read-only location
    */
   private record Content(long generation, Identity identity, Mark mark) {
+    /** A bound mark has one more byte. */
     static final int BYTES = 5 * Long.BYTES;
 
     /** Reads {@code file}, which is the mark at {@code markPath} or its draft. */
     static Content read(Path file, Path markPath) throws IOException {
       Identity current = Identity.read(file);
-      if (Files.size(file) != BYTES) {
+      long size = Files.size(file);
+      if (size != BYTES && size != BYTES + 1) {
         return new Content(0, current, Mark.INVALID);
       }
       ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
@@ -77,17 +79,19 @@ public final class MarkFile implements MarkStorage {
           new Identity(in.getLong(), in.getLong())
               .matches(current, resolveAnchor(markPath, generation));
       return new Content(
-          generation, current, isOriginal ? new Mark(in.getLong(), in.getLong()) : Mark.INVALID);
+          generation,
+          current,
+          isOriginal ? new Mark(in.getLong(), in.getLong(), size > BYTES) : Mark.INVALID);
     }
 
-    ByteBuffer encode() {
-      return ByteBuffer.allocate(BYTES)
+    byte[] encode() {
+      return ByteBuffer.allocate(mark.isBound() ? BYTES + 1 : BYTES)
           .putLong(generation)
           .putLong(identity.inode())
           .putLong(identity.creationTimeNs())
           .putLong(mark.id())
           .putLong(mark.safetyVersion())
-          .flip();
+          .array();
     }
   }
 
@@ -146,7 +150,7 @@ public final class MarkFile implements MarkStorage {
       Identity identity = createDraft(generation);
       Files.write(
           draft,
-          new Content(generation, identity, mark).encode().array(),
+          new Content(generation, identity, mark).encode(),
           StandardOpenOption.WRITE,
           StandardOpenOption.SYNC);
       publishDraft();

@@ -85,6 +85,35 @@ class MarkFileTest {
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 101: the replaced log has a higher safety version than the new disk's mark. */
+  @Test
+  void distrustsTheLogOfAReplacedDiskBesideTheCurrentIdFile() throws IOException {
+    for (int count = 0; count < 8; count++) {
+      runReplica("host", "data");
+    }
+    runReplica("host", "replacement");
+    try (Stream<Path> files = Files.list(root.resolve("host/var/data"))) {
+      for (Path file :
+          files.filter(path -> !path.getFileName().toString().startsWith("mark-")).toList()) {
+        Files.copy(
+            file,
+            root.resolve("host/var/replacement").resolve(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+
+    assertThat(runReplica("host", "replacement")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  @Test
+  void trustsAndBindsAMarkOfTheSecondRelease() throws IOException {
+    openMark("host", "data").writeMark(new MarkStorage.Mark(7, 1, false));
+    Files.createFile(root.resolve("host/var/data/mark-id-7"));
+
+    assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.NONE);
+    assertThat(openMark("host", "data").readMark().isBound()).isTrue();
+  }
+
   /** Bug 1. */
   @Test
   void distrustsABackupThatExcludesTheMarkAndItsIdFile() throws IOException {
@@ -129,12 +158,12 @@ class MarkFileTest {
       throws IOException, InterruptedException {
     usesCreationTimes = hasCreationTimes;
     MarkFile file = openMark("host", "data");
-    file.writeMark(new MarkStorage.Mark(7, 1));
+    file.writeMark(new MarkStorage.Mark(7, 1, true));
     byte[] earlierContent = Files.readAllBytes(file.getPath());
     // File times advance with the kernel's tick.
     Thread.sleep(50);
-    file.writeMark(new MarkStorage.Mark(7, 2));
-    assertThat(openMark("host", "data").readMark()).isEqualTo(new MarkStorage.Mark(7, 2));
+    file.writeMark(new MarkStorage.Mark(7, 2, true));
+    assertThat(openMark("host", "data").readMark()).isEqualTo(new MarkStorage.Mark(7, 2, true));
 
     ByteBuffer.wrap(earlierContent)
         .putLong(Long.BYTES, (long) Files.getAttribute(file.getPath(), "unix:ino"));
@@ -148,7 +177,7 @@ class MarkFileTest {
   void readsACompleteDraftAndIgnoresATornOne() throws IOException {
     MarkFile file = openMark("host", "data");
     Path draft = Path.of(file.getPath() + ".draft");
-    MarkStorage.Mark mark = new MarkStorage.Mark(7, 1);
+    MarkStorage.Mark mark = new MarkStorage.Mark(7, 1, true);
     file.writeMark(mark);
     Files.createFile(draft);
     assertThat(openMark("host", "data").readMark()).isEqualTo(mark);
