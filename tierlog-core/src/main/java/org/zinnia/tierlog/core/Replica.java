@@ -88,6 +88,7 @@ public final class Replica {
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
   private final DiskVerifier diskVerifier;
+  private final PlanFence planFence;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
@@ -155,6 +156,7 @@ public final class Replica {
     this.replyCollector = new ReplyCollector(context);
     this.nonceRequester = new NonceRequester(context);
     this.diskVerifier = new DiskVerifier(context, this::onDiskSuperseded);
+    this.planFence = new PlanFence(context);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
 
@@ -199,7 +201,8 @@ public final class Replica {
    * Delivers a message whose sender the transport has authenticated. A removed member's is ignored.
    */
   public void onMessage(int sender, InboundMessage message) {
-    if (!context.getLatestEpoch().getConfiguration().isActive(sender)) {
+    if (!context.getLatestEpoch().getConfiguration().isActive(sender)
+        || !planFence.isAccepted(sender, message.getMessage())) {
       return;
     }
     Proposal batch =
@@ -306,6 +309,7 @@ public final class Replica {
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
   public void onRecoveryPlan(RecoveryCertificate certificate) {
     recoveryPlan = certificate.statement();
+    planFence.onRecoveryPlan(certificate);
     applyRecoveryPlan();
   }
 
@@ -374,6 +378,7 @@ public final class Replica {
       }
       pollMonitors();
       diskVerifier.poll(runtime.getTopLayer().getEngine().getRecoveryStage());
+      planFence.poll();
       runtime.poll();
       entry.poll();
       if (entry.hasPendingBundles()) {
@@ -448,6 +453,7 @@ public final class Replica {
 
   private void restoreTip() {
     diskVerifier.poll(RecoveryStage.WAITING);
+    planFence.poll();
     history.poll();
     snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
     backfill.poll();
@@ -564,6 +570,7 @@ public final class Replica {
       replyCollector.onCommitted(runtime.getEpoch(), block);
       replySigner.onCommitted(block, isCurrent);
       nonceRequester.onCommitted(block);
+      planFence.onCommitted(block);
       if (block.getCheckpoint().isBoundary()) {
         startNextEpoch(Objects.requireNonNull(block.getOrderCertificate()));
       }
@@ -596,15 +603,13 @@ public final class Replica {
   private void dispatch(Envelope envelope) {
     if (isRestoringTip
         && !(envelope.message() instanceof PeerMessage.Sync
-            || envelope.message() instanceof PeerMessage.DiskQuery
-            || envelope.message() instanceof PeerMessage.DiskAnswer)) {
+            || envelope.message() instanceof PeerMessage.DiskCheck)) {
       return;
     }
     int sender = envelope.sender();
     switch (envelope.message()) {
       case PeerMessage.ReplyRequest request -> replySigner.onRequest(sender, request);
-      case PeerMessage.DiskQuery query -> diskVerifier.onQuery(sender, query);
-      case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
+      case PeerMessage.DiskCheck check -> onDiskCheck(sender, check);
       case PeerMessage.Sync(SyncMessage message) -> onSyncMessage(sender, message);
       case PeerMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
       case PeerMessage.ClockQuery query -> context.clockMonitor().onQuery(sender, query);
@@ -626,6 +631,19 @@ public final class Replica {
           onCurrentMessage(sender, message, envelope.bundles());
         }
       }
+    }
+  }
+
+  private void onDiskCheck(int sender, PeerMessage.DiskCheck check) {
+    switch (check) {
+      case PeerMessage.DiskQuery query -> {
+        planFence.onPeerStarted(sender);
+        diskVerifier.onQuery(sender, query);
+      }
+      case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
+      case PeerMessage.ResumptionNotice notice -> planFence.onNotice(sender, notice.proof());
+      case PeerMessage.ResumptionConfirmation confirmation ->
+          planFence.onConfirmation(sender, confirmation.planDigest());
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.config.ReplacedKeysException;
@@ -76,7 +77,8 @@ public final class ReplicaProcess {
       try {
         return runServer();
       } catch (RuntimeException e) {
-        if (e.getCause() instanceof ReplacedKeysException cause) {
+        Throwable cause = e.getCause();
+        if (cause instanceof ReplacedKeysException || cause instanceof DiscardedLogException) {
           logger.log(Level.ERROR, "stopping: " + cause.getMessage());
           return EXIT_INVALID_INPUT;
         }

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.ResumptionProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
@@ -383,8 +384,11 @@ public sealed interface PeerMessage extends Encodable {
   /** Answers a {@link ClockQuery}. Nothing proves it. */
   record ClockReply(long querySentAtMs, long wallClockMs) implements PeerMessage {}
 
+  /** A message that decides whether a disk may take part, and so is accepted from any. */
+  sealed interface DiskCheck extends PeerMessage {}
+
   /** Asks a replica to store the sender's claim, unless it has one of that rank or higher. */
-  record DiskQuery(Nonce nonce, DiskClaim senderClaim) implements PeerMessage {}
+  record DiskQuery(Nonce nonce, DiskClaim senderClaim) implements DiskCheck {}
 
   /**
    * Answers the {@link DiskQuery} with {@code nonce}.
@@ -396,7 +400,13 @@ public sealed interface PeerMessage extends Encodable {
       @Nullable DiskClaim senderClaim,
       @Nullable DiskClaim receiverClaim,
       boolean isDiskTrusted)
-      implements PeerMessage {}
+      implements DiskCheck {}
+
+  /** Asks a replica to compare its log with the one that a recovery plan has resumed. */
+  record ResumptionNotice(ResumptionProof proof) implements DiskCheck {}
+
+  /** Answers a {@link ResumptionNotice}: the sender's log does not contradict its proof. */
+  record ResumptionConfirmation(Hash planDigest) implements DiskCheck {}
 
   /** A message of snapshot transfer or of backfill. */
   record Sync(SyncMessage message) implements PeerMessage {

@@ -28,6 +28,8 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.ResumptionProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -70,6 +72,8 @@ public final class PeerMessageCodec {
   private static final int CLOCK_REPLY = 30;
   private static final int DISK_QUERY = 31;
   private static final int DISK_ANSWER = 32;
+  private static final int RESUMPTION_NOTICE = 33;
+  private static final int RESUMPTION_CONFIRMATION = 34;
 
   private PeerMessageCodec() {}
 
@@ -160,6 +164,9 @@ public final class PeerMessageCodec {
               .writeOptional(m.senderClaim())
               .writeOptional(m.receiverClaim())
               .writeBoolean(m.isDiskTrusted());
+      case PeerMessage.ResumptionNotice m -> out.writeByte(RESUMPTION_NOTICE).write(m.proof());
+      case PeerMessage.ResumptionConfirmation m ->
+          out.writeByte(RESUMPTION_CONFIRMATION).write(m.planDigest());
       case ReplyRequest m -> out.writeByte(REPLY_REQUEST).writeLong(m.height());
       case ReplyDelivery m ->
           out.writeByte(REPLY_DELIVERY).writeLong(m.height()).writeFixedBytes(m.signature());
@@ -225,6 +232,8 @@ public final class PeerMessageCodec {
               in.readOptional(DiskClaim::decode),
               in.readOptional(DiskClaim::decode),
               in.readBoolean());
+      case RESUMPTION_NOTICE -> new PeerMessage.ResumptionNotice(ResumptionProof.decode(in));
+      case RESUMPTION_CONFIRMATION -> new PeerMessage.ResumptionConfirmation(Hash.decode(in));
       case REPLY_REQUEST -> new ReplyRequest(in.readLong());
       case REPLY_DELIVERY ->
           new ReplyDelivery(in.readLong(), in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));

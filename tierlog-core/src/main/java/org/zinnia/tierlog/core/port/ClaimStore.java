@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.core.port;
 
+import java.util.List;
 import java.util.Map;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
  * What a {@link ReplicaStore} keeps about the members' data directories. Each change is durable
@@ -18,4 +20,10 @@ public interface ClaimStore {
   Map<Integer, DiskClaim> getPeerClaims();
 
   void appendPeerClaim(int member, DiskClaim claim);
+
+  /** Returns what the replica has encoded about each recovery plan that has resumed its log. */
+  List<Bytes> getResumptions();
+
+  /** Replaces the result of {@link #getResumptions}. */
+  void appendResumptions(List<Bytes> resumptions);
 }

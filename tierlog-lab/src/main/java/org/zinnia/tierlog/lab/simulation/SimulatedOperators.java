@@ -62,9 +62,13 @@ final class SimulatedOperators {
   }
 
   RecoveryCertificate signPlan() {
+    return signPlan(cluster.getHonestMachines());
+  }
+
+  RecoveryCertificate signPlan(List<Machine> reporters) {
     Epoch epoch =
         cluster.getEpoch(
-            cluster.getHonestMachines().stream()
+            reporters.stream()
                 .mapToLong(
                     machine ->
                         machine.createRecoveryReport().highest().statement().engine().epoch())
@@ -73,7 +77,7 @@ final class SimulatedOperators {
     RecoveryPlan plan =
         RecoveryPlan.draft(
             epoch,
-            cluster.getHonestMachines().stream()
+            reporters.stream()
                 .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport)));
     return new RecoveryCertificate(
         plan, signMessage(epoch, epoch.getValidators().createMessage(plan)));

@@ -9,7 +9,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.DiscardedLogException;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -20,6 +25,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.server.ServerHooks;
 
 /** More than f data directories are emptied or restored, at once or over time. */
 class DiskLossTest {
@@ -125,6 +131,61 @@ class DiskLossTest {
     assertStall();
 
     assertThatThrownBy(operators::signPlan).hasMessageContaining("holds the certified block");
+  }
+
+  /** Bug 102. The run has no invariants, since the plan gives up saved instructions. */
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaWithALogThatAPlanDiscardedStopsAndLeavesTheOthersUnchanged(boolean isRestarted) {
+    Runnable healPartition = discardLogOfMemberThree(ServerHooks.NONE);
+    List<Machine> restored = getMachines(0, 1, 2);
+    Machine survivor = getMachines(3).getFirst();
+    Proposal resumed = restored.getFirst().getLog().readBlock(20).proposal();
+    if (isRestarted) {
+      restartMachines(cluster.getMachines(), Machine::cutPower);
+    }
+
+    healPartition.run();
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
+        .isInstanceOf(DiscardedLogException.class);
+    restartMachines(List.of(survivor), Machine::wipeDisk);
+    waitUntilActive();
+    waitForHeight(cluster.getMachines(), 120);
+    assertThat(cluster.getMachines())
+        .allMatch(machine -> machine.getLog().readBlock(20).proposal().equals(resumed));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 102: the certificates of a discarded log stay valid",
+      withExceptions = IllegalStateException.class)
+  void aFaultyReplicaCannotSpreadALogThatAPlanDiscarded() {
+    ServerHooks confirmingHooks =
+        new ServerHooks() {
+          private Network ownNetwork;
+
+          @Override
+          public Network decorateNetwork(Network network) {
+            ownNetwork = network;
+            return network;
+          }
+
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            if (message.getMessage() instanceof PeerMessage.ResumptionNotice notice) {
+              ownNetwork.multicast(
+                  List.of(sender),
+                  new PeerMessage.ResumptionConfirmation(notice.proof().computePlanDigest()));
+              return false;
+            }
+            return true;
+          }
+        };
+
+    discardLogOfMemberThree(confirmingHooks).run();
+
+    waitForHeight(getMachines(0, 1, 2), 120);
   }
 
   /** Bug 54. */
@@ -255,6 +316,42 @@ class DiskLossTest {
         .forEach(Machine::wipeDisk);
     cluster.getScheduler().runFor(1000);
     cluster.getMachines().forEach(Machine::startProcess);
+  }
+
+  /** Resumes the others from backups, and returns the action that reconnects member 3. */
+  private Runnable discardLogOfMemberThree(ServerHooks survivorHooks) {
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, NetworkProfile.LOCAL)
+                .withMachine(3, new ClusterSpec.MachineSpec(3, survivorHooks, true)),
+            _ -> List.of());
+    operators = new SimulatedOperators(cluster);
+    List<Machine> restored = getMachines(0, 1, 2);
+    Machine survivor = getMachines(3).getFirst();
+    waitForHeight(cluster.getMachines(), 4);
+    restored.forEach(Machine::backUpDisk);
+    waitForHeight(cluster.getMachines(), 100);
+    Runnable healPartition = Fixtures.partition(cluster, List.of(survivor));
+    restored.forEach(Machine::restoreDataDirectory);
+    assertStall();
+    restored.forEach(Machine::startProcess);
+    assertStall();
+    RecoveryCertificate plan = operators.signPlan(restored);
+    restored.forEach(machine -> machine.submitRecoveryPlan(plan));
+    waitForHeight(restored, 20);
+    return healPartition;
+  }
+
+  private void waitForHeight(List<Machine> machines, long height) {
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(
+                    () ->
+                        machines.stream()
+                            .allMatch(machine -> machine.getLog().getCommittedHeight() >= height),
+                    SnapshotCluster.TIMEOUT_MS))
+        .isTrue();
   }
 
   private void waitUntilActive() {

@@ -140,6 +140,11 @@ public record RecoveryPlan(
         restartedMembers);
   }
 
+  public boolean containsMember(int member) {
+    return intactMembers.contains(member)
+        || lostReplicas.stream().anyMatch(replica -> replica.member() == member);
+  }
+
   public boolean containsNonce(Nonce nonce) {
     return lostReplicas.stream().anyMatch(replica -> replica.nonce().equals(nonce));
   }

@@ -1,0 +1,215 @@
+package org.zinnia.tierlog.core;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.ResumptionProof;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+/**
+ * Keeps a log that a recovery plan has discarded from spreading again. Members that the plan does
+ * not name are ignored until they have compared their log with its {@link ResumptionProof}, and a
+ * replica whose log differs stops. There is one proof for each plan that a quorum has signed.
+ */
+final class PlanFence {
+  private final ReplicaContext context;
+  private final Deadline nextNotice;
+  private final Map<Hash, Resumption> resumptionsByPlan = new LinkedHashMap<>();
+  private final Set<Integer> fencedMembers = new HashSet<>();
+
+  /** Limits the pairings and reads that a peer can cause. */
+  private final Map<Integer, Long> nextComparisonMs = new HashMap<>();
+
+  /** The plan whose proof is being collected, and the blocks from its first nonce on. */
+  private @Nullable RecoveryCertificate pendingPlan;
+
+  private final List<Proposal> pendingBlocks = new ArrayList<>();
+
+  private record Resumption(ResumptionProof proof, Set<Integer> unconfirmedMembers)
+      implements Encodable {
+    static Resumption decode(Decoder in) {
+      return new Resumption(
+          ResumptionProof.decode(in),
+          new TreeSet<>(in.readList(Limits.MAX_MEMBERS, Decoder::readInt)));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.write(proof).writeList(List.copyOf(unconfirmedMembers), Encoder::writeInt);
+    }
+  }
+
+  PlanFence(ReplicaContext context) {
+    this.context = context;
+    this.nextNotice = context.createDeadline();
+    for (Bytes encoding : context.store().getClaimStore().getResumptions()) {
+      Resumption resumption = Decoder.decodeAll(encoding, Resumption::decode);
+      resumptionsByPlan.put(resumption.proof().computePlanDigest(), resumption);
+    }
+    updateFencedMembers();
+  }
+
+  boolean isAccepted(int sender, PeerMessage message) {
+    return !fencedMembers.contains(sender) || message instanceof PeerMessage.DiskCheck;
+  }
+
+  void onRecoveryPlan(RecoveryCertificate certificate) {
+    if (pendingBlocks.isEmpty()) {
+      pendingPlan = certificate;
+    }
+  }
+
+  void onCommitted(CommittedBlock block) {
+    RecoveryCertificate plan = pendingPlan;
+    if (plan == null
+        || (pendingBlocks.isEmpty()
+            && block.proposal().getNonces().stream().noneMatch(plan.statement()::containsNonce))) {
+      return;
+    }
+    pendingBlocks.add(block.proposal());
+    if (block.certificate() != null) {
+      pendingBlocks.addAll(block.descendants());
+      addProof(new ResumptionProof(plan, pendingBlocks, block.certificate()));
+      pendingBlocks.clear();
+      pendingPlan = null;
+    }
+  }
+
+  /** Confirms a proof that the log agrees with, or throws {@link DiscardedLogException}. */
+  void onNotice(int sender, ResumptionProof proof) {
+    Hash planDigest = proof.computePlanDigest();
+    boolean isLogShorter =
+        context.store().getCommittedHeight() < proof.blocks().getFirst().getParent().height();
+    if (resumptionsByPlan.containsKey(planDigest) || isLogShorter || tryAdoptProof(sender, proof)) {
+      onConfirmation(sender, planDigest);
+      context.outbox().send(sender, new PeerMessage.ResumptionConfirmation(planDigest));
+    }
+  }
+
+  void onConfirmation(int sender, Hash planDigest) {
+    Resumption resumption = resumptionsByPlan.get(planDigest);
+    if (resumption != null && resumption.unconfirmedMembers().remove(sender)) {
+      storeResumptions();
+    }
+  }
+
+  /** A replica that has just started may hold a discarded log, or have lost the proof. */
+  void onPeerStarted(int member) {
+    resumptionsByPlan.values().stream()
+        .filter(resumption -> !listUnconfirmedPeers(resumption).isEmpty())
+        .forEach(
+            resumption ->
+                context
+                    .outbox()
+                    .send(member, new PeerMessage.ResumptionNotice(resumption.proof())));
+  }
+
+  void poll() {
+    if (!resumptionsByPlan.isEmpty() && nextNotice.restartIfExpired(getTimeoutMs())) {
+      for (Resumption resumption : resumptionsByPlan.values()) {
+        context
+            .outbox()
+            .multicast(
+                listUnconfirmedPeers(resumption),
+                new PeerMessage.ResumptionNotice(resumption.proof()));
+      }
+    }
+  }
+
+  private boolean tryAdoptProof(int sender, ResumptionProof proof) {
+    if (context.getNowMs() < nextComparisonMs.getOrDefault(sender, Long.MIN_VALUE)) {
+      return false;
+    }
+    nextComparisonMs.put(sender, context.getNowMs() + getTimeoutMs() / 2);
+    if (!proof.verify(
+        getValidators(proof.certificate().statement().engine()),
+        getValidators(proof.commit().statement().engine()))) {
+      return false;
+    }
+    Proposal first = proof.blocks().getFirst();
+    ProposalRef expected =
+        context.store().getCommittedHeight() >= first.getHeight()
+            ? first.getRef()
+            : first.getParent();
+    // An epoch's first block names no stored block as its parent.
+    boolean isEpochStart =
+        expected.equals(getValidators(first.getEngine()).getGenesisCertificate().getProposal());
+    try {
+      if (!isEpochStart
+          && !context.store().readBlock(expected.height()).proposal().getRef().equals(expected)) {
+        throw new DiscardedLogException(expected.height());
+      }
+    } catch (HistoryUnavailableException _) {
+      return false;
+    }
+    addProof(proof);
+    return true;
+  }
+
+  /** A discarded log may lack the boundary before {@code engine}, which rarely changes the keys. */
+  private ValidatorSet getValidators(EngineId engine) {
+    return context
+        .epochs()
+        .getEpoch(Math.min(engine.epoch(), context.getLatestEpoch().getNumber()))
+        .getValidators();
+  }
+
+  private void addProof(ResumptionProof proof) {
+    Set<Integer> peers = new TreeSet<>(context.getLatestEpoch().getValidators().getMembers());
+    peers.remove(context.getSelf());
+    resumptionsByPlan.putIfAbsent(proof.computePlanDigest(), new Resumption(proof, peers));
+    storeResumptions();
+    nextNotice.expire();
+  }
+
+  private void storeResumptions() {
+    updateFencedMembers();
+    context
+        .store()
+        .getClaimStore()
+        .appendResumptions(resumptionsByPlan.values().stream().map(Resumption::toBytes).toList());
+    context.syncQueue().runAfterSync(() -> {});
+  }
+
+  private void updateFencedMembers() {
+    fencedMembers.clear();
+    for (Resumption resumption : resumptionsByPlan.values()) {
+      RecoveryPlan plan = resumption.proof().certificate().statement();
+      resumption.unconfirmedMembers().stream()
+          .filter(member -> !plan.containsMember(member))
+          .forEach(fencedMembers::add);
+    }
+  }
+
+  private List<Integer> listUnconfirmedPeers(Resumption resumption) {
+    return resumption.unconfirmedMembers().stream()
+        .filter(context.getLatestEpoch().getConfiguration()::isActive)
+        .toList();
+  }
+
+  private int getTimeoutMs() {
+    return context.getLatestEpoch().getParameters().blockTimeoutMs();
+  }
+}
