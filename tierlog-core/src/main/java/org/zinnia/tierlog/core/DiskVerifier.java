@@ -14,13 +14,13 @@ import org.zinnia.tierlog.core.context.DiskTrust;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.ClaimStore;
-import org.zinnia.tierlog.core.port.DiskClaim;
-import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.governance.DiskClaim;
+import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
 /**
  * Asks peers whether another disk of this member has superseded this one, has them store a
@@ -244,6 +244,6 @@ final class DiskVerifier {
 
   private DiskClaim signClaim(DiskIdentity identity) {
     Epoch epoch = context.getLatestEpoch();
-    return DiskClaim.sign(identity, epoch, context.getKeys(epoch));
+    return DiskClaim.sign(identity, epoch, context.getSelf(), context.getKeys(epoch).replySigner());
   }
 }

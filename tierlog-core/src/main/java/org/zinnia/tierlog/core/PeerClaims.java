@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.ReplicaContext;
-import org.zinnia.tierlog.core.port.DiskClaim;
+import org.zinnia.tierlog.protocol.governance.DiskClaim;
 
 /** Keeps each peer's highest {@link DiskClaim}. A false claim harms only its sender. */
 final class PeerClaims {

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.ClaimStore;
-import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
 /**
  * What only this replica knows. Each change is stored whole, so damage to any earlier record loses

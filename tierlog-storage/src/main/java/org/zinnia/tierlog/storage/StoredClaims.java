@@ -7,11 +7,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.ClaimStore;
-import org.zinnia.tierlog.core.port.DiskClaim;
-import org.zinnia.tierlog.core.port.DiskIdentity;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.governance.DiskClaim;
+import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
 /**
  * Keeps the directory's own identity in its safety state, and its peers' claims and the resumptions

@@ -3,6 +3,8 @@ package org.zinnia.tierlog.core.port;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.DiskClaim;
+import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
 /**
  * What a {@link ReplicaStore} keeps about the members' data directories. Each change is durable

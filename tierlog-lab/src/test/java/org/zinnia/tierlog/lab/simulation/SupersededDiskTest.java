@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,12 +63,15 @@ class SupersededDiskTest {
   void aSnapshotOfARunningMachineIsExposedByAnEarlierCertificate() {
     startCluster(false);
     Machine machine = getCommittee(0).getFirst();
+    // Their absence puts its votes in the log, and their restart renews its lane's certificates.
+    List<Machine> absent = new ArrayList<>(getCommittee(0).subList(1, 4));
+    absent.add(getCommittee(1).getFirst());
     machine.backUpDisk();
-    getCommittee(1).forEach(Machine::killProcess);
-    commitBlocks(8);
+    absent.forEach(Machine::killProcess);
+    commitBlocks(4);
     machine.killProcess();
-    getCommittee(1).forEach(Machine::startProcess);
-    commitBlocks(8);
+    absent.forEach(this::startAndWaitUntilActive);
+    commitBlocks(16);
     getCommittee(2).forEach(Machine::killProcess);
 
     machine.rollBackDisk();

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.core.port;
+package org.zinnia.tierlog.protocol.governance;
 
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.core.port;
+package org.zinnia.tierlog.protocol.governance;
 
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -8,6 +8,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 
 /**
  * A member's signed statement of the data directory that it votes from. Peers keep the highest, and
@@ -21,11 +22,9 @@ public record DiskClaim(DiskIdentity identity, long keyEpoch, Bytes signature)
     Checks.checkRange("epoch of the disk", identity.epoch(), 0, keyEpoch);
   }
 
-  public static DiskClaim sign(DiskIdentity identity, Epoch epoch, ReplicaKeys keys) {
+  public static DiskClaim sign(DiskIdentity identity, Epoch epoch, int member, Signer replySigner) {
     return new DiskClaim(
-        identity,
-        epoch.getNumber(),
-        keys.replySigner().sign(createMessage(identity, epoch, keys.member())));
+        identity, epoch.getNumber(), replySigner.sign(createMessage(identity, epoch, member)));
   }
 
   public static DiskClaim decode(Decoder in) {
