@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -63,6 +64,19 @@ class ArchiveTest {
       assertThat(store.getRepairReport().orElseThrow()).doesNotContain("damaged");
       new StoreChecker(model).checkOpenedStore(store);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 62: every archived frame has the secret that marks the store's own records",
+      withExceptions = AssertionError.class)
+  void archivedSegmentDoesNotRevealTheSecretOfTheOpenSegment() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+    String openName = Positions.getFileName(Positions.listSegmentStarts(local).getLast());
+
+    assertThat(archive.read(Positions.getFileName(0), RecordStamp.SECRET_OFFSET, Long.BYTES))
+        .isNotEqualTo(local.read(openName, RecordStamp.SECRET_OFFSET, Long.BYTES));
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.CorruptedLane;
 import org.zinnia.tierlog.client.EvidenceFile;
 import org.zinnia.tierlog.client.ProofFile;
@@ -135,6 +136,21 @@ class LiarSimulationTest {
                   .isNotEmpty()
                   .isSubsetOf(result.liars());
             });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 62: evidence with certificates of different ranks names nobody",
+      withExceptions = AssertionError.class)
+  void everyForkNamesItsDoubleSigners() {
+    for (long seed = SEED; seed < SEED + 96; seed++) {
+      LiarSimulation simulation = createSimulation(SPEC, Lie.EQUIVOCATE, Placement.PACKED, seed);
+      LaneEvidence fork = simulation.runLiars(DURATION_MS / 2).listEvidence().getFirst();
+
+      assertThat(fork.findDoubleSigners(simulation.getCluster().getEpoch(0)))
+          .as("seed %d", seed)
+          .isNotEmpty();
+    }
   }
 
   @Test
