@@ -1,12 +1,9 @@
 # Bug 59, gateways: many look-ups made a gateway unready
 
-**Found by** an independent model tester: with 10,000 concurrent look-ups, `/v1/status` was 503 in 27 of 82 polls. A reading of the code
-added that abandoned statements keep their four slots.
+**Found by** an independent model tester: with 10,000 concurrent look-ups, `/v1/status` was 503 in 27 of 82 polls.
 
-**Cause.** Callers' reads took all 256 calls that a replica grants a member, so the probe timed out. A statement never asked whether its caller still waited.
+**Cause.** Callers' reads took all 256 calls that a replica grants a member, so the probe timed out.
 
 **Fix.** Callers' reads queue at the gateway beyond 128 calls, and concurrent proofs of freshness share one. The tester's script then had 200 in all 83 polls.
-After `--timeout-s`, a statement continues only while its caller is connected. A plain deadline was rejected, because it would end
-the long statements that work today.
 
-**Tests.** `ReadLimiterTest`, `CoalescedReadTest`, `StatementTest`. **Cost.** A balance may wait for two commits instead of one.
+**Tests.** `ReadLimiterTest`, `CoalescedReadTest`. **Cost.** A balance may wait for two commits instead of one.

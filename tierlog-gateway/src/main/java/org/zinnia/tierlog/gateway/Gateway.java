@@ -77,7 +77,13 @@ public final class Gateway implements AutoCloseable {
       if (settings.participants() != null) {
         WarmUpFile.startProcessing(settings.member(), cipher);
       }
-      LogProbe probe = new LogProbe(log::refreshFloor, identity::isRevoked);
+      LogProbe probe =
+          new LogProbe(
+              log::refreshFloor,
+              identity::isRevoked,
+              () ->
+                  LogProbe.computeTimeout(
+                      identity.getConfiguration().computeEffectiveParameters()));
       closeSteps.push(probe::close);
       KeyIndex keys =
           new KeyIndex(

@@ -134,6 +134,30 @@ class GrpcApiTest {
     assertThat(Instant.parse(page.getPayments(0).getTime())).isBeforeOrEqualTo(states.getAsOf());
   }
 
+  /** Bug 112: a payer's expiry put a year of five digits into the payee's feed. */
+  @Test
+  void reportsAnExpiryAfterTheYear9999AsTheEndOfThatYear() {
+    long index =
+        submitPayments(
+                createPayment("late", "4:0", 0).toBuilder()
+                    .setExpiresAt("9999-12-31T23:59:59-05:00")
+                    .build())
+            .getFirst()
+            .getIndex();
+
+    var page =
+        stub.followIncomingPayments(
+                FollowIncomingPaymentsRequest.newBuilder()
+                    .setMember(4)
+                    .setFirstIndex(index)
+                    .setEndIndex(index + 1)
+                    .build())
+            .next();
+
+    assertThat(page.getPayments(0).getPayment().getExpiresAt())
+        .isEqualTo("9999-12-31T23:59:59.999Z");
+  }
+
   @Test
   void cancelledFollowersFreeTheirQuota() throws Exception {
     for (int count = 0; count < 20; count++) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class StatementTest {
-  /** Bug 59: a statement kept one of the four slots, and read on, after its caller had left. */
+  /** Bug 111: a statement kept one of the four slots, and read on, after its caller had left. */
   @Test
   void readsBeyondTheTimeoutOnlyForACallerThatWaits(@TempDir Path directory) throws Exception {
     String path = "/v1/members/0/statement?since=0&as_of=1";

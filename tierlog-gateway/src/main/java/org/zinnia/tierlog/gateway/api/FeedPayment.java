@@ -35,6 +35,9 @@ public record FeedPayment(
     @Nullable Instant expiresAt,
     Outcome outcome,
     Instant time) {
+  /** The last time that RFC 3339 can express in UTC. Any payer can write a later expiry. */
+  private static final long MAX_TIME_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+
   static FeedPayment fromExecuted(
       ExecutedPayment executed, MessageCipher cipher, @Nullable Participants participants) {
     LogEntry entry = executed.entry();
@@ -56,7 +59,7 @@ public record FeedPayment(
             .orElse(MessageCheck.UNREADABLE),
         transfer.expiresAtMs() == Transfer.NO_EXPIRY
             ? null
-            : Instant.ofEpochMilli(transfer.expiresAtMs()),
+            : Instant.ofEpochMilli(Math.min(transfer.expiresAtMs(), MAX_TIME_MS)),
         executed.outcome(),
         Instant.ofEpochMilli(executed.timestampMs()));
   }

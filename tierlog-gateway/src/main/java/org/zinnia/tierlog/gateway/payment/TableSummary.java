@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.payment;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -40,7 +41,7 @@ record TableSummary(
           Map<Long, Long> nextSequences = decodeMap(decoder);
           Map<Long, Long> rowCounts = decodeMap(decoder);
           return decoder.getOffset() == value.getLength()
-              ? createEmpty(owner, 0)
+              ? createEmpty(normalizeDigits(owner), 0)
               : new TableSummary(
                   owner,
                   nextSequences,
@@ -69,6 +70,13 @@ record TableSummary(
         .writeLong(retentionMs)
         .writeLong(cutoffMs)
         .writeList(anchor.stream().toList(), Encoder::write);
+  }
+
+  /** Versions before 0.3.0 wrote the member's number in the digits of the host's locale. */
+  private static String normalizeDigits(String owner) {
+    return Pattern.compile("\\p{Nd}")
+        .matcher(owner)
+        .replaceAll(digit -> Integer.toString(Integer.parseInt(digit.group())));
   }
 
   private static Map<Long, Long> decodeMap(Decoder decoder) {

@@ -176,7 +176,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
   /** Blocks until {@code writer} is unusable, and returns whether it had answered a ping. */
   private boolean runStandby(long termNumber, Announcement writer) throws SSLException {
     boolean hasReachedWriter = false;
-    long readinessDeadlineNs = System.nanoTime() + READINESS_TIMEOUT.toNanos();
+    long readinessDeadlineNs = createReadinessDeadlineNs();
     try (RemoteWriter remote = new RemoteWriter(writer, identity)) {
       // A new writer answers pings at once, and other calls when it has recovered its keys.
       CompletableFuture<?> firstAnswer = remote.findPayments(List.of());
@@ -184,7 +184,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
         boolean isWriterReady = remote.fetchReadiness().join();
         hasReachedWriter = true;
         if (isWriterReady || findFailure().isPresent()) {
-          readinessDeadlineNs = System.nanoTime() + READINESS_TIMEOUT.toNanos();
+          readinessDeadlineNs = createReadinessDeadlineNs();
         } else if (System.nanoTime() - readinessDeadlineNs >= 0) {
           LOGGER.log(
               Logger.Level.WARNING, "the writer, " + writer + ", cannot reach the log or its disk");
@@ -216,6 +216,12 @@ public final class WriterElection implements TermSource, AutoCloseable {
       endTerm();
     }
     return hasReachedWriter;
+  }
+
+  /** Probes that take longer let two gateways' views differ by as much more. */
+  private long createReadinessDeadlineNs() {
+    return System.nanoTime()
+        + READINESS_TIMEOUT.plus(probe.getTimeout()).minus(LogProbe.MIN_TIMEOUT).toNanos();
   }
 
   private void updateTableIfDue() {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 class KeyIndexTest {
@@ -107,6 +108,14 @@ class KeyIndexTest {
 
     log.timeMs += RETENTION.toMillis();
     assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("a")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 46: a lost record that no table has may be a payment under any key")
+  void rebuildsDespiteALostPaymentWithinTheRetention() {
+    log.lostIndexes.add(savePaymentAndStop("a"));
+
+    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("a")).isPresent();
   }
 
   private ModelProcess startProcess(MemoryKeyTable disk) {

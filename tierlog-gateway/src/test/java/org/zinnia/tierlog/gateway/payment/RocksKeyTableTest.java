@@ -20,6 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.RocksDB;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 class RocksKeyTableTest {
@@ -180,6 +184,25 @@ class RocksKeyTableTest {
       assertThat(findRow(table, row)).isNull();
       assertThat(table.getAnchor()).isEmpty();
     }
+    assertTableIsEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "٣"})
+  void rebuildsATableOfAnEarlierVersionInAnyLocale(String member) throws Exception {
+    fillTable();
+    Encoder summary =
+        new Encoder().writeString("cluster " + Hash.ZERO.toHex() + ", member " + member);
+    summary.writeInt(1).writeLong(STREAM).writeLong(2000);
+    summary.writeInt(1).writeLong(1000).writeLong(2000);
+    var families =
+        Stream.of("default", "1000")
+            .map(name -> new ColumnFamilyDescriptor(Bytes.encodeUtf8(name).toArray()))
+            .toList();
+    try (RocksDB database = RocksDB.open(directory.toString(), families, new ArrayList<>())) {
+      database.put(Bytes.encodeUtf8("summary").toArray(), summary.toBytes().toArray());
+    }
+
     assertTableIsEmpty();
   }
 

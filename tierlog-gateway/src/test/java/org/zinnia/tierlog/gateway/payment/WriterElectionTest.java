@@ -263,7 +263,8 @@ class WriterElectionTest {
 
   private final class ModelGateway {
     volatile boolean isLogReachable = true;
-    final LogProbe probe = new LogProbe(this::refreshFloor, () -> false);
+    final LogProbe probe =
+        new LogProbe(this::refreshFloor, () -> false, () -> Duration.ofSeconds(5));
     final WriterElection election;
 
     final MemoryKeyTable table = new MemoryKeyTable();

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 @Timeout(60)
 class LogProbeTest {
@@ -15,7 +16,7 @@ class LogProbeTest {
   void reportsALogThatDoesNotCommitUntilItDoes() throws InterruptedException {
     AtomicReference<CompletableFuture<Void>> refresh =
         new AtomicReference<>(CompletableFuture.failedFuture(new TimeoutException()));
-    try (LogProbe probe = new LogProbe(refresh::get, () -> false)) {
+    try (LogProbe probe = new LogProbe(refresh::get, () -> false, () -> LogProbe.MIN_TIMEOUT)) {
       waitUntil(() -> probe.getFailure().isPresent());
       assertThat(probe.getFailure().orElseThrow()).contains("no quorum");
 
@@ -27,9 +28,27 @@ class LogProbeTest {
 
   @Test
   void reportsARevokedKey() throws InterruptedException {
-    try (LogProbe probe = new LogProbe(() -> CompletableFuture.completedFuture(null), () -> true)) {
+    try (LogProbe probe =
+        new LogProbe(
+            () -> CompletableFuture.completedFuture(null),
+            () -> true,
+            () -> LogProbe.MIN_TIMEOUT)) {
       waitUntil(() -> probe.getFailure().isPresent());
       assertThat(probe.getFailure()).hasValue("the client key has been revoked");
+    }
+  }
+
+  /** Bug 116: a fixed timeout of 5 s failed under a block interval that governance accepts. */
+  @Test
+  void acceptsACommitThatTakesOneLongBlockInterval() throws Exception {
+    Parameters parameters =
+        new Parameters(100, 100, 6000, 1000, 6600, 13_000, 50, 8 << 20, 1000, "");
+    CompletableFuture<Void> commit = new CompletableFuture<>();
+    try (LogProbe probe =
+        new LogProbe(() -> commit, () -> false, () -> LogProbe.computeTimeout(parameters))) {
+      Thread.sleep(parameters.blockIntervalMs());
+
+      assertThat(probe.getFailure()).isEmpty();
     }
   }
 
