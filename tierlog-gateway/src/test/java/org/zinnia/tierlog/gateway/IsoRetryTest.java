@@ -21,8 +21,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A transaction that is sent again gets its first status, and no other transaction does. */
@@ -156,6 +160,45 @@ class IsoRetryTest {
         fixture.startGateway(
             0, directory.resolve("standby"), changed, FakeCluster.getClientSecret(0))) {
       assertThat(postFile(standby, file)).isEqualTo(first);
+    }
+  }
+
+  /** Bug 120: AM05 lasted only as long as the other payment's key. */
+  @Test
+  void recordsTheRejectionOfEachTransactionWhoseKeyIsInUse() {
+    String paid = createKeyedTransaction("key", "");
+    postFile(fixture.gateway, createFile("run", paid));
+
+    postFile(fixture.gateway, createFile("run", paid.replace("BBBBFRPP", "AAAADEFF")));
+    var statuses =
+        postFile(fixture.gateway, createFile("run", paid, paid.replace("BBBBFRPP", "CCCCFRPP")));
+
+    assertThat(statuses.getFirst().getTxSts()).isEqualTo("ACSC");
+    try (TierlogClient client = fixture.connectClient(1)) {
+      assertThat(
+              client.readRange(0, Integer.MAX_VALUE).join().entries().stream()
+                  .flatMap(
+                      entry ->
+                          GatewayRecord.parse(entry.instruction())
+                              .map(GatewayRecord::rejection)
+                              .stream()))
+          .extracting(RejectionRecord::reasonCode)
+          .containsExactly("AM05", "RC01");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 121: a gateway of 0.2.0 that becomes the writer ignores rejections")
+  void keepsARejectionThatAWriterOfThePreviousVersionIgnores() throws Exception {
+    String file =
+        createFile("run", createKeyedTransaction("key", "").replace("BBBBFRPP", "CCCCFRPP"));
+    assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "CCCCFRPP");
+    fixture.gateway.close();
+
+    fixture.orderMessage(256, "key", 1250, file.replace("\n", ""));
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      assertThat(postFile(upgraded, file).getFirst().getTxSts()).isEqualTo("RJCT");
     }
   }
 

@@ -115,9 +115,16 @@ public final class FileSettlement {
         rejected.add(transaction);
       }
     }
-    results.putAll(finalizeRejections(rejected, deadlineNs));
+    Map<Integer, SubmitResult> finalized = finalizeRejections(rejected, deadlineNs);
+    results.putAll(finalized);
     Map<Integer, LogResult> logResults =
         new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
+    finalizeConflicts(
+        file.transactions().stream()
+            .filter(transaction -> !finalized.containsKey(transaction.position()))
+            .toList(),
+        logResults,
+        deadlineNs);
     return new StatusReport(file, logResults, fetchOutcomes(logResults.values(), deadlineNs));
   }
 
@@ -161,6 +168,27 @@ public final class FileSettlement {
       }
     }
     return conflicts;
+  }
+
+  /** A conflict would otherwise end with the other payment's key, which may be about to expire. */
+  private void finalizeConflicts(
+      List<FileTransaction> transactions, Map<Integer, LogResult> results, long deadlineNs) {
+    List<FileTransaction> conflicting =
+        transactions.stream()
+            .filter(
+                transaction -> results.get(transaction.position()) instanceof StatusReport.Conflict)
+            .toList();
+    finalizeRejections(conflicting, deadlineNs)
+        .forEach(
+            (position, current) -> {
+              if (!new StatusReport.Conflict(current.index()).equals(results.get(position))) {
+                throw new ApiException(
+                    ApiException.Kind.UNAVAILABLE,
+                    "the key "
+                        + current.idempotencyKey()
+                        + " has expired and been used again; repeat the same request");
+              }
+            });
   }
 
   private Map<Long, Outcome> fetchOutcomes(Collection<LogResult> results, long deadlineNs) {

@@ -48,12 +48,16 @@ public record FileTransaction(
                 && payment.transfer().payee().equals(saved.payee())));
   }
 
-  /** Returns the record that makes the rejection final, unless every attempt repeats it anyway. */
+  /**
+   * Returns the record that makes a rejection final, unless every attempt repeats it anyway. A
+   * valid transaction can be rejected only for its key.
+   */
   public Optional<RejectionRecord> createRejectionRecord() {
-    return Optional.ofNullable(rejection)
-        .map(Rejection::getReason)
-        .filter(reason -> reason != Rejection.Reason.INVALID_FORMAT)
-        .map(reason -> new RejectionRecord(rejectionId, reason.code));
+    Rejection.Reason reason =
+        rejection == null ? Rejection.Reason.DUPLICATE : rejection.getReason();
+    return reason == Rejection.Reason.INVALID_FORMAT
+        ? Optional.empty()
+        : Optional.of(new RejectionRecord(rejectionId, reason.code));
   }
 
   /** Returns the size of the parts whose length the caller chose. */

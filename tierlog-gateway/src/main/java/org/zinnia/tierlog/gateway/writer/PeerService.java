@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
+import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
@@ -56,6 +57,19 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   @Override
   public void submitPayments(BytesValue request, StreamObserver<BytesValue> responses) {
     List<KeyedRecord> payments = decodeList(request, PeerMessages::decodePayment);
+    // No rejection record could forbid such a message.
+    if (payments.stream()
+        .anyMatch(
+            keyed ->
+                keyed instanceof Payment payment
+                    && payment.isEncrypted()
+                    && payment.rejectionId() == null)) {
+      responses.onError(
+          Status.UNAVAILABLE
+              .withDescription("upgrade the standby to 0.3.0 before it forwards ISO 20022 messages")
+              .asException());
+      return;
+    }
     sendResponse(
         responses,
         callWriter(store -> store.submitPayments(payments))

@@ -21,9 +21,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 @Timeout(60)
 class PeerListenerTest {
@@ -92,6 +96,23 @@ class PeerListenerTest {
       assertThat(waitingCall).isNotDone();
     } finally {
       strangers.forEach(ManagedChannel::shutdownNow);
+    }
+  }
+
+  /** Bug 121: a standby of 0.2.0 forwarded a message that no rejection record could forbid. */
+  @Test
+  void refusesAMessageWithoutARejectionId() throws Exception {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    PeerService service = new PeerService(Optional::empty, Duration.ofHours(1));
+    Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY);
+    Payment message = new Payment("a", transfer, Bytes.wrap(new byte[Payment.DIGEST_BYTES]), null);
+    try (FakeCluster cluster = new FakeCluster();
+        ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
+        PeerListener listener = new PeerListener(address, createIdentity(context, 0), service);
+        RemoteWriter standby =
+            new RemoteWriter(listener.createAnnouncement(0), createIdentity(context, 0))) {
+      assertThatThrownBy(standby.submitPayments(List.of(message))::join)
+          .hasMessageContaining("upgrade the standby");
     }
   }
 
