@@ -127,8 +127,10 @@ public final class Replica {
     this.inboundFilter = new InboundFilter(keys.member());
     Network observedNetwork =
         (peers, message) -> {
-          inboundFilter.onSending(peers, message);
-          network.multicast(peers, message);
+          if (!isWithheld(message)) {
+            inboundFilter.onSending(peers, message);
+            network.multicast(peers, message);
+          }
         };
     Outbox outbox = new Outbox(keys.member(), observedNetwork, clock);
     DiskTrust diskTrust = new DiskTrust(store, syncQueue, store.getRecoveredState().marker());
@@ -161,6 +163,13 @@ public final class Replica {
     this.nextEpochProbe = context.createDeadline();
 
     resumeFromStore();
+  }
+
+  /** To its lane, a withheld request is a lost one. */
+  private boolean isWithheld(PeerMessage message) {
+    return message instanceof PeerMessage.BatchRequest
+        && snapshotFetcher.needsWholeLink()
+        && runtime.getTopLayer().isCatchingUp();
   }
 
   /** Starts a recovery at the store's committed height. */

@@ -141,7 +141,7 @@ public sealed interface SyncMessage extends Encodable {
       int runCount,
       List<OfferedRun> runs)
       implements SyncMessage {
-    public static final int MAX_RUNS = 1 << 12;
+    public static final int MAX_RUNS = 1 << 11;
     public static final int MAX_BLOCK_RUNS = 1 << 20;
 
     public Runs {

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.StoredBatch;
 
 /**
  * The most recently committed or read blocks, so that fresh receipts and followers read no block
@@ -28,6 +29,10 @@ public final class BlockCache {
   /** Adds a block without hashing or reading anything. */
   public synchronized ProvableBlock addBlock(CommittedBlock block) {
     ProvableBlock added = new ProvableBlock(block);
+    if (block.batches().contains(StoredBatch.ABSENT)) {
+      // Backfill may still replace its runs.
+      return added;
+    }
     ProvableBlock cached = blocksByLastUse.putIfAbsent(block.getHeight(), added);
     if (cached != null) {
       return cached;

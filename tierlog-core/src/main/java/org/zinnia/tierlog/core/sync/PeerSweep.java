@@ -17,6 +17,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
 import org.zinnia.tierlog.core.message.SyncMessage.Leaves;
 import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Runs;
+import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.Span;
@@ -47,6 +48,7 @@ final class PeerSweep {
     long receivedIndex = -1;
 
     int outcomeRangeCount;
+    int timeoutCount;
   }
 
   private final ReplicaContext context;
@@ -122,6 +124,7 @@ final class PeerSweep {
       resetAnswers();
     }
     if (sources.replaceIfOverdue()) {
+      cursor.timeoutCount++;
       failTurn();
     }
     if (isWriting) {
@@ -131,7 +134,7 @@ final class PeerSweep {
         && sources.isReady()
         && context.clock().isDue(pacer.getAvailableAtMs())) {
       if (copy != null) {
-        sources.sendRequest(Objects.requireNonNull(copy.getRequest()));
+        sendRequest(Objects.requireNonNull(copy.getRequest()));
       } else if (context.getNowMs() >= turnEndMs || !requestNextItem()) {
         sources.skipSource();
         endTurn();
@@ -149,7 +152,7 @@ final class PeerSweep {
     for (Span range : Backfill.listMissingRanges(context.store())) {
       if (range.endHeight() >= cursor.height) {
         copy = new BlockCopy(context, verifier, Math.max(cursor.height, range.baseHeight() + 1));
-        sources.sendRequest(Objects.requireNonNull(copy.getRequest()));
+        sendRequest(Objects.requireNonNull(copy.getRequest()));
         return true;
       }
     }
@@ -158,7 +161,7 @@ final class PeerSweep {
       long firstIndex = Math.max(cursor.leafIndex, range.firstIndex());
       if (firstIndex < range.endIndex()) {
         outcomeAccumulator = range.accumulator();
-        sources.sendRequest(
+        sendRequest(
             new LeavesRequest(
                 SyncMessage.LeafType.OUTCOMES,
                 firstIndex,
@@ -173,6 +176,16 @@ final class PeerSweep {
       idlePause.restart(context.getLatestEpoch().getParameters().blockTimeoutMs());
     }
     return false;
+  }
+
+  /**
+   * Each peer has its own back-off: the only one with data may be behind a slow link. The first
+   * request for a block has none, so that a peer that is down costs little.
+   */
+  private void sendRequest(SyncMessage.Request request) {
+    sources.sendRequest(
+        request,
+        request instanceof RunsRequest runs && runs.firstRun() == 0 ? 0 : cursor.timeoutCount);
   }
 
   /** Ignores a message that does not answer the outstanding request. */

@@ -28,8 +28,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * Fetches a certified snapshot while the replica is far behind, or its replay is stalled, as at a
- * block that no peer has. Replay goes on meanwhile, so a transfer that never succeeds costs nothing
- * but its traffic.
+ * block that no peer has. Replay goes on meanwhile, unless answers are late.
  *
  * <p>It follows the boundaries from the replica's epoch, verifies a manifest under the last of
  * them, and downloads the state from the same source. Each range must arrive whole and in time, and
@@ -47,6 +46,9 @@ public final class SnapshotFetcher {
    */
   private static final int REPLAY_TIMEOUTS = 4;
 
+  /** After this many late answers in a row, this replica's own link is the likely cause. */
+  private static final int MAX_OVERDUE_ANSWERS = 2;
+
   private final ReplicaStore store;
   private final StateTransfer states;
   private final SyncOptions options;
@@ -63,6 +65,9 @@ public final class SnapshotFetcher {
 
   private Epoch verifiedEpoch;
   private @Nullable Download download;
+
+  /** The late answers since a snapshot was last installed, unavailable or unnecessary. */
+  private int overdueCount;
 
   /** The committed height when {@link #stallDeadline} was started; -1 while no block is missing. */
   private long replayHeight = -1;
@@ -86,6 +91,14 @@ public final class SnapshotFetcher {
     this.verifiedEpoch = context.epochs().getEpoch(0);
   }
 
+  /**
+   * Returns whether replay must request no batches. On a slow link its repeated requests fill the
+   * sources' send queues, and no range would arrive in time.
+   */
+  public boolean needsWholeLink() {
+    return overdueCount >= MAX_OVERDUE_ANSWERS;
+  }
+
   /** Reports a sign of a later epoch. It proves nothing, and only makes this replica ask. */
   public void onLaterEpoch() {
     laterEpochExpiry.restart(verifiedEpoch.getParameters().blockTimeoutMs());
@@ -98,6 +111,11 @@ public final class SnapshotFetcher {
   public void poll(Epoch epoch, long commitLag) {
     if (sources.replaceIfOverdue()) {
       download = null;
+      overdueCount++;
+    }
+    if (commitLag < options.snapshotLagBlocks()) {
+      // After an outage, a short replay must resume at once.
+      overdueCount = 0;
     }
     boolean isStalled = pollStall(commitLag);
     if (download == null
@@ -185,6 +203,7 @@ public final class SnapshotFetcher {
     } else if (manifest == null
         || manifest.getHeight() < request.minHeight()
         || manifest.certificate().checkpoint().epoch() != verifiedEpoch.getNumber()) {
+      overdueCount = 0;
       sources.skipSource();
     } else {
       startDownload(manifest, request.minHeight());
@@ -212,6 +231,7 @@ public final class SnapshotFetcher {
     try {
       CertifiedSnapshot snapshot = verifySnapshot(current.manifest(), current.bytes().toBytes());
       sources.acceptAnswer();
+      overdueCount = 0;
       laterEpochExpiry.expire();
       replayEnd.restart(getReplayTimeoutMs());
       return snapshot;

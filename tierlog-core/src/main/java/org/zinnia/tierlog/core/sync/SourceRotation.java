@@ -58,11 +58,16 @@ final class SourceRotation {
   }
 
   void sendRequest(SyncMessage.Request next) {
+    sendRequest(next, timeoutCount / TIMEOUTS_PER_DOUBLING);
+  }
+
+  /** Sends a request whose timeout is doubled {@code doublingCount} times, up to a limit. */
+  void sendRequest(SyncMessage.Request next, int doublingCount) {
     int source = selectSource();
     request = next;
     deadline.restart(
         (2L * context.getLatestEpoch().getParameters().blockTimeoutMs())
-            << Math.min(MAX_DOUBLINGS, timeoutCount / TIMEOUTS_PER_DOUBLING));
+            << Math.min(MAX_DOUBLINGS, doublingCount));
     context.outbox().send(source, new PeerMessage.Sync(next));
   }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.query.BlockCache;
 import org.zinnia.tierlog.core.query.ProofBuilder;
@@ -190,6 +191,20 @@ class LostBlockTest {
     cluster.replaceDisk(cluster.machines.getFirst(), cluster.machines.getLast(), expected);
   }
 
+  /** Bug 49: quick answers must not reset the timeout of slow ones. */
+  @Test
+  void newDiskGetsEveryItemFromSlowSources() {
+    RepairCluster cluster = new RepairCluster(13);
+    Map<Item, Object> expected = loseEverywhere(cluster, /* isWholeSegment= */ true);
+    cluster.setLeavesDelayMs(3 * cluster.run.cluster.getSpec().parameters().blockTimeoutMs());
+    Machine wiped = cluster.machines.getFirst();
+
+    wiped.wipeDisk();
+    wiped.startProcess();
+
+    cluster.checkItems(wiped, expected);
+  }
+
   /** Bug 108: any exception of execution stopped the replica. */
   @ParameterizedTest(name = "isBackfilling={0}")
   @ValueSource(booleans = {false, true})
@@ -256,6 +271,40 @@ class LostBlockTest {
     cluster.runFor(10_000);
 
     assertThat(cluster.readSurvivingItems().size()).isEqualTo(expected.size());
+  }
+
+  /** Bug 9. */
+  @Test
+  void copiesBlocksWhoseCertificateIsLostFromMoreThanFSources() {
+    checkCopyOfUncertifiedBlocks(/* hasOneSource= */ false);
+  }
+
+  /** Bug 9: nothing proves one source's proposals. */
+  @Test
+  @ExpectedToFail(
+      "Bug 9: blocks whose only certificate is lost are not copied from at most f sources")
+  void copiesBlocksWhoseCertificateIsLostFromOneSource() {
+    checkCopyOfUncertifiedBlocks(/* hasOneSource= */ true);
+  }
+
+  private static void checkCopyOfUncertifiedBlocks(boolean hasOneSource) {
+    RepairCluster cluster = new RepairCluster(14);
+    Map<Item, Object> expected = loseEverywhere(cluster, /* isWholeSegment= */ true);
+    Machine wiped = cluster.machines.getFirst();
+    Salvage salvage = RepairCluster.getStore(wiped).getSalvage();
+    cluster.removeCertificatesUpTo(
+        LongStream.iterate(salvage.listLostRanges().getFirst().baseHeight(), height -> height + 1)
+            .filter(height -> salvage.findBlock(height + 1) == null)
+            .findFirst()
+            .orElseThrow());
+    if (hasOneSource) {
+      cluster.restrictSourcesTo(cluster.machines.getLast());
+    }
+
+    wiped.wipeDisk();
+    wiped.startProcess();
+
+    cluster.checkItems(wiped, expected);
   }
 
   private static void deleteEverywhere(RepairCluster cluster, List<String> fileNames) {

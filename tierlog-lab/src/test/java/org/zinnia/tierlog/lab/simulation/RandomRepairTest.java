@@ -68,6 +68,8 @@ class RandomRepairTest {
     Machine replaced = drawElement(cluster.machines);
     for (Machine source : cluster.machines) {
       if (!source.equals(replaced)) {
+        cluster.waitUntil(
+            () -> source.getStatus().possibleSources().isEmpty(), source + " needs no other disk");
         cluster.replaceDisk(replaced, source, expected);
       }
     }

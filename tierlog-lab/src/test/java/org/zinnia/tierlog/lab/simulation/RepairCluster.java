@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.Leaves;
 import org.zinnia.tierlog.core.message.SyncMessage.OfferedRun;
 import org.zinnia.tierlog.core.message.SyncMessage.Runs;
@@ -70,6 +71,8 @@ final class RepairCluster {
   private final Set<Integer> forgingMembers = new HashSet<>();
   private final Map<MemoryDisk, String> safetySegmentBounds = new HashMap<>();
   private boolean isArchiveDown;
+  private int leavesDelayMs;
+  private long uncertifiedHeight;
   private int onlySource = ANY_MEMBER;
 
   /** The items are those up to this height, against which they are proven. */
@@ -113,6 +116,17 @@ final class RepairCluster {
           switch (message) {
             case PeerMessage.Sync(SyncMessage.Request _) -> network.multicast(members, message);
             case PeerMessage.Sync _ when onlySource != ANY_MEMBER && onlySource != member -> {}
+            case PeerMessage.Sync(Leaves leaves)
+                when leavesDelayMs > 0 && !leaves.leaves().isEmpty() ->
+                run.cluster
+                    .getScheduler()
+                    .scheduleAfter(leavesDelayMs, () -> network.multicast(members, message));
+            case PeerMessage.Sync(Blocks answer)
+                when answer.blocks().stream()
+                    .anyMatch(block -> block.getHeight() == uncertifiedHeight) ->
+                network.multicast(
+                    members,
+                    new PeerMessage.Sync(new Blocks(answer.height(), answer.blocks(), null)));
             case PeerMessage.Sync(SyncMessage answer) when forgingMembers.contains(member) ->
                 network.multicast(members, new PeerMessage.Sync(forgeAnswer(answer, random)));
             // A replica that is far behind must install a snapshot instead of replaying.
@@ -160,6 +174,15 @@ final class RepairCluster {
   /** Drops every other member's answers to snapshot transfer and backfill. */
   void restrictSourcesTo(Machine source) {
     onlySource = source.getMember();
+  }
+
+  void setLeavesDelayMs(int delayMs) {
+    leavesDelayMs = delayMs;
+  }
+
+  /** Has sources answer as if they had lost every certificate up to {@code height}. */
+  void removeCertificatesUpTo(long height) {
+    uncertifiedHeight = height;
   }
 
   void forgeAnswersOf(Machine machine) {
