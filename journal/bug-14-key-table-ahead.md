@@ -9,8 +9,8 @@ lost payments were answered as settled, and a new payment was paid twice.
 fence, and before each update that has something to read. The table is rebuilt if the record differs, or if a sequence or its cutoff is ahead
 of the log. A running writer stops when a stream is below what it has verified.
 
-That record's block may be lost ([bug 46](bug-46-gateway-lost-block.md)), and the table is then the only copy of its keys. So a later block
-whose time the table recorded, to the millisecond, also counts as evidence. With neither, the gateway waits, and rebuilds only once the record has expired.
+That record's block may be lost ([bug 46](bug-46-gateway-lost-block.md)), and the table is then the only copy of its keys. So the log's certified size
+5 s after that record also counts as evidence: no recovery is that fast. With neither, the gateway waits, and rebuilds only once the record has expired.
 
 **Rejected:** recognising a recovery plan by the epoch chain, in which it leaves no mark.
 

@@ -15,10 +15,13 @@
 **The first fix failed** the tester's script: the key table also read the election stream, and waited for the lost announcement. The test had
 let it expire first. That stream is now read only if an instance of 0.1.0 can have saved keys on it.
 
+**A second script failed** on the check of [bug 14](bug-14-key-table-ahead.md). In place of a lost last record it first accepted only a later block that the table
+had seen, and a gateway that was killed right after a payment had seen none.
+
 **What cannot be fixed.** If a lost block within the retention holds a record of the member that the table lacks, that record may be
 a payment under any key. Serving would risk paying it twice, so the gateway does not become the writer until the block is restored or has expired.
 Another gateway that has the record serves meanwhile.
 
-**Tests.** Four in `KeyIndexTest`; `WriterElectionTest.replacesAnAnnouncementThatItCannotUse`.
+**Tests.** `KeyIndexTest`; `WriterElectionTest.replacesAnAnnouncementThatItCannotUse`.
 
 **Cost.** About 9 s for each entry that is not served. A start took 26 s after its last payment was lost, and 20 s after a release was (one run each).

@@ -202,6 +202,22 @@ class IsoRetryTest {
     }
   }
 
+  /** Bug 123: the group header's date gave one transaction several rejection ids. */
+  @Test
+  void neverSettlesARejectedTransactionUnderAHeaderWithAnotherDate() throws Exception {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    String dated =
+        file.replace("<SttlmInf>", "<IntrBkSttlmDt>1970-01-01</IntrBkSttlmDt><SttlmInf>");
+    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
+    try (Gateway standby =
+        fixture.startGateway(
+            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+      assertRejected(postFile(standby, dated).getFirst(), "RC01", "BBBBFRPP");
+    }
+
+    assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "earlier rejection");
+  }
+
   /** Bug 20. */
   @Test
   void neverTakesAnotherMessageForARetryAfterAKeyRotation() throws Exception {

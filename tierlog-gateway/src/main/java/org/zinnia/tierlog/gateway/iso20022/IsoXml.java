@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.iso20022;
 
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
+import com.ctc.wstx.util.SymbolTable;
 import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
 import jakarta.xml.bind.JAXBContext;
 import jakarta.xml.bind.JAXBElement;
@@ -20,7 +21,17 @@ import org.codehaus.stax2.XMLInputFactory2;
 /** The XML parser, and the writer of Prowide's ISO 20022 model, which has no namespaces. */
 final class IsoXml {
   private static final int MAX_ELEMENT_DEPTH = 64;
-  private static final XMLInputFactory INPUT_FACTORY = createInputFactory();
+
+  /** Woodstox keeps the names of up to 500 documents, whatever their length. */
+  private static final int MAX_CACHED_DOCUMENT_CHARS = 16 << 10;
+
+  private static final XMLInputFactory CACHING_FACTORY = configureFactory(new WstxInputFactory());
+  private static final XMLInputFactory INPUT_FACTORY =
+      configureFactory(
+          new WstxInputFactory() {
+            @Override
+            public synchronized void updateSymbolTable(SymbolTable names) {}
+          });
   private static final JAXBContext CONTEXT = createContext();
 
   private IsoXml() {}
@@ -30,7 +41,8 @@ final class IsoXml {
   }
 
   static XMLStreamReader createReader(String xml) throws XMLStreamException {
-    return INPUT_FACTORY.createXMLStreamReader(new StringReader(xml));
+    return (xml.length() <= MAX_CACHED_DOCUMENT_CHARS ? CACHING_FACTORY : INPUT_FACTORY)
+        .createXMLStreamReader(new StringReader(xml));
   }
 
   static <T> void writeElement(String name, Class<T> type, T value, OutputStream output)
@@ -44,8 +56,7 @@ final class IsoXml {
     }
   }
 
-  private static XMLInputFactory createInputFactory() {
-    XMLInputFactory factory = new WstxInputFactory();
+  private static XMLInputFactory configureFactory(XMLInputFactory factory) {
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
     factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);

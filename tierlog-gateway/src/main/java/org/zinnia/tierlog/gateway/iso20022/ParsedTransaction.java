@@ -71,7 +71,10 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
     return Hash.compute(encoder.toBytes());
   }
 
-  /** Covers every value for which one gateway, or one time, may reject what another accepts. */
+  /**
+   * Covers every value for which one gateway, or one time, may reject what another accepts, except
+   * for the group header's date, which a retry may change.
+   */
   Bytes computeRejectionId(String key) {
     BigDecimal amount = getAmount().parseDecimal();
     SettlementTimes times = getTimes();
@@ -80,7 +83,7 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
             key,
             Ascii.toUpperCase(getAmount().getCurrency()),
             amount == null ? "" : amount.stripTrailingZeros().toPlainString(),
-            times.date(),
+            transaction.root().getChild("IntrBkSttlmDt").getText(),
             times.fromTime(),
             times.rejectTime())
         .forEach(encoder::writeString);

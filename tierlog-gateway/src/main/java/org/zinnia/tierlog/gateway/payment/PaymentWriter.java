@@ -383,7 +383,6 @@ public final class PaymentWriter {
     InstructionId id = entries.getFirst().id();
     if (GatewayRecord.hasKind(entries.getFirst().instruction(), GatewayRecord.Kind.RELEASE)) {
       table.addRows(List.of(), Map.of(id.stream(), id.sequence() + 1));
-      table.removeExpiredRows(getCutoffMs());
     }
   }
 

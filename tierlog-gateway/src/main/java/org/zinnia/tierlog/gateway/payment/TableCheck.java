@@ -5,12 +5,16 @@ import java.util.Map;
 import java.util.Optional;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
  * Decides whether a {@link KeyTable} indexes this log. Neither the cluster id nor the sequences
  * show that: a recovery plan can drop blocks, and later records take their indexes and identifiers.
  */
 final class TableCheck {
+  /** The proof of a block needs its neighbours, so it must lie well after a lost one. */
+  private static final long LOST_BLOCK_MARGIN_MS = 5000;
+
   private TableCheck() {}
 
   /**
@@ -38,8 +42,13 @@ final class TableCheck {
     if (entry.isPresent()) {
       return TableAnchor.fromEntry(entry.get(), anchor.timestampMs()).equals(anchor);
     }
-    if (hasBlockAfter(log, anchor, table.getCutoffMs() + retention.toMillis())) {
-      return true;
+    // No log drops blocks and grows again within seconds, so its size at that time also decides.
+    long timeMs =
+        Math.min(anchor.timestampMs() + LOST_BLOCK_MARGIN_MS, log.getCertifiedTimeMs() - 1);
+    Optional<BlockBounds> laterBlock =
+        timeMs < anchor.timestampMs() ? Optional.empty() : log.findBlockAfter(timeMs).join();
+    if (laterBlock.isPresent()) {
+      return laterBlock.get().firstIndex() > anchor.index();
     }
     // The table may be the only copy of a lost block's keys, so it stays until they have expired.
     Checks.checkState(
@@ -47,13 +56,5 @@ final class TableCheck {
         "cannot verify the key table: no replica returns its last record, at index %d",
         anchor.index());
     return false;
-  }
-
-  /** The table's last cutoff gives the time of a block that it saw while it matched the log. */
-  private static boolean hasBlockAfter(LogAccess log, TableAnchor anchor, long timestampMs) {
-    return log.findBlockAfter(timestampMs - 1)
-        .join()
-        .filter(block -> block.timestampMs() == timestampMs && block.endIndex() > anchor.index())
-        .isPresent();
   }
 }

@@ -74,6 +74,27 @@ class KeyIndexTest {
     assertThat(startProcess(table).writer.findPayment("a")).isPresent();
   }
 
+  /** Bug 46: a table that had seen no block after its last record could not be verified. */
+  @Test
+  void keepsItsTableWhenItWasKilledRightAfterALostPayment() {
+    log.lostIndexes.add(savePayment(startProcess(table), "a"));
+    log.timeMs += 60_000;
+
+    assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
+  @Test
+  void distrustsATableWhoseLastRecordWasReplacedByALostOne() {
+    long index = savePayment(startProcess(table), "dropped");
+    log.truncateLog(0);
+    log.timeMs += 60_000;
+    assertThat(savePayment(startProcess(new MemoryKeyTable()), "new")).isEqualTo(index);
+    log.lostIndexes.add(index);
+
+    assertThatThrownBy(() -> startProcess(table)).isInstanceOf(CompletionException.class);
+    assertThat(table.findPayments(List.of("dropped"))).isEmpty();
+  }
+
   /** Bug 46: a new table needed the member's first record, however old. */
   @Test
   void rebuildsWithoutExpiredBlocksThatAreLost() {
