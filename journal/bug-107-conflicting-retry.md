@@ -4,7 +4,7 @@
 
 **Cause.** One status covered another writer's instruction, after which submitting again is right, and the token's own.
 
-**Fix.** The second case is `conflicting_retry`, with the index, and `ConflictException.isOwnToken` in the SDK.
+**Fix.** The second case is `token_reused`, with the index, and `ConflictException.isOwnToken` in the SDK. The first name began with "conflict", which the tester's script still matched, so it paid twice.
 
 **Test.** `RepeatedSubmitTest.aRerunWithAnotherExpiryReportsThePaymentOfItsOwnToken` failed before the fix.
 

@@ -8,6 +8,6 @@
 
 Segments of the earlier releases have no recorded identity. An end record and the next header are written together, with one stamp, so a segment whose successor contradicts it is foreign. That also covers an adopted archive that is already mixed. Comparing only the secret was rejected, as it cannot tell branches apart. The first version trusted an unrecorded segment whose successor had been set aside; the test's third case showed that.
 
-**Test.** `ForeignSegmentTest`; all five cases failed before the fix.
+**Test.** `ForeignSegmentTest`; all five cases failed before the fix. The tester's adoption script loses the disk during a backfill, so its archive now holds one log with a gap. `audit --archive` names that gap, and the adopter fills it without a repair.
 
 **Cost.** A new file, `segment-ends`, with one sync for each GiB. A segment that another branch has set aside is fetched from peers again, although its `.replaced-N` file remains.

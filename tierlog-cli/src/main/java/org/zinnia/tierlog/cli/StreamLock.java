@@ -3,13 +3,11 @@ package org.zinnia.tierlog.cli;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import org.zinnia.tierlog.protocol.Limits;
 
 /**
  * The exclusive right to write one stream, among the processes that share a lock file. Two writers
@@ -54,23 +52,6 @@ final class StreamLock implements Closeable {
     }
   }
 
-  /** Shows to other processes, until this lock is closed, that {@code writerId} is running. */
-  void lockWriter(long writerId) throws IOException {
-    channel.lock(getWriterPosition(writerId), 1, false);
-  }
-
-  boolean isWriterRunning(long writerId) throws IOException {
-    try (FileLock lock = channel.tryLock(getWriterPosition(writerId), 1, true)) {
-      return lock == null;
-    } catch (OverlappingFileLockException _) {
-      return true;
-    }
-  }
-
-  private static long getWriterPosition(long writerId) {
-    return Limits.MAX_STREAMS_PER_MEMBER + (writerId >>> 2);
-  }
-
   int getStream() {
     return stream;
   }
@@ -82,8 +63,7 @@ final class StreamLock implements Closeable {
 
   private static FileChannel openFile(Path file) throws IOException {
     try {
-      return FileChannel.open(
-          file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+      return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     } catch (FileSystemException e) {
       throw new IllegalArgumentException(
           "lock file " + file + " is not writable; name a writable one with --lock-file", e);

@@ -44,10 +44,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   private static final long MAX_TOTAL_BYTES = 256 << 20;
 
-  /**
-   * What became of one instruction. {@code status} is saved, conflict, conflicting_retry or
-   * timeout.
-   */
+  /** What became of one instruction. {@code status} is saved, conflict, token_reused or timeout. */
   record Result(
       String id,
       String status,
@@ -126,10 +123,14 @@ final class SubmitCommand implements Callable<Integer> {
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
     try (StreamLock lock =
             StreamLock.acquireFirstFree(resolveLockFile(), listCandidateStreams(firstToken));
-        ClientContext context = clientOptions.createContext()) {
-      UnfinishedRuns unfinishedRuns =
-          new UnfinishedRuns(
-              resolveLockFile(), context.getGenesis().computeClusterId(), instructions, transfer);
+        ClientContext context = clientOptions.createContext();
+        UnfinishedRuns unfinishedRuns =
+            new UnfinishedRuns(
+                resolveLockFile(),
+                receiptDirectory,
+                context.getGenesis().computeClusterId(),
+                instructions,
+                transfer)) {
       ClientBuilder builder = clientOptions.newClient(context).setStreams(lock.getStream(), 1);
       // An unusable directory must show before anything is submitted.
       Files.createDirectories(receiptDirectory);
@@ -143,7 +144,7 @@ final class SubmitCommand implements Callable<Integer> {
       }
       List<Submission> submissions =
           firstToken == null
-              ? submitAll(client, instructions, lock, unfinishedRuns)
+              ? submitAll(client, instructions, unfinishedRuns)
               : retryAll(client, instructions, firstToken);
       RetryToken token = submissions.getFirst().retryToken();
       output.printProgress("Submitted.");
@@ -221,32 +222,28 @@ final class SubmitCommand implements Callable<Integer> {
 
   /** Nothing is sent before the token that repeats the run is stored and printed. */
   private List<Submission> submitAll(
-      TierlogClient client,
-      List<Bytes> instructions,
-      StreamLock lock,
-      UnfinishedRuns unfinishedRuns)
+      TierlogClient client, List<Bytes> instructions, UnfinishedRuns unfinishedRuns)
       throws IOException {
     List<PreparedSubmission> prepared = instructions.stream().map(client::prepare).toList();
     RetryToken firstToken = prepared.getFirst().getRetryToken();
     if (tokenFile != null) {
       TokenFile.storeToken(tokenFile, firstToken);
     } else {
-      unfinishedRuns.checkNoneEnded(lock);
-      unfinishedRuns.addRun(lock, firstToken);
+      unfinishedRuns.addRun(firstToken);
     }
-    printToken(firstToken);
+    printToken(unfinishedRuns.formatRetryOptions(firstToken));
     return prepared.stream()
         .map(next -> new Submission(next.getRetryToken(), next.send()))
         .toList();
   }
 
-  private void printToken(RetryToken firstToken) {
-    output.printProgress("If interrupted, repeat the command with --retry " + firstToken);
+  private void printToken(String retryOptions) {
+    output.printProgress("If interrupted, repeat the command with " + retryOptions);
   }
 
   private List<Submission> retryAll(
       TierlogClient client, List<Bytes> instructions, RetryToken firstToken) {
-    printToken(firstToken);
+    printToken("--retry " + firstToken);
     List<Submission> submissions = new ArrayList<>();
     for (Bytes instruction : instructions) {
       RetryToken token = firstToken.advanceSequence(submissions.size());
@@ -277,7 +274,7 @@ final class SubmitCommand implements Callable<Integer> {
       }
       output.printProgress(
           "An earlier run with this token has saved that instruction. Do not submit it again.");
-      return new Result(id, "conflicting_retry", conflict.getWinner().getIndex(), null, winnerFile);
+      return new Result(id, "token_reused", conflict.getWinner().getIndex(), null, winnerFile);
     }
     String file = writeReceipt(writer, receipt, "");
     Receipt executed = waitsForOutcome ? awaitOutcome(client, receipt) : null;
@@ -312,6 +309,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   private boolean isFinal(Result result) {
     return result.receipt() != null
+        && !result.status().equals("token_reused")
         && (result.index() == null || !waitsForOutcome || result.outcome() != null);
   }
 

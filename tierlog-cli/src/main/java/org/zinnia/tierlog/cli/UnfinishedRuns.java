@@ -1,11 +1,17 @@
 package org.zinnia.tierlog.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.RetryToken;
@@ -20,17 +26,27 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * result. Each has a file, so that a caller who repeats the command after a timeout or a crash does
  * not pay twice.
  */
-final class UnfinishedRuns {
+final class UnfinishedRuns implements Closeable {
   private static final int MAX_FILE_BYTES = 256;
 
-  private final Path directory;
+  /** A rotation deletes the one beside the key, and a rerun may have other receipts. */
+  private final List<Path> directories;
+
+  /** A running writer has locked the byte of its id in each directory's lock file. */
+  private final List<FileChannel> lockFiles = new ArrayList<>();
+
   private final String namePrefix;
   private final String expiryOption;
 
   /** {@code transfer} is null if the instructions are from files. */
   UnfinishedRuns(
-      Path lockFile, Hash clusterId, List<Bytes> instructions, @Nullable Transfer transfer) {
-    this.directory = Path.of(lockFile + ".unfinished");
+      Path lockFile,
+      Path receiptDirectory,
+      Hash clusterId,
+      List<Bytes> instructions,
+      @Nullable Transfer transfer) {
+    this.directories =
+        List.of(Path.of(lockFile + ".unfinished"), receiptDirectory.resolve(".unfinished"));
     this.expiryOption =
         transfer == null || transfer.expiresAtMs() == Transfer.NO_EXPIRY
             ? ""
@@ -55,15 +71,26 @@ final class UnfinishedRuns {
    * Refuses a new run while one that has ended lacks a result. Only the caller knows whether it
    * means the same payment or another.
    */
-  void checkNoneEnded(StreamLock lock) throws IOException {
-    Files.createDirectories(directory);
+  private void checkNoneEnded() throws IOException {
+    for (Path directory : directories) {
+      lockFiles.add(
+          FileChannel.open(
+              Files.createDirectories(directory).resolve("lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE));
+      checkDirectory(directory, lockFiles.getLast());
+    }
+  }
+
+  private void checkDirectory(Path directory, FileChannel lockFile) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, namePrefix + "*")) {
       for (Path file : files) {
         long writerId =
             Long.parseUnsignedLong(
                 file.getFileName().toString().substring(namePrefix.length()), 16);
         // A run deletes its file before it releases its lock.
-        if (!lock.isWriterRunning(writerId) && Files.exists(file)) {
+        if (!isWriterRunning(lockFile, writerId) && Files.exists(file)) {
           throw new IllegalStateException(
               "nothing was submitted: an earlier run with the same instructions ended without a result, and may have paid. Finish it with %s, or submit them a second time with a new --token-file. Its record is %s"
                   .formatted(SmallFiles.readText(file, "record", MAX_FILE_BYTES), file));
@@ -73,18 +100,49 @@ final class UnfinishedRuns {
   }
 
   /** Records a run durably, before it sends anything. */
-  void addRun(StreamLock lock, RetryToken token) throws IOException {
-    lock.lockWriter(token.writerId());
-    SmallFiles.syncParentDirectory(directory);
-    SmallFiles.replaceFile(
-        resolveFile(token), ("--retry " + token + expiryOption).getBytes(StandardCharsets.UTF_8));
+  void addRun(RetryToken token) throws IOException {
+    checkNoneEnded();
+    for (FileChannel lockFile : lockFiles) {
+      lockFile.lock(getLockPosition(token.writerId()), 1, false);
+    }
+    for (Path directory : directories) {
+      SmallFiles.syncParentDirectory(directory);
+      SmallFiles.replaceFile(
+          resolveFile(directory, token),
+          formatRetryOptions(token).getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  String formatRetryOptions(RetryToken token) {
+    return "--retry " + token + expiryOption;
   }
 
   void removeRun(RetryToken token) throws IOException {
-    Files.deleteIfExists(resolveFile(token));
+    for (Path directory : directories) {
+      Files.deleteIfExists(resolveFile(directory, token));
+    }
   }
 
-  private Path resolveFile(RetryToken token) {
+  private Path resolveFile(Path directory, RetryToken token) {
     return directory.resolve(namePrefix + Long.toHexString(token.writerId()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FileChannel lockFile : lockFiles) {
+      lockFile.close();
+    }
+  }
+
+  private static boolean isWriterRunning(FileChannel lockFile, long writerId) throws IOException {
+    try (FileLock lock = lockFile.tryLock(getLockPosition(writerId), 1, true)) {
+      return lock == null;
+    } catch (OverlappingFileLockException _) {
+      return true;
+    }
+  }
+
+  private static long getLockPosition(long writerId) {
+    return writerId >>> 2;
   }
 }

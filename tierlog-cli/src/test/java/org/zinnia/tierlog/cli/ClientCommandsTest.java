@@ -51,7 +51,7 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     String token = submit("--stream 7 --json @a @b").parseJson().get("retry_token").stringValue();
 
     assertExit(submit("--retry " + token + " @a @b"), 0, "0:7:1 saved at index 1");
-    assertExit(submit("--retry " + token + " @b"), 1, "0:7:0 conflict");
+    assertExit(submit("--retry " + token + " @b"), 1, "0:7:0 token_reused at index 0");
     assertExit(submit("--retry 0:7:0:0000000000000001 @a"), 1, "0:7:0 conflict");
     assertExit(
         execute("verify --genesis @genesis.json @receipts/0-7-0.conflict.json --instruction @a"),

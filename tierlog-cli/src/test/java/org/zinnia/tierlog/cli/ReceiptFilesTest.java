@@ -16,7 +16,7 @@ class ReceiptFilesTest extends ClientCommandsTestBase {
   void aFailedWriteDoesNotHideASavedPayment() throws Exception {
     cluster.setRefusingBundles(true);
     Future<Execution> run = startSubmit("client.key", TRANSFER);
-    Files.delete(directory.resolve("receipts"));
+    Files.move(directory.resolve("receipts"), directory.resolve("moved"));
     cluster.setRefusingBundles(false);
 
     assertExit(run.get(), 1, "saved at index 0");
@@ -77,5 +77,20 @@ class ReceiptFilesTest extends ClientCommandsTestBase {
   private Path getChainFile() {
     return EpochChainFile.resolvePath(
         directory.resolve("receipts"), cluster.getGenesis().computeClusterId());
+  }
+
+  /** Bug 119. */
+  @Test
+  void aReceiptCanBeWrittenToAPipe() throws Exception {
+    submit("--stream 7 @a");
+    String pipe = directory.resolve("pipe").toString();
+    assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+    Process reader = new ProcessBuilder("cat", pipe).start();
+    try {
+      assertExit(read("--id 0:7:0 --receipt @pipe"), 0, "0,0,7,0");
+      assertThat(reader.inputReader().readAllAsString()).contains("tierlog-receipt/1");
+    } finally {
+      reader.destroy();
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.StringWriter;
 import java.io.Writer;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.lab.cluster.FileTrees;
 
 /** Bug 33: a plain submit is run again after a run that gave no result. */
 class RepeatedSubmitTest extends ClientCommandsTestBase {
@@ -45,7 +46,23 @@ class RepeatedSubmitTest extends ClientCommandsTestBase {
 
     assertThat(rerun.exitCode()).isOne();
     assertThat(rerun.parseJson().at("/instructions/0/status").stringValue())
-        .isEqualTo("conflicting_retry");
+        .isEqualTo("token_reused");
     assertThat(rerun.parseJson().at("/instructions/0/index").longValue()).isZero();
+  }
+
+  /** Bug 115. */
+  @Test
+  void theRecordOutlastsTheKeyDirectoryAndAConflictingRetry() throws Exception {
+    Writer closed = Writer.nullWriter();
+    closed.close();
+    String advice =
+        execute(formatSubmit("client.key", TRANSFER + EXPIRY), closed, new StringWriter()).err();
+    String retry = advice.replaceFirst("(?s).*( --retry \\S+).*", "$1");
+
+    FileTrees.deleteTree(directory.resolve("client.key.lock.unfinished"));
+    assertExit(submit(TRANSFER), 1, "nothing was submitted");
+    assertExit(submit(TRANSFER + retry), 1, "token_reused");
+    assertExit(submit(TRANSFER), 1, "nothing was submitted");
+    assertThat(advice).contains(retry + EXPIRY);
   }
 }

@@ -39,6 +39,7 @@ final class ClusterAccess {
   private volatile long floor;
 
   private String lastFailure = "no replica has answered";
+  private long logTimeOffsetMs = -getNowMs();
   private boolean isClosed;
 
   ClusterAccess(ClientContext context, Credentials credentials, ConnectionHook hook) {
@@ -118,6 +119,11 @@ final class ClusterAccess {
   /** Leaves the entry replica the time to notice a stalled lane and to resend on another one. */
   long getStallTimeoutMs() {
     return getConfiguration().computeEffectiveParameters().resendTimeoutMs() * 3L / 2;
+  }
+
+  /** Returns a time that the log has reached, or would have if it had kept committing. */
+  long estimateLogTimeMs() {
+    return getNowMs() + logTimeOffsetMs;
   }
 
   long getFloor() {
@@ -219,6 +225,7 @@ final class ClusterAccess {
   private Checkpoint acceptCheckpoint(Checkpoint checkpoint, long minIndex) {
     checkFloor(checkpoint.logSize(), minIndex);
     floor = Math.max(getFloor(), checkpoint.logSize());
+    logTimeOffsetMs = Math.max(logTimeOffsetMs, checkpoint.timestampMs() - getNowMs());
     return checkpoint;
   }
 

@@ -89,7 +89,9 @@ final class LogReader {
   }
 
   CompletableFuture<ReplicaQueries.ProvenBlock> findBlock(FindBlockRequest request) {
-    long delayMs = request.getAfterTimeMs() - System.currentTimeMillis();
+    long delayMs =
+        request.getAfterTimeMs()
+            - Math.max(System.currentTimeMillis(), cluster.estimateLogTimeMs());
     CompletableFuture<Boolean> delay = new CompletableFuture<>();
     if (delayMs > 0) {
       delays.add(delay);

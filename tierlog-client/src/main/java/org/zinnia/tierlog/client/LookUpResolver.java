@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
  * seen.
  */
 final class LookUpResolver {
+  private static final int MIN_LOOK_UPS_IN_PROGRESS = 2;
   private static final int MAX_LOOK_UPS_IN_PROGRESS = 48;
 
   /** Enough for a slow link. The failover leaves a replica that gives no result much sooner. */
@@ -38,6 +39,10 @@ final class LookUpResolver {
 
   private final Set<Long> requestIds = new HashSet<>();
   private int lookUpCount;
+
+  /** Look-ups share the link, so with too many in progress none ends before the failover moves. */
+  private int window = MIN_LOOK_UPS_IN_PROGRESS;
+
   private boolean isCancelled;
 
   /** {@code onResolved} gets the request id of each bundle whose instructions all have a result. */
@@ -69,9 +74,7 @@ final class LookUpResolver {
   }
 
   private void startRounds() {
-    while (!isCancelled
-        && lookUpCount < MAX_LOOK_UPS_IN_PROGRESS
-        && !stridesByRequestId.isEmpty()) {
+    while (!isCancelled && lookUpCount < window && !stridesByRequestId.isEmpty()) {
       Map.Entry<Long, Integer> next = stridesByRequestId.pollFirstEntry();
       PendingBundle bundle = failover.findBundle(next.getKey());
       if (bundle == null || bundle.isResolved()) {
@@ -83,8 +86,9 @@ final class LookUpResolver {
   }
 
   private void startRound(long requestId, PendingBundle bundle, int stride) {
-    List<InstructionId> ids = bundle.listUnresolved(stride, MAX_LOOK_UPS_IN_PROGRESS - lookUpCount);
+    List<InstructionId> ids = bundle.listUnresolved(stride, window - lookUpCount);
     lookUpCount += ids.size();
+    long lateAtMs = ClusterAccess.getNowMs() + cluster.getStallTimeoutMs() / 3;
     cluster.handleResult(
         ids.stream()
             .map(id -> lookUp(requestId, bundle, id))
@@ -92,6 +96,11 @@ final class LookUpResolver {
             .orElseThrow(),
         longestRunLength -> {
           lookUpCount -= ids.size();
+          window =
+              Math.clamp(
+                  ClusterAccess.getNowMs() < lateAtMs ? window + ids.size() : window / 2,
+                  MIN_LOOK_UPS_IN_PROGRESS,
+                  MAX_LOOK_UPS_IN_PROGRESS);
           stridesByRequestId.put(requestId, longestRunLength);
           startRounds();
         },

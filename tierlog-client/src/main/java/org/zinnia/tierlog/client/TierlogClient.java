@@ -266,8 +266,7 @@ public final class TierlogClient implements AutoCloseable {
 
   /**
    * Waits for the first block whose timestamp is above the Unix time {@code timeMs}. Its first
-   * index is the final size of the log as of that time. The read timeout starts then, by the local
-   * clock.
+   * index is the final size of the log as of that time. The read timeout starts then.
    */
   public CompletableFuture<BlockBounds> findBlockAfter(long timeMs) {
     Checks.checkRange("timeMs", timeMs, 0, Limits.MAX_COUNTER);

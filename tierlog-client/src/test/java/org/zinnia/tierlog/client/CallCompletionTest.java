@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -73,5 +74,15 @@ class CallCompletionTest extends ClientTestBase {
     assertThatThrownBy(client.findBlockAfter(0)::get).hasMessageContaining("within 100 ms");
     client.close();
     assertThatThrownBy(block::get).hasMessageContaining("closed");
+  }
+
+  /** Bug 151. */
+  @Test
+  void findBlockAfterDoesNotWaitForASlowLocalClock() throws Exception {
+    long timeMs = System.currentTimeMillis() + 3_600_000;
+    cluster.getLog().timeOffsetMs = timeMs;
+
+    assertThat(connectFifoClient().findBlockAfter(timeMs).get(20, TimeUnit.SECONDS).timestampMs())
+        .isGreaterThan(timeMs);
   }
 }

@@ -63,6 +63,9 @@ public final class FakeLog {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private Epoch epoch;
 
+  /** A block's timestamp is its height plus this. */
+  volatile long timeOffsetMs;
+
   FakeLog(Epoch firstEpoch) {
     epoch = firstEpoch;
     commitBlock(List.of());
@@ -144,7 +147,13 @@ public final class FakeLog {
   private void commitCheckpoint(NextEpoch nextEpoch, List<Nonce> nonces) {
     Snapshot snapshot =
         new Snapshot(
-            epoch, List.copyOf(blocks), snapshots.size() + 1, getLogSize(), nextEpoch, nonces);
+            epoch,
+            List.copyOf(blocks),
+            snapshots.size() + 1,
+            timeOffsetMs,
+            getLogSize(),
+            nextEpoch,
+            nonces);
     snapshots.add(snapshot);
     if (nextEpoch != null) {
       boundaries.add(snapshot.order);
@@ -191,6 +200,7 @@ public final class FakeLog {
         Epoch epoch,
         List<List<OrderedRun>> blocks,
         long height,
+        long timeOffsetMs,
         long logSize,
         NextEpoch nextEpoch,
         List<Nonce> nonces) {
@@ -210,7 +220,7 @@ public final class FakeLog {
           new Checkpoint(
               epoch.getNumber(),
               height,
-              height,
+              height + timeOffsetMs,
               logSize,
               logTree.computeRoot(),
               height,

@@ -6,10 +6,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Bugs 49 and 106: a slow link must not stop a transfer, and a slow liar must not hold it. */
@@ -35,6 +39,31 @@ class SlowTransferTest extends ClientTestBase {
             .get();
 
     assertThat(receipt.getIndex()).isZero();
+  }
+
+  @Test
+  void aRetryStartsFewLookUpsBeforeOneIsAnswered() throws Exception {
+    Map<RetryToken, Bytes> instructions = new HashMap<>();
+    for (int sequence = 0; sequence < 48; sequence += 2) {
+      cluster.commitBundle("0:0:" + sequence, "a", "b");
+      instructions.put(FakeCluster.createToken("0:0:" + sequence), Bytes.encodeUtf8("a"));
+    }
+    // Its result follows those that start the look-ups.
+    RetryToken lastToken = FakeCluster.createToken("0:0:48");
+    instructions.put(lastToken, Bytes.EMPTY);
+    TierlogClient client = connectFifoClient();
+    int member = new ReplicaRanking(0, context.getEpochs()).rankReplicas(0).get(1);
+    CompletableFuture<Boolean> readRelease = new CompletableFuture<>();
+    cluster.getReplica(member).beforeRead = readRelease::join;
+
+    Map<RetryToken, CompletableFuture<Receipt>> receipts = client.retryAll(instructions);
+    receipts.get(lastToken).get();
+    client.fetchReplicaStatus(member, 60_000).get();
+    int lookUpCount = cluster.getReplica(member).readCount.get();
+    readRelease.complete(true);
+
+    assertThat(lookUpCount).isLessThanOrEqualTo(2);
+    receipts.forEach((token, receipt) -> assertThat(receipt.join().getId()).isEqualTo(token.id()));
   }
 
   @Test

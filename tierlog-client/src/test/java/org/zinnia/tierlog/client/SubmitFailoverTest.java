@@ -101,6 +101,21 @@ class SubmitFailoverTest {
     assertThat(transport.failover.getReplica()).isNotEqualTo(replica);
   }
 
+  /** Bug 150. */
+  @Test
+  void theGracePeriodEndsWithTheLastBundle() {
+    transport.isUploadSlow = true;
+    transport.resultDelayMs = _ -> 10 * TIMEOUT_MS;
+    submitBundle(0);
+    transport.runFor(40 * TIMEOUT_MS);
+    int replica = transport.failover.getReplica();
+    transport.silentReplicas.add(replica);
+
+    offerLoad(600, 100);
+
+    assertThat(transport.failover.getReplica()).isNotEqualTo(replica);
+  }
+
   @Test
   void censoringReplicaIsLeftWithinAProbeRoundOfTheEndOfAStall() {
     transport.resultDelayMs = callIndex -> callIndex == 0 ? NEVER_MS : 500;

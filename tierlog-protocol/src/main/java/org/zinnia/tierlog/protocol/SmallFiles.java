@@ -59,7 +59,11 @@ public final class SmallFiles {
    */
   public static void replaceFile(Path file, byte[] content) throws IOException {
     boolean exists = Files.exists(file);
-    Checks.checkArgument(!exists || Files.isRegularFile(file), "%s is not a regular file", file);
+    if (exists && !Files.isRegularFile(file)) {
+      // A pipe or a device has no content to protect.
+      Files.write(file, content);
+      return;
+    }
     Path target = exists ? file.toRealPath() : file;
     // Shell patterns skip what a crash leaves under this name.
     Path draft = target.resolveSibling(".draft-" + UUID.randomUUID());

@@ -41,7 +41,8 @@ public record DiskArchive(Disk disk) implements Archive {
 
   @Override
   public boolean isPresent() {
-    return disk.hasFile(MARKER_FILE) || hasSegments();
+    // Releases before 0.3.0 left only the lock file.
+    return disk.hasFile(MARKER_FILE) || disk.hasFile(FileDisk.LOCK_FILE) || hasSegments();
   }
 
   @Override
@@ -53,7 +54,11 @@ public record DiskArchive(Disk disk) implements Archive {
 
   @Override
   public Upload startUpload(String name) {
-    Checks.checkState(isPresent(), "%s is lost, or is not mounted", disk);
+    Checks.checkState(
+        isPresent(),
+        "%s is lost, or is not mounted. If it never had a segment, create it with an empty file named %s",
+        disk,
+        MARKER_FILE);
     String draftName = name + ".draft";
     disk.deleteFile(draftName);
     DiskFile draft = disk.openFile(draftName, Disk.Access.APPEND);

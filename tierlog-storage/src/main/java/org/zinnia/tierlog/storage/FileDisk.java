@@ -30,7 +30,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * log, and interrupting a reader, which closes its channel, cannot affect another thread.
  */
 public final class FileDisk implements Disk {
-  private static final String LOCK_FILE = "lock";
+  static final String LOCK_FILE = "lock";
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Bounds native memory: the JDK keeps a buffer per thread as large as its largest transfer. */

@@ -274,6 +274,21 @@ class ArchiveTest {
         .isEqualTo(Positions.listSegmentStarts(local).size() - 1);
   }
 
+  /** Bug 152: the earlier releases left a link and a locked directory, but no marker file. */
+  @Test
+  void resumesTheFirstUploadOfAnEarlierRelease(@TempDir Path directory) {
+    appendSegments();
+    String logId = "0".repeat(16);
+    local.createEmptyFile(TieredDisk.LINK_PREFIX + logId);
+    new FileDisk(directory.resolve(logId)).acquireLock().close();
+
+    runUntilIdle(
+        new Archiver(
+            TieredDisk.open(local, new ArchiveDirectory(directory)), LOCAL_SEGMENTS, STEP_BYTES));
+
+    assertThat(Positions.listSegmentStarts(local)).hasSize(LOCAL_SEGMENTS);
+  }
+
   private String findLink() {
     return local.listFiles().stream()
         .filter(name -> name.startsWith("archive-"))

@@ -83,7 +83,8 @@ final class EntryMonitor {
   void onResult(long nowMs) {
     unansweredPingCount = 0;
     unansweredMoveCount = 0;
-    graceMs = Math.clamp(2 * getIdleMs(nowMs), graceMs * 3 / 4, graceMs);
+    graceMs =
+        queue.getWindowSize() <= 1 ? 0 : Math.clamp(2 * getIdleMs(nowMs), graceMs * 3 / 4, graceMs);
     lastResultMs = nowMs;
     if (queue.getLongestWaitMs(nowMs) < timeoutMs) {
       graceMs = 0;

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
+import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.LabClients;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
@@ -36,6 +37,7 @@ public final class Bench {
   private final LabDirectory lab;
   private final BenchOptions options;
   private final Shard shard;
+  private final RunEpochs epochs = new RunEpochs();
   private final PayloadSource payloads;
   private final Consumer<String> progress;
 
@@ -99,9 +101,10 @@ public final class Bench {
                 target,
                 readerClients,
                 statusClient,
+                clients.getVerifier(),
                 history);
         if (history != null) {
-          RunEpochs.listEpochs(clients.getVerifier(), start).forEach(history::writeEvent);
+          epochs.listEpochs(clients.getVerifier(), start).forEach(history::writeEvent);
         }
         return result;
       }
@@ -115,6 +118,7 @@ public final class Bench {
       LoadTarget target,
       Map<Integer, TierlogClient> readerClients,
       TierlogClient statusClient,
+      ReceiptVerifier verifier,
       @Nullable HistoryWriter history)
       throws IOException, InterruptedException {
     TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
@@ -123,6 +127,8 @@ public final class Bench {
             new Recorder(clock, options.warmUpS(), payloads, history, stageTrace, progress);
         Readers readers = new Readers(clock, history);
         LeaderWatcher leaders = new LeaderWatcher(statusClient, lab.getMemberCount(), clock)) {
+      leaders.addSampler(
+          () -> epochs.recordEpoch(verifier.listBoundaries().size(), clock.getNowUs()));
       if (shard.index() == 0) {
         leaders.startSampling();
       }

@@ -1,44 +1,39 @@
 package org.zinnia.tierlog.lab.bench;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.agreement.View;
+import java.util.Map;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.proof.WireBytes;
 
-/** Finds the deposed leaders in the statuses of several replicas, which may lag. Thread-safe. */
+/**
+ * Finds the deposed leaders in the statuses of several replicas. Any of them may lag or lie, so a
+ * leader is one that most of them name. Thread-safe.
+ */
 final class LeaderHistory {
-  /** For this long, a lane's deposed leader in a status is taken for that replica's lag. */
-  private static final long MAX_LAG_US = 3_000_000;
+  private static final long MAX_SAMPLE_AGE_US = 2_000_000;
+  private static final int TOP_LAYER = -1;
+
+  private record Sample(GetStatusResponse status, long timeUs) {}
+
+  /** A status has no round for a lane. */
+  private record Leadership(long round, int leader) {}
 
   private final List<BenchResult.Deposition> depositions = new ArrayList<>();
-  private @Nullable GetStatusResponse topLayerStatus;
-  private List<Integer> laneLeaders = List.of();
-  private long height;
+  private final Map<Integer, Sample> samplesByReplica = new HashMap<>();
+  private final Map<Integer, Leadership> leadershipsByLane = new HashMap<>();
+  private long epoch;
 
-  synchronized void addSample(GetStatusResponse status, long nowUs) {
-    if (topLayerStatus == null || status.getEpoch() > topLayerStatus.getEpoch()) {
-      topLayerStatus = status;
-      laneLeaders = new ArrayList<>(status.getLaneLeadersList());
-    }
-    if (status.getEpoch() < topLayerStatus.getEpoch()) {
-      return;
-    }
-    if (getView(status).isAbove(getView(topLayerStatus))) {
-      if (status.getTopLayerRound() > topLayerStatus.getTopLayerRound()) {
-        depositions.add(
-            new BenchResult.Deposition(nowUs, null, topLayerStatus.getTopLayerLeader()));
-      }
-      topLayerStatus = status;
-    }
-    long statusHeight = WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).height();
-    if (statusHeight > height) {
-      height = statusHeight;
-      for (int lane = 0; lane < laneLeaders.size(); lane++) {
-        updateLaneLeader(lane, status.getLaneLeaders(lane), nowUs);
+  synchronized void addSample(int replica, GetStatusResponse status, long nowUs) {
+    samplesByReplica.put(replica, new Sample(status, nowUs));
+    samplesByReplica.values().removeIf(sample -> nowUs - sample.timeUs() > MAX_SAMPLE_AGE_US);
+    for (int lane = TOP_LAYER; lane < status.getLaneLeadersCount(); lane++) {
+      if (status.getEpoch() >= epoch && isConfirmed(status, lane)) {
+        if (status.getEpoch() > epoch) {
+          epoch = status.getEpoch();
+          leadershipsByLane.clear();
+        }
+        updateLeadership(lane, getLeadership(status, lane), nowUs);
       }
     }
   }
@@ -47,19 +42,34 @@ final class LeaderHistory {
     return List.copyOf(depositions);
   }
 
-  private void updateLaneLeader(int lane, int leader, long nowUs) {
-    if (leader != laneLeaders.get(lane)
-        && depositions.stream()
-            .noneMatch(
-                earlier ->
-                    Objects.equals(earlier.lane(), lane)
-                        && earlier.leader() == leader
-                        && nowUs - earlier.timeUs() < MAX_LAG_US)) {
-      depositions.add(new BenchResult.Deposition(nowUs, lane, laneLeaders.set(lane, leader)));
+  private boolean isConfirmed(GetStatusResponse status, int lane) {
+    long count =
+        samplesByReplica.values().stream()
+            .map(Sample::status)
+            .filter(
+                other ->
+                    other.getEpoch() == status.getEpoch()
+                        && lane < other.getLaneLeadersCount()
+                        && getLeadership(other, lane).equals(getLeadership(status, lane)))
+            .count();
+    return count > Math.max(1, samplesByReplica.size() / 2);
+  }
+
+  private void updateLeadership(int lane, Leadership next, long nowUs) {
+    Leadership previous = leadershipsByLane.getOrDefault(lane, next);
+    if (next.round() < previous.round()) {
+      return;
+    }
+    leadershipsByLane.put(lane, next);
+    if (lane == TOP_LAYER ? next.round() > previous.round() : next.leader() != previous.leader()) {
+      depositions.add(
+          new BenchResult.Deposition(nowUs, lane == TOP_LAYER ? null : lane, previous.leader()));
     }
   }
 
-  private static View getView(GetStatusResponse status) {
-    return new View(status.getTopLayerRound(), status.getTopLayerCandidate());
+  private static Leadership getLeadership(GetStatusResponse status, int lane) {
+    return lane == TOP_LAYER
+        ? new Leadership(status.getTopLayerRound(), status.getTopLayerLeader())
+        : new Leadership(0, status.getLaneLeaders(lane));
   }
 }

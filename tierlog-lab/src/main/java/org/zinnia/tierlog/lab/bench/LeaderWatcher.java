@@ -25,8 +25,13 @@ final class LeaderWatcher implements AutoCloseable {
     this.clock = clock;
   }
 
+  /** Runs {@code sampler} at each interval. */
+  void addSampler(Runnable sampler) {
+    var _ = timer.scheduleAtFixedRate(sampler, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
   void startSampling() {
-    var _ = timer.scheduleAtFixedRate(this::requestSample, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
+    addSampler(this::requestSample);
   }
 
   List<BenchResult.Deposition> listDepositions() {
@@ -44,6 +49,6 @@ final class LeaderWatcher implements AutoCloseable {
     var _ =
         client
             .fetchReplicaStatus(replica, TIMEOUT_MS)
-            .thenAccept(status -> history.addSample(status, clock.getNowUs()));
+            .thenAccept(status -> history.addSample(replica, status, clock.getNowUs()));
   }
 }

@@ -22,6 +22,7 @@ final class RunStatistics {
       CommitTimeline.Snapshot timeline,
       long firstScheduledUs,
       long lastReceiptUs,
+      long receiptCount,
       long retryCount,
       long answeredRetryCount,
       long inconsistentRetryCount,
@@ -42,6 +43,10 @@ final class RunStatistics {
   private final List<BenchResult.Deposition> depositions = new ArrayList<>();
   private long firstScheduledUs = Long.MAX_VALUE;
   private long lastReceiptUs;
+
+  /** The receipts that came after the warm-up, whenever their rows were scheduled. */
+  private long receiptCount;
+
   private long retryCount;
   private long answeredRetryCount;
   private long inconsistentRetryCount;
@@ -65,10 +70,11 @@ final class RunStatistics {
   /** Records an instruction's first receipt, against the scheduled time of its first row. */
   void recordReceipt(int member, long scheduledUs, long completedUs) {
     timeline.recordReceipt(completedUs);
+    lastReceiptUs = Math.max(lastReceiptUs, completedUs);
+    receiptCount += isWarmUp(completedUs) ? 0 : 1;
     if (isWarmUp(scheduledUs)) {
       return;
     }
-    lastReceiptUs = Math.max(lastReceiptUs, completedUs);
     getSecond(scheduledUs).recordLatency(completedUs - scheduledUs);
     getHistogram(members, member).recordLatency(completedUs - scheduledUs);
     timeline.recordOutstanding(scheduledUs, completedUs);
@@ -121,7 +127,7 @@ final class RunStatistics {
     return new BenchResult(
         total.getOfferedCount(),
         savedCount,
-        savedCount == 0 ? 0 : savedCount * 1e6 / Math.max(1, lastReceiptUs - firstScheduledUs),
+        savedCount == 0 ? 0 : receiptCount * 1e6 / Math.max(1, lastReceiptUs - firstScheduledUs),
         new BenchResult.Latency(
             total.computeQuantileMs(LatencyHistogram.P50),
             total.computeQuantileMs(LatencyHistogram.P99),
@@ -155,6 +161,7 @@ final class RunStatistics {
         timeline.createSnapshot(),
         firstScheduledUs,
         lastReceiptUs,
+        receiptCount,
         retryCount,
         answeredRetryCount,
         inconsistentRetryCount,
@@ -170,6 +177,7 @@ final class RunStatistics {
     timeline.addSnapshot(snapshot.timeline());
     firstScheduledUs = Math.min(firstScheduledUs, snapshot.firstScheduledUs());
     lastReceiptUs = Math.max(lastReceiptUs, snapshot.lastReceiptUs());
+    receiptCount += snapshot.receiptCount();
     retryCount += snapshot.retryCount();
     answeredRetryCount += snapshot.answeredRetryCount();
     inconsistentRetryCount += snapshot.inconsistentRetryCount();

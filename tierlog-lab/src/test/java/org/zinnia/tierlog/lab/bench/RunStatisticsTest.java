@@ -67,6 +67,18 @@ class RunStatisticsTest {
     assertThat(createResult().savedPerS()).isEqualTo(0.3);
   }
 
+  /** Bug 75. */
+  @Test
+  void theRateIncludesTheBacklogOfTheWarmUp() {
+    statistics = new RunStatistics(5);
+    for (int second = 1; second < 15; second++) {
+      recordInstruction(statistics, 0, 0, second * 1_000_000L - 1);
+    }
+    recordInstruction(statistics, 0, 5_000_000, 15_000_000);
+
+    assertThat(createResult().savedPerS()).isEqualTo(1.0);
+  }
+
   @Test
   void warmUpCountsOnlyIfItLosesAnInstruction() {
     statistics = new RunStatistics(5);

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.server.runtime.BootClock;
 
 /**
  * Decides liveness, service and readiness. Each check returns the cause of its failure, if it
@@ -19,7 +20,7 @@ public final class HealthChecks {
 
   /** Returns the host's monotonic time, which a step of the wall clock does not change. */
   public static long getMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return BootClock.getTimeMs();
   }
 
   /** A replica that is still opening its store is live: a restart would only repeat that work. */
