@@ -60,7 +60,8 @@ luck of its seed (bug 56), so that case now runs six seeds with the same limits,
 
 ## Cost
 
-- A vote waits for a second sync, of a new file.
+- A vote waits for a second sync, of a new file. Four replicas and a load of 300 instructions/s shared four cores and a busy ext4 disk, in three alternating pairs of runs.
+  From second 10 to 15 the p50 was 230, 221 and 212 ms before the change, and 252, 220 and 224 ms after it. The p99 was 309, 304 and 275 ms, and then 457, 310 and 295 ms. Full load was not measured.
 - A replacement votes one round trip and two syncs later. A trusted disk that restarts into a snapshot first hears from a quorum.
 - A liar that has false replacement nonces committed just after a restart of all makes each replica ask all others once.
 - There are two new peer messages, and the file `disk-claims`. The `twin` liar now hides its claims, or its two replicas would expose each other.

@@ -21,4 +21,4 @@ A discarded log that ends more than one block below the proof's block is not rec
 
 **Test.** `DiskLossTest.aReplicaWithALogThatAPlanDiscardedStopsAndLeavesTheOthersUnchanged`. `.aFaultyReplicaCannotSpreadALogThatAPlanDiscarded` is expected to fail.
 
-**Cost.** Two peer messages. After a plan, and only then, each replica sends the proof to every other. A member that was absent is ignored for a round trip, or until it has backfilled that block.
+**Cost.** Two peer messages. After a plan, and only then, each replica sends the proof to every other. A member that was absent is ignored for a round trip.

@@ -51,6 +51,7 @@ final class DiskVerifier {
   /** Null while a replacement has no durable identity of its own. */
   private @Nullable DiskClaim claim;
 
+  private boolean isNonceCommitted;
   private boolean isClaiming;
   private boolean isCoveredByPlan;
   private long queryCount;
@@ -81,7 +82,13 @@ final class DiskVerifier {
     DiskIdentity own = store.getIdentity();
     DiskClaim stored = answer.receiverClaim();
     if (stored != null && stored.identity().supersedes(own)) {
-      onSupersedingClaim(stored);
+      long knownEpoch = Math.min(stored.keyEpoch(), context.getLatestEpoch().getNumber());
+      if (stored.verify(context.epochs().getEpoch(knownEpoch), context.getSelf())) {
+        onSupersedingClaim(stored);
+      } else if (knownEpoch == stored.keyEpoch() || isNonceCommitted) {
+        // No epoch that is still to be fetched has its key: it is forged, or of a discarded log.
+        diskTrustByConfirmer.put(sender, answer.isDiskTrusted());
+      }
     } else if (!isClaiming || (stored != null && stored.identity().equals(own))) {
       diskTrustByConfirmer.put(sender, answer.isDiskTrusted());
     }
@@ -99,17 +106,16 @@ final class DiskVerifier {
 
   /** Advances the status. {@code stage} is that of tier 2. */
   void poll(RecoveryStage stage) {
-    boolean isNonceCommitted = stage == RecoveryStage.NONCE_COMMITTED;
+    isNonceCommitted = stage == RecoveryStage.NONCE_COMMITTED;
     DiskStatus status = trust.getStatus();
     if (status == DiskStatus.CONFIRMED) {
       return;
     }
     if (status == DiskStatus.REPLACEMENT) {
-      pollReplacement(isNonceCommitted);
+      pollReplacement();
       return;
     }
-    // Damage may have taken the boundary of the identity's epoch, which is then restored first.
-    if (claim == null && store.getIdentity().epoch() <= context.getLatestEpoch().getNumber()) {
+    if (claim == null) {
       claim = signClaim(store.getIdentity());
     }
     if (isConfirmedByQuorum() || (status == DiskStatus.PROVISIONAL && isNonceCommitted)) {
@@ -132,7 +138,7 @@ final class DiskVerifier {
     }
   }
 
-  private void pollReplacement(boolean isNonceCommitted) {
+  private void pollReplacement() {
     if (!isClaiming && isNonceCommitted) {
       startClaim(store.getIdentity());
     }
@@ -148,12 +154,7 @@ final class DiskVerifier {
     }
   }
 
-  /** A claim of an epoch that is not known yet is examined when its holder answers again. */
   private void onSupersedingClaim(DiskClaim other) {
-    if (other.keyEpoch() > context.getLatestEpoch().getNumber()
-        || !other.verify(context.epochs().getEpoch(other.keyEpoch()), context.getSelf())) {
-      return;
-    }
     if (isClaiming) {
       startClaim(other.identity());
       return;
@@ -170,7 +171,7 @@ final class DiskVerifier {
   private void startClaim(DiskIdentity previous) {
     DiskIdentity identity =
         new DiskIdentity(
-            context.store().getBoundaries().size(),
+            Math.max(context.store().getBoundaries().size(), previous.epoch()),
             Math.max(context.store().getCommittedHeight(), previous.generation() + 1),
             context.random().nextLong());
     isClaiming = true;

@@ -6,16 +6,20 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -30,14 +34,17 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Keeps a log that a recovery plan has discarded from spreading again. Members that the plan does
- * not name are ignored until they have compared their log with its {@link ResumptionProof}, and a
- * replica whose log differs stops. There is one proof for each plan that a quorum has signed.
+ * not name, or that restart, are ignored until they have compared their log with its {@link
+ * ResumptionProof}, and a replica whose log differs stops. There is one proof for each plan that a
+ * quorum has signed.
  */
 final class PlanFence {
   private final ReplicaContext context;
   private final Deadline nextNotice;
   private final Map<Hash, Resumption> resumptionsByPlan = new LinkedHashMap<>();
   private final Set<Integer> fencedMembers = new HashSet<>();
+  private final Set<Integer> restartedMembers = new HashSet<>();
+  private final Map<Integer, Nonce> noncesByMember = new HashMap<>();
 
   /** Limits the pairings and reads that a peer can cause. */
   private final Map<Integer, Long> nextComparisonMs = new HashMap<>();
@@ -69,10 +76,31 @@ final class PlanFence {
       resumptionsByPlan.put(resumption.proof().computePlanDigest(), resumption);
     }
     updateFencedMembers();
+    // These are about to be asked for their certificates, and may have restarted meanwhile.
+    context.getLatestEpoch().getCommitteesFrom(context.getSelf()).stream()
+        .limit(2)
+        .flatMap(committee -> committee.getMembers().stream())
+        .filter(member -> member != context.getSelf())
+        .forEach(this::renewFence);
   }
 
-  boolean isAccepted(int sender, PeerMessage message) {
-    return !fencedMembers.contains(sender) || message instanceof PeerMessage.DiskCheck;
+  /** Returns whether to handle {@code message}. A new recovery nonce shows a new process. */
+  boolean admitMessage(int sender, PeerMessage message) {
+    if (!(message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery query))) {
+      return !fencedMembers.contains(sender) || message instanceof PeerMessage.DiskCheck;
+    }
+    if (query.engine().isTopLayer()
+        && !query.nonce().equals(noncesByMember.put(sender, query.nonce()))) {
+      renewFence(sender);
+      resumptionsByPlan
+          .values()
+          .forEach(
+              resumption ->
+                  context
+                      .outbox()
+                      .send(sender, new PeerMessage.ResumptionNotice(resumption.proof())));
+    }
+    return true;
   }
 
   void onRecoveryPlan(RecoveryCertificate certificate) {
@@ -115,15 +143,13 @@ final class PlanFence {
     }
   }
 
-  /** A replica that has just started may hold a discarded log, or have lost the proof. */
-  void onPeerStarted(int member) {
-    resumptionsByPlan.values().stream()
-        .filter(resumption -> !listUnconfirmedPeers(resumption).isEmpty())
-        .forEach(
-            resumption ->
-                context
-                    .outbox()
-                    .send(member, new PeerMessage.ResumptionNotice(resumption.proof())));
+  /** A confirmation holds for one process, since the next may start on another directory. */
+  private void renewFence(int member) {
+    restartedMembers.add(member);
+    for (Resumption resumption : resumptionsByPlan.values()) {
+      resumption.unconfirmedMembers().add(member);
+      fencedMembers.add(member);
+    }
   }
 
   void poll() {
@@ -159,13 +185,23 @@ final class PlanFence {
     try {
       if (!isEpochStart
           && !context.store().readBlock(expected.height()).proposal().getRef().equals(expected)) {
+        // A log that has committed since the proof was not discarded by its plan, but resumed by a
+        // later one.
+        if (readTipTimestampMs() > first.getBlock().checkpoint().timestampMs()) {
+          return false;
+        }
         throw new DiscardedLogException(expected.height());
       }
     } catch (HistoryUnavailableException _) {
-      return false;
+      return readTipTimestampMs() > first.getBlock().checkpoint().timestampMs();
     }
     addProof(proof);
     return true;
+  }
+
+  private long readTipTimestampMs() {
+    LogTip tip = context.store().readTip(context.store().getCommittedHeight());
+    return Objects.requireNonNull(tip.lastBlock()).getCheckpoint().timestampMs();
   }
 
   /** A discarded log may lack the boundary before {@code engine}, which rarely changes the keys. */
@@ -179,6 +215,8 @@ final class PlanFence {
   private void addProof(ResumptionProof proof) {
     Set<Integer> peers = new TreeSet<>(context.getLatestEpoch().getValidators().getMembers());
     peers.remove(context.getSelf());
+    restartedMembers.retainAll(fencedMembers);
+    resumptionsByPlan.values().removeIf(earlier -> proof.discards(earlier.proof()));
     resumptionsByPlan.putIfAbsent(proof.computePlanDigest(), new Resumption(proof, peers));
     storeResumptions();
     nextNotice.expire();
@@ -198,7 +236,7 @@ final class PlanFence {
     for (Resumption resumption : resumptionsByPlan.values()) {
       RecoveryPlan plan = resumption.proof().certificate().statement();
       resumption.unconfirmedMembers().stream()
-          .filter(member -> !plan.containsMember(member))
+          .filter(member -> !plan.containsMember(member) || restartedMembers.contains(member))
           .forEach(fencedMembers::add);
     }
   }

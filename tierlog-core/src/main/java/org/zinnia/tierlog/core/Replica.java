@@ -158,6 +158,7 @@ public final class Replica {
     this.replyCollector = new ReplyCollector(context);
     this.nonceRequester = new NonceRequester(context);
     this.diskVerifier = new DiskVerifier(context, this::onDiskSuperseded);
+    epochs.addVerifiedBoundaries(store.getBoundaries());
     this.planFence = new PlanFence(context);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
@@ -211,7 +212,7 @@ public final class Replica {
    */
   public void onMessage(int sender, InboundMessage message) {
     if (!context.getLatestEpoch().getConfiguration().isActive(sender)
-        || !planFence.isAccepted(sender, message.getMessage())) {
+        || !planFence.admitMessage(sender, message.getMessage())) {
       return;
     }
     Proposal batch =
@@ -645,10 +646,7 @@ public final class Replica {
 
   private void onDiskCheck(int sender, PeerMessage.DiskCheck check) {
     switch (check) {
-      case PeerMessage.DiskQuery query -> {
-        planFence.onPeerStarted(sender);
-        diskVerifier.onQuery(sender, query);
-      }
+      case PeerMessage.DiskQuery query -> diskVerifier.onQuery(sender, query);
       case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
       case PeerMessage.ResumptionNotice notice -> planFence.onNotice(sender, notice.proof());
       case PeerMessage.ResumptionConfirmation confirmation ->

@@ -19,10 +19,16 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.governance.DiskClaim;
+import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -188,6 +194,82 @@ class DiskLossTest {
     waitForHeight(getMachines(0, 1, 2), 120);
   }
 
+  /** Bug 130: the discarded disk leaves its peers a claim of an epoch that their log lacks. */
+  @Test
+  void aClaimOfADiscardedEpochDoesNotKeepANewDiskFromVoting() {
+    ServerHooks hooks =
+        Fixtures.rewriteMessages(
+            message ->
+                message instanceof PeerMessage.DiskQuery query
+                        && query.senderClaim().identity().generation() == 0
+                    ? new PeerMessage.DiskQuery(
+                        query.nonce(), signClaimOfMemberThree(new DiskIdentity(2, 500, 7)))
+                    : message);
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, NetworkProfile.LOCAL)
+                .withMachine(3, new ClusterSpec.MachineSpec(3, hooks, true)),
+            _ -> List.of());
+    operators = new SimulatedOperators(cluster);
+    waitForHeight(getMachines(0), 8);
+    restartMachines(getMachines(3), Machine::killProcess);
+    waitForHeight(getMachines(0), 16);
+
+    restartMachines(getMachines(3), Machine::wipeDisk);
+
+    waitUntilActive();
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().forEach(Machine::cutPower);
+    getMachines(1, 2, 3).forEach(Machine::startProcess);
+    waitForHeight(getMachines(3), cluster.getCommittedHeight() + 4);
+  }
+
+  /** Bug 132. */
+  @ParameterizedTest(name = "areOthersRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void aDiscardedLogAlsoStopsAfterItsMemberHasConfirmedFromAnotherDisk(boolean areOthersRestarted) {
+    Runnable healPartition = discardLogOfMemberThree(ServerHooks.NONE);
+    Machine survivor = getMachines(3).getFirst();
+    survivor.backUpDisk();
+    survivor.wipeDisk();
+    cluster.getScheduler().runFor(1000);
+    healPartition.run();
+    survivor.startProcess();
+    waitUntilActive();
+    if (areOthersRestarted) {
+      restartMachines(getMachines(0, 1, 2), Machine::cutPower);
+    }
+
+    restartMachines(List.of(survivor), Machine::restoreDataDirectory);
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
+        .isInstanceOf(DiscardedLogException.class);
+    survivor.killProcess();
+    waitForHeight(getMachines(0, 1, 2), 120);
+  }
+
+  /** Bug 131. */
+  @Test
+  void theProofOfAnEarlierPlanStopsNoReplicaOfALaterPlansLog() {
+    Runnable healPartition = discardLogOfMemberThree(ServerHooks.NONE);
+    Machine survivor = getMachines(0).getFirst();
+    List<Machine> restored = getMachines(1, 2, 3);
+    survivor.killProcess();
+    restored.forEach(Machine::restoreDataDirectory);
+    cluster.getScheduler().runFor(1000);
+    healPartition.run();
+    restored.forEach(Machine::startProcess);
+    assertStall();
+    operators.submitPlan(operators.signPlan(restored));
+    waitForHeight(restored, 20);
+
+    // It hears nothing, so it keeps running and presenting the first proof.
+    cluster.getNetwork().blockLinks(restored, List.of(survivor));
+    survivor.startProcess();
+
+    waitForHeight(restored, 60);
+  }
+
   /** Bug 54. */
   @ParameterizedTest(name = "isSubmittedFirst={0}")
   @ValueSource(booleans = {false, true})
@@ -340,6 +422,17 @@ class DiskLossTest {
     restored.forEach(machine -> machine.submitRecoveryPlan(plan));
     waitForHeight(restored, 20);
     return healPartition;
+  }
+
+  private DiskClaim signClaimOfMemberThree(DiskIdentity identity) {
+    Epoch epoch = cluster.getEpoch(0);
+    Signer signer = SimulatedKeys.createReplicaKeys(3).replySigner();
+    return new DiskClaim(
+        identity,
+        identity.epoch(),
+        signer.sign(
+            Domain.DISK_CLAIM.createMessage(
+                epoch.getClusterId(), out -> out.writeInt(3).write(identity))));
   }
 
   private void waitForHeight(List<Machine> machines, long height) {

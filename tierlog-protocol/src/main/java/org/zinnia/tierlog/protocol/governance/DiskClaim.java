@@ -14,7 +14,8 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
  * A member's signed statement of the data directory that it votes from. Peers keep the highest, and
  * hand it back. Only the member verifies it.
  *
- * @param keyEpoch the epoch whose reply key of the member made {@code signature}
+ * @param keyEpoch the epoch whose reply key of the member made {@code signature}, or that of {@code
+ *     identity} if the log has not reached it
  */
 public record DiskClaim(DiskIdentity identity, long keyEpoch, Bytes signature)
     implements Encodable {
@@ -24,7 +25,9 @@ public record DiskClaim(DiskIdentity identity, long keyEpoch, Bytes signature)
 
   public static DiskClaim sign(DiskIdentity identity, Epoch epoch, int member, Signer replySigner) {
     return new DiskClaim(
-        identity, epoch.getNumber(), replySigner.sign(createMessage(identity, epoch, member)));
+        identity,
+        Math.max(epoch.getNumber(), identity.epoch()),
+        replySigner.sign(createMessage(identity, epoch, member)));
   }
 
   public static DiskClaim decode(Decoder in) {

@@ -8,7 +8,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * Tells one of a member's successive data directories from the others. A replacement ranks above
  * every directory that has signed before it.
  *
- * @param epoch the epoch in which the directory recovered, or 0 if it never had to
+ * @param epoch at least the epoch in which the directory recovered, or 0 if it never had to
  * @param generation at least the height at which it recovered, or 0 if it never had to
  * @param id tells directories of equal rank apart, such as two formatted ones
  */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -35,6 +36,13 @@ public record ResumptionProof(
 
   public Hash computePlanDigest() {
     return Domain.RECOVERY_PLAN.computeHash(certificate.statement());
+  }
+
+  /** Returns whether this proof is the later one, and its plan resumed below {@code other}. */
+  public boolean discards(ResumptionProof other) {
+    Checkpoint earlier = other.blocks.getFirst().getBlock().checkpoint();
+    return earlier.timestampMs() < blocks.getFirst().getBlock().checkpoint().timestampMs()
+        && earlier.height() > certificate.statement().certificate().getProposal().height();
   }
 
   /** Verifies the proof with the validators of the plan's epoch, and those of the commit's. */

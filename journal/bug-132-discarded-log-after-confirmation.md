@@ -1,0 +1,16 @@
+# Bug 132: a discarded log still spread once its member had confirmed
+
+**Found by** an independent model tester, as a gap in the [fix of bug 102](bug-102-survivor-overrides-plan.md).
+
+**How it showed.** A member took part in a plan with an empty directory, and later put its discarded one back. It kept running, and the three others exited.
+
+**Cause.** A confirmation was kept for the member for ever, although it spoke only for one disk.
+
+**Fix.** A replica ignores a peer again, and sends it the proof, when it sees a new recovery nonce of that peer. At its own start it does so for its committee and the next, which it is about to ask for certificates.
+A replica that lacks the proof's block confirms if its log has committed since.
+
+**Still open.** A peer outside those committees, whose start this replica missed, is heard until its own witnesses stop it. Fencing all peers at each start would be all-to-all.
+
+**Test.** `DiskLossTest.aDiscardedLogAlsoStopsAfterItsMemberHasConfirmedFromAnotherDisk`.
+
+**Cost.** In a cluster that has used a plan, each start exchanges its proof with the witnesses, and messages of the first round trip must be sent again.
