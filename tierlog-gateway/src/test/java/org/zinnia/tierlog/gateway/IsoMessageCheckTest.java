@@ -82,6 +82,20 @@ class IsoMessageCheckTest {
     }
   }
 
+  /** Bug 125: a reader that searches by name finds the envelope's transaction first. */
+  @Test
+  void rejectsAMessageWhoseEnvelopeHoldsAnotherTransaction() {
+    String decoy = createTransaction("").replace("12.50", "1000000.00");
+
+    for (var entry : Map.of("<AppHdr/>", "\"agrees", decoy, "\"disagrees").entrySet()) {
+      String message = "<Envelope>" + entry.getKey() + MESSAGE + "</Envelope>";
+      long index = fixture.orderMessage(7, "key", 1250, message);
+      assertThat(
+              new HttpCaller(fixture.gateway).sendGet(formatFeedPath(Long.toString(index))).body())
+          .contains(entry.getValue());
+    }
+  }
+
   @Test
   void findsAMessageOnlyInAWholeFileWithItsAgents() {
     String file = createFile("other", createTransaction(""), createKeyedTransaction("key", ""));

@@ -32,7 +32,7 @@ final class ElementCopier {
 
   private final XMLStreamReader reader;
   private final int maxChars;
-  private final StringBuilder xml = new StringBuilder();
+  private final StringBuilder xml;
 
   /** The text since the last tag, which the parser may deliver in several parts. */
   private final StringBuilder text = new StringBuilder();
@@ -40,7 +40,8 @@ final class ElementCopier {
   /** The namespaces that each open element declares, by prefix, outermost first. */
   private final ArrayDeque<Map<String, String>> scopes = new ArrayDeque<>();
 
-  ElementCopier(XMLStreamReader reader, int maxChars) {
+  ElementCopier(XMLStreamReader reader, StringBuilder copyBuffer, int maxChars) {
+    this.xml = copyBuffer;
     this.reader = reader;
     this.maxChars = maxChars;
   }

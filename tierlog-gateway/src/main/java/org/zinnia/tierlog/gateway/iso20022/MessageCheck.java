@@ -108,6 +108,7 @@ public enum MessageCheck {
     int fractionDigits = Currency.getInstance(String.valueOf(currency)).getDefaultFractionDigits();
     BigDecimal sum = totals.getSum();
     if (sum == null
+        || reader.hasPaymentInEnvelope()
         || sum.compareTo(BigDecimal.valueOf(transfer.amount(), Math.max(0, fractionDigits))) != 0) {
       return DISAGREES;
     }

@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,16 @@ final class Pacs008Reader {
 
   private static final String ANY_VERSION_PREFIX = "urn:iso:std:iso:20022:tech:xsd:pacs.008.";
 
+  private static final Set<String> PAYMENT_NAMES =
+      Set.of("GrpHdr", "CdtTrfTxInf", "IntrBkSttlmAmt");
+
+  /** The parser's fixed buffers. */
+  private static final int PARSER_BYTES = 32 << 10;
+
+  /** The parser and the copier each hold a text, in UTF-16 and with room to grow. */
+  private static final int BUFFER_BYTES_PER_INPUT_BYTE = 8;
+
+  private final IntConsumer chargeBytes;
   private final CountingInputStream input;
   private final int maxElementBytes;
   private final XMLStreamReader reader;
@@ -43,10 +55,18 @@ final class Pacs008Reader {
   private final List<String> supplementaryData = new ArrayList<>();
   private String namespace = "";
   private long elementOffset;
+  private long chargedBytes;
+  private boolean hasPaymentInEnvelope;
 
-  /** {@code charset} is the one that the transport names, if any. */
-  Pacs008Reader(InputStream source, @Nullable Charset charset, int maxElementBytes)
+  /**
+   * {@code charset} is the one that the transport names, if any. {@code chargeBytes} gets the
+   * growth of the buffers before each wait for input.
+   */
+  Pacs008Reader(
+      InputStream source, @Nullable Charset charset, int maxElementBytes, IntConsumer chargeBytes)
       throws XMLStreamException {
+    this.chargeBytes = chargeBytes;
+    StringBuilder copyBuffer = new StringBuilder();
     this.maxElementBytes = maxElementBytes;
     input = new CountingInputStream(source);
     reader =
@@ -55,10 +75,11 @@ final class Pacs008Reader {
               @Override
               public int read(byte[] buffer, int offset, int length) throws IOException {
                 checkInputSize();
+                chargeBuffers(copyBuffer.capacity());
                 return super.read(buffer, offset, length);
               }
             });
-    copier = new ElementCopier(reader, 2 * maxElementBytes);
+    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes);
     // The parser adds the byte order to UTF-16 and UTF-32.
     conflictingCharset =
         Charset.forName(reader.getEncoding()).equals(charset)
@@ -96,6 +117,11 @@ final class Pacs008Reader {
     reader.nextTag();
     checkStartElement("GrpHdr");
     return readElement();
+  }
+
+  /** Returns whether elements of a payment were skipped outside {@code Document}. */
+  boolean hasPaymentInEnvelope() {
+    return hasPaymentInEnvelope;
   }
 
   boolean hasSupportedVersion() {
@@ -138,6 +164,7 @@ final class Pacs008Reader {
         if (reader.getLocalName().equals("Document")) {
           return true;
         }
+        hasPaymentInEnvelope |= PAYMENT_NAMES.contains(reader.getLocalName());
       }
     }
     return false;
@@ -152,6 +179,17 @@ final class Pacs008Reader {
               .formatted(conflictingCharset, reader.getEncoding()));
     }
     return xml;
+  }
+
+  private void chargeBuffers(int copyBufferChars) {
+    long byteCount =
+        PARSER_BYTES
+            + BUFFER_BYTES_PER_INPUT_BYTE * (input.getCount() - elementOffset)
+            + (long) Character.BYTES * copyBufferChars;
+    if (byteCount > chargedBytes) {
+      chargeBytes.accept(Math.toIntExact(byteCount - chargedBytes));
+      chargedBytes = byteCount;
+    }
   }
 
   private void checkInputSize() {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLStreamException;
@@ -61,11 +62,13 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
    */
   public static PaymentFile read(
       InputStream input, @Nullable Charset charset, Context context, IntConsumer chargeBytes) {
+    IntConsumer chargeMemory = limitCharges(chargeBytes);
     try {
-      Pacs008Reader reader = new Pacs008Reader(input, charset, Pacs008Reader.MAX_ELEMENT_BYTES);
+      Pacs008Reader reader =
+          new Pacs008Reader(input, charset, Pacs008Reader.MAX_ELEMENT_BYTES, chargeMemory);
       TransactionMapper mapper = new TransactionMapper(context, reader.readGroupHeader(false));
       return new PaymentFile(
-          mapper.getMessageId(), new ChunkedMapping(mapper, chargeBytes).mapAll(reader));
+          mapper.getMessageId(), new ChunkedMapping(mapper, chargeMemory).mapAll(reader));
     } catch (XMLStreamException e) {
       throw Pacs008Reader.describeFailure(e);
     }
@@ -89,7 +92,6 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
     private final Map<String, Integer> positionsByKey = new HashMap<>();
     private int readCount;
     private int chargedChunkChars;
-    private long memoryBytes;
 
     ChunkedMapping(TransactionMapper mapper, IntConsumer chargeBytes) {
       this.mapper = mapper;
@@ -116,6 +118,7 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
     private boolean startChunk(Pacs008Reader reader) throws XMLStreamException {
       List<String> elements = new ArrayList<>();
       int charCount = 0;
+      int queuedChars = chunks.stream().mapToInt(Chunk::charCount).sum();
       while (charCount < CHUNK_CHARS) {
         String xml = reader.readTransaction();
         if (xml == null) {
@@ -123,14 +126,13 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
         }
         elements.add(xml);
         charCount += xml.length() + mapper.countSharedChars();
+        if (queuedChars + charCount > chargedChunkChars) {
+          chargeBytes.accept(Character.BYTES * (queuedChars + charCount - chargedChunkChars));
+          chargedChunkChars = queuedChars + charCount;
+        }
       }
       if (elements.isEmpty()) {
         return false;
-      }
-      int chunkChars = charCount + chunks.stream().mapToInt(Chunk::charCount).sum();
-      if (chunkChars > chargedChunkChars) {
-        chargeMemory(Character.BYTES * (chunkChars - chargedChunkChars));
-        chargedChunkChars = chunkChars;
       }
       int firstPosition = readCount + 1;
       readCount += elements.size();
@@ -156,7 +158,7 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
     private void addTransaction(MappedTransaction mapped) {
       FileTransaction transaction = mapped.transaction();
       totals.addAmount(mapped.amount());
-      chargeMemory(TRANSACTION_OVERHEAD_BYTES + transaction.countBytes());
+      chargeBytes.accept(TRANSACTION_OVERHEAD_BYTES + transaction.countBytes());
       Payment payment = transaction.payment();
       Integer firstPosition =
           payment == null
@@ -177,19 +179,21 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
       transactions.replaceAll(
           transaction -> {
             FileTransaction extended = mapper.addSupplementaryData(transaction, xml);
-            chargeMemory(Math.max(0, extended.countBytes() - transaction.countBytes()));
+            chargeBytes.accept(Math.max(0, extended.countBytes() - transaction.countBytes()));
             return extended;
           });
     }
+  }
 
-    private void chargeMemory(int byteCount) {
-      memoryBytes += byteCount;
+  /** Refuses a file for good that would not fit even if no other were in progress. */
+  private static IntConsumer limitCharges(IntConsumer chargeBytes) {
+    AtomicLong totalBytes = new AtomicLong();
+    return byteCount -> {
       Checks.checkArgument(
-          memoryBytes <= MAX_MEMORY_BYTES,
-          "the message needs over %d bytes of memory at transaction %d; split it",
-          MAX_MEMORY_BYTES,
-          transactions.size());
+          totalBytes.addAndGet(byteCount) <= MAX_MEMORY_BYTES,
+          "the message needs over %d bytes of memory; split it",
+          MAX_MEMORY_BYTES);
       chargeBytes.accept(byteCount);
-    }
+    };
   }
 }

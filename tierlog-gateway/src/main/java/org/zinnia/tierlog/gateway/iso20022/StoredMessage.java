@@ -23,7 +23,7 @@ public final class StoredMessage {
     try {
       Pacs008Reader storedReader = createReader(message);
       ParsedTransaction stored = readFirstTransaction(storedReader);
-      Pacs008Reader reader = new Pacs008Reader(input, null, MAX_ELEMENT_BYTES);
+      Pacs008Reader reader = new Pacs008Reader(input, null, MAX_ELEMENT_BYTES, _ -> {});
       ParsedElement header = ParsedElement.parseXml(reader.readGroupHeader(false));
       GroupTotals totals = new GroupTotals(header);
       boolean isFound = false;
@@ -47,7 +47,8 @@ public final class StoredMessage {
   }
 
   static Pacs008Reader createReader(Bytes message) throws XMLStreamException {
-    return new Pacs008Reader(new ByteArrayInputStream(message.toArray()), null, MAX_ELEMENT_BYTES);
+    return new Pacs008Reader(
+        new ByteArrayInputStream(message.toArray()), null, MAX_ELEMENT_BYTES, _ -> {});
   }
 
   static ParsedTransaction parseFirstTransaction(Bytes message) {
