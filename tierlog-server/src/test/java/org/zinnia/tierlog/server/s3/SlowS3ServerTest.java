@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -29,20 +30,15 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 class SlowS3ServerTest {
   private final Semaphore uploadPermit = new Semaphore(0);
   private final List<String> methods = new CopyOnWriteArrayList<>();
-  private HttpServer server;
+  private ServerSocket server;
   private S3Archive archive;
 
   @BeforeEach
   void startServer() throws IOException {
-    server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            0,
-            "/",
-            this::answerRequest);
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
-    URI endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
+    // The JDK's HttpServer would share the monitoring server's time limits, which are global.
+    server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    Thread.startVirtualThread(this::serveConnection);
+    URI endpoint = URI.create("http://localhost:" + server.getLocalPort());
     S3Settings settings =
         new S3Settings(
             endpoint, "region", "bucket", "", AwsBasicCredentials.create("id", "secret"));
@@ -50,9 +46,9 @@ class SlowS3ServerTest {
   }
 
   @AfterEach
-  void stopServer() {
+  void stopServer() throws IOException {
     uploadPermit.release(100);
-    server.stop(0);
+    server.close();
   }
 
   @Test
@@ -74,19 +70,36 @@ class SlowS3ServerTest {
     assertThat(methods).containsExactly("PUT", "DELETE");
   }
 
-  private void answerRequest(HttpExchange exchange) throws IOException {
-    methods.add(exchange.getRequestMethod());
-    String answer =
-        "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
-    if (exchange.getRequestHeaders().containsKey("x-amz-copy-source")) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(11));
-      answer = "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>";
-    } else if (exchange.getRequestMethod().equals("PUT")) {
-      uploadPermit.acquireUninterruptibly();
-    }
-    try (exchange) {
-      exchange.sendResponseHeaders(200, answer.length());
-      exchange.getResponseBody().write(answer.getBytes(StandardCharsets.US_ASCII));
+  private void serveConnection() {
+    try (Socket socket = server.accept()) {
+      Thread.startVirtualThread(this::serveConnection);
+      List<String> headers =
+          new BufferedReader(
+                  new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
+              .lines()
+              .takeWhile(line -> !line.isEmpty())
+              .toList();
+      String method = headers.getFirst().substring(0, headers.getFirst().indexOf(' '));
+      methods.add(method);
+      String body =
+          "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+      if (headers.stream().anyMatch(line -> line.startsWith("x-amz-copy-source"))) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(11));
+        body = "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>";
+      } else if (method.equals("PUT")) {
+        socket
+            .getOutputStream()
+            .write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        uploadPermit.acquireUninterruptibly();
+      }
+      String answer =
+          "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: "
+              + body.length()
+              + "\r\n\r\n"
+              + body;
+      socket.getOutputStream().write(answer.getBytes(StandardCharsets.US_ASCII));
+    } catch (IOException _) {
+      // The client has given up, or the test has ended.
     }
   }
 }
