@@ -6,7 +6,7 @@
 ## A large ledger exhausted the heap during backfill
 
 With 1 GiB of heap and a ledger of 183 MiB, a new disk's replica ran out of memory in 3 of 5 runs. A method reference kept `LogExecutor`'s first ledger
-for good, beside the live one, the backfill's and a snapshot's copy. It now asks the live ledger. The same scenario then passed in one run, which is
+for good, beside the live one, the backfill's and a snapshot's copy. It now asks the live ledger. The same scenario then passed in two runs, which is
 weak evidence at that failure rate. `LogExecutorTest` shows that the first ledger is released. A snapshot still makes one copy. The fix costs nothing.
 
 ## Open

@@ -39,7 +39,7 @@ record Frame(long address, int payloadLength, Bytes tag, int payloadChecksum) {
 
   /** Returns null if the header is missing or damaged. */
   static @Nullable Frame readHeader(
-      Disk disk, String name, long offset, long address, int tagBytes) {
+      FileSource disk, String name, long offset, long address, int tagBytes) {
     int headerBytes = getHeaderBytes(tagBytes);
     Bytes bytes = disk.read(name, offset, headerBytes);
     Decoder header = Checksums.verifyChecksum(address, bytes, headerBytes - Checksums.BYTES);

@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
 final class Positions {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-7][0-9a-f]{7}\\.log");
 
+  /** From 01000000.log on, which takes 16 PiB, a name may be the date of an operator's own file. */
+  private static final long FIRST_DATE_LIKE_START = 1L << 56;
+
   private Positions() {}
 
   static long getOffset(long position) {
@@ -47,9 +50,25 @@ final class Positions {
 
   /** Returns the start of each segment on the disk, in ascending order. */
   static List<Long> listSegmentStarts(FileSource disk) {
-    return disk.listFiles().stream()
+    return listSegmentStarts(disk, disk.listFiles());
+  }
+
+  /** Returns the start of each segment among {@code names}, a listing of the disk. */
+  static List<Long> listSegmentStarts(FileSource disk, List<String> names) {
+    return names.stream()
         .filter(Positions::isSegmentName)
         .map(Positions::parseSegmentStart)
+        .filter(
+            start ->
+                start < FIRST_DATE_LIKE_START
+                    || hasStamp(disk, start)
+                    || hasStamp(disk, start + LogBounds.SEGMENT_HEADER_BYTES))
         .toList();
+  }
+
+  private static boolean hasStamp(FileSource disk, long position) {
+    return Frame.readHeader(
+            disk, getFileName(position), getOffset(position), position, RecordStamp.BYTES)
+        != null;
   }
 }

@@ -120,6 +120,18 @@ final class SpanOutcomes {
     if (checkpoint == null) {
       return null;
     }
+    if (header != null && header.accumulator().leafCount() > checkpoint.accumulator().leafCount()) {
+      // A backup has copied the snapshot later than the outcomes.
+      checkpoint =
+          new OutcomeCheckpoint(
+              baseHeight,
+              checkpoint.baseLogSize(),
+              checkpoint.baseAccumulator(),
+              header.accumulator(),
+              header.dataBytes(),
+              checkpoint.lostLeaves());
+      areLossesUnknown = true;
+    }
     SpanOutcomes outcomes = new SpanOutcomes(reporter, baseHeight, indexBufferBytes, checkpoint);
     outcomes.snapshot = header;
     if (isVerificationDue || areLossesUnknown || !outcomes.isComplete()) {

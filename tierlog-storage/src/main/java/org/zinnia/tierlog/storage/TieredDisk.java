@@ -285,10 +285,7 @@ public final class TieredDisk extends ForwardingDisk {
   synchronized void refreshTiers() {
     List<String> names = local.listFiles();
     lastLocalPosition =
-        names.stream()
-            .filter(Positions::isSegmentName)
-            .mapToLong(Positions::parseSegmentStart)
-            .reduce(lastLocalPosition, Math::max);
+        Positions.listSegmentStarts(local, names).stream().reduce(lastLocalPosition, Math::max);
     Matcher match =
         names.stream().map(LINK_NAME::matcher).filter(Matcher::matches).findFirst().orElse(null);
     if (match != null) {
@@ -298,12 +295,7 @@ public final class TieredDisk extends ForwardingDisk {
       if (archive == null && archiveOpener != null) {
         archive = archiveOpener.apply(match.group(1));
       }
-      long first =
-          names.stream()
-              .filter(Positions::isSegmentName)
-              .findFirst()
-              .map(Positions::parseSegmentStart)
-              .orElse(0L);
+      long first = Positions.listSegmentStarts(local, names).stream().findFirst().orElse(0L);
       firstLocalPosition = Math.max(firstLocalPosition, first);
     }
   }

@@ -485,6 +485,46 @@ class DamageTest {
     assertThat(disk.listFiles()).containsAll(before.listFiles());
   }
 
+  /** Bug 140: execution resumed above the recorded outcomes, and failed at every start. */
+  @Test
+  void opensABackupWhoseSnapshotIsLaterThanItsOutcomes() {
+    MemoryDisk disk = createClosedStore();
+    MemoryDisk earlier = disk.copy();
+    try (SegmentStore store = openStore(disk)) {
+      model.appendSyncedRecords(store, 20);
+      model.writeSnapshot(store);
+    }
+    for (String name : earlier.listFiles()) {
+      if (name.startsWith("outcome")) {
+        disk.deleteFile(name);
+        disk.openFile(name).write(0, List.of(earlier.read(name, 0, (int) earlier.getSize(name))));
+      }
+    }
+
+    SegmentStore store = openStore(disk);
+
+    assertThat(store.getOutcomeTransfer().countBlocksWithoutOutcomes()).isPositive();
+    model.restoreLostOutcomes(store);
+    new StoreChecker(model).checkOpenedStore(store);
+  }
+
+  /**
+   * Bug 141: a date of eight digits counted as the number of a segment, below which all was lost.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"20270108.log", "08012027.log"})
+  void doesNotTakeADatedFileForASegment(String name) {
+    MemoryDisk disk = createClosedStore();
+    disk.openFile(name).write(0, List.of(Bytes.encodeUtf8("saved output".repeat(100))));
+
+    SegmentStore store = openStore(new TieredDisk(disk, _ -> new DiskArchive(new MemoryDisk())));
+
+    assertThat(store.getRepairReport()).isEmpty();
+    assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
+    model.appendSyncedRecords(store, 20);
+    new StoreChecker(model).checkLog(store);
+  }
+
   /** Bug 57: no index file can be repaired by itself. */
   @Test
   @ExpectedToFail("Bug 57: one damaged index file costs a replay of the whole log")

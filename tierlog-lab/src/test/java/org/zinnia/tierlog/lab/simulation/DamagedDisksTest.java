@@ -29,6 +29,7 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -139,6 +140,9 @@ class DamagedDisksTest {
             .max()
             .orElseThrow();
     run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    Map<Machine, List<Proposal>> intactBlocks = new HashMap<>();
+    machines.forEach(
+        machine -> intactBlocks.put(machine, listBlocksOutsideSegment(machine, 1, lostHeight)));
     long lostLogSize = machines.getFirst().getLog().readBlock(lostHeight).getCheckpoint().logSize();
     for (Machine machine : machines) {
       machine.damageDisk(
@@ -161,6 +165,10 @@ class DamagedDisksTest {
       run.waitUntil(
           () -> store.getSalvage().listLostRanges().getLast().endHeight() <= lostHeight,
           "only the blocks that nobody has are missing");
+      intactBlocks
+          .get(machine)
+          .forEach(
+              block -> assertThat(store.readBlock(block.getHeight()).proposal()).isEqualTo(block));
       List<Long> indexes = new ArrayList<>();
       for (long height = lostHeight + 1; height <= store.getCommittedHeight(); height++) {
         new BlockContents(store, store.readBlock(height))
@@ -215,6 +223,7 @@ class DamagedDisksTest {
           .isTrue();
       assertThat(stalled.getLog().getSpans().getLast().baseHeight())
           .isGreaterThanOrEqualTo(lostHeight);
+      assertThat(stalled.getLog().getSpans()).hasSize(round + 1);
       run.getMachine(2).setPaused(false);
     }
   }
@@ -320,6 +329,16 @@ class DamagedDisksTest {
       }
     }
     return blocks;
+  }
+
+  /** Returns the blocks up to {@code lastHeight} whose commit records are in other segments. */
+  private List<Proposal> listBlocksOutsideSegment(Machine machine, int segment, long lastHeight) {
+    List<StoredRecord> commits =
+        filterKind(listRecords(disksByMember.get(machine.getMember())), COMMIT_KIND);
+    return LongStream.rangeClosed(1, lastHeight)
+        .filter(height -> commits.get((int) height - 1).position() >>> 32 != segment)
+        .mapToObj(height -> machine.getLog().readBlock(height).proposal())
+        .toList();
   }
 
   /** Returns the last height that has its commit record or a batch in the segment. */
