@@ -117,6 +117,10 @@ final class EpochRuntime {
     return laneRuntimes.get(request.engine().lane()).selectAnswer(request);
   }
 
+  boolean isRefused(PeerMessage.BatchRequest request) {
+    return laneRuntimes.get(request.engine().lane()).isRefusingRequests();
+  }
+
   boolean isExpected(int sender, PeerMessage.BatchDelivery delivery) {
     return laneRuntimes.get(delivery.engine().lane()).isExpected(sender, delivery);
   }

@@ -658,6 +658,8 @@ public final class Replica {
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     switch (message) {
       case PeerMessage.BundleRefusal refusal -> entry.onRefusal(sender, refusal);
+      case PeerMessage.BatchRequest request when runtime.isRefused(request) ->
+          context.outbox().send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
       case PeerMessage.BatchRequest request ->
           history.serveBatches(sender, request, runtime.selectAnswer(request));
       case PeerMessage.BlockRequest request

@@ -38,6 +38,12 @@ public final class FlowControl {
   /** A duplicate batch counts this many times while it displaces useful ones. */
   private static final int OVERLOAD_DUPLICATE_FACTOR = 4;
 
+  /** Echoes are rare behind a long queue, so a late one counts for this multiple of its excess. */
+  private static final int UPLOAD_QUEUE_HOLD_FACTOR = 4;
+
+  /** Bounds the harm of a stalled connection, whose echo is late without any queue. */
+  private static final int MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS = 2;
+
   private static final int MAX_NOTICE_TARGET_DELAYS = 3;
   private static final int CPU_SAMPLE_INTERVAL_MS = 1000;
   private static final int SATURATED_CPU_PERCENT = 95;
@@ -57,6 +63,7 @@ public final class FlowControl {
 
   private OptionalInt cpuPercent = OptionalInt.empty();
   private long cpuSampledMs;
+  private long uploadQueueExpiryMs = Long.MIN_VALUE;
 
   public FlowControl(ReplicaContext context, Timing timing, int maxWindow, int laneCount) {
     this.context = context;
@@ -177,6 +184,23 @@ public final class FlowControl {
   /** Returns whether bytes are likely to be late because they are queued, and not lost. */
   public boolean isOverloaded() {
     return isCpuSaturated() || isClusterOverloaded();
+  }
+
+  /** Reports for how long this replica's pushes wait on their way to its median receiver. */
+  public void onUploadQueueDelay(int delayMs) {
+    long holdMs =
+        Math.min(
+            (long) UPLOAD_QUEUE_HOLD_FACTOR * (delayMs - timing.roundTripMs()),
+            (long) MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS * timing.targetDelayMs());
+    uploadQueueExpiryMs = Math.max(uploadQueueExpiryMs, context.getNowMs() + holdMs);
+  }
+
+  /**
+   * Returns whether this replica's pushes have recently waited for over a round trip. Only pushes
+   * renew that, so it cannot keep a stopped log from resuming.
+   */
+  public boolean hasUploadQueue() {
+    return context.getNowMs() < uploadQueueExpiryMs;
   }
 
   public boolean isCpuSaturated() {

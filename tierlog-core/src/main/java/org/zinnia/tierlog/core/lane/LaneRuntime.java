@@ -88,7 +88,12 @@ public final class LaneRuntime {
       }
       case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
       case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
-      case PeerMessage.RelayEcho echo -> relay.onEcho(sender, echo);
+      case PeerMessage.RelayEcho echo -> {
+        relay.onEcho(sender, echo);
+        if (validator != null) {
+          environment.flow().onUploadQueueDelay(relay.computeQueueDelayMs());
+        }
+      }
       case PeerMessage.OverloadNotice _ -> {
         if (sender == lane.getLeader()) {
           environment.flow().onOverloadNotice(lane.getIndex());
@@ -115,6 +120,14 @@ public final class LaneRuntime {
     return isScarce && byteCount > 0 && !environment.flow().tryChargeRepair(byteCount)
         ? List.of()
         : path.stream().map(HeldBatch::stored).toList();
+  }
+
+  /**
+   * Returns whether requests for this lane's batches get an empty answer. Answers would delay this
+   * replica's queued pushes, whose receivers would then fetch those too. A leader must answer.
+   */
+  public boolean isRefusingRequests() {
+    return environment.flow().hasUploadQueue() && lane.getLeader() != context.getSelf();
   }
 
   /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */

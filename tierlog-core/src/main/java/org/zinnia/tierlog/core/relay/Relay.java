@@ -19,8 +19,11 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Pushes one lane's batches to this replica's receivers in each batch's {@link RelayPlan}. */
 public final class Relay {
-  /** A batch whose copies for the whole committee are smaller than this is not worth a hub. */
-  private static final int MAX_DIRECT_BYTES = 1 << 20;
+  /**
+   * A batch whose copies for the whole committee are smaller than this is not worth a hub. The
+   * leader uploads up to this much in each interval, so it must fit a slow link.
+   */
+  private static final int MAX_DIRECT_BYTES = 256 << 10;
 
   private final ReplicaContext context;
   private final Parameters parameters;
@@ -119,7 +122,7 @@ public final class Relay {
     upload.onEcho(sender, echo);
   }
 
-  int computeQueueDelayMs() {
+  public int computeQueueDelayMs() {
     return upload.computeQueueDelayMs();
   }
 

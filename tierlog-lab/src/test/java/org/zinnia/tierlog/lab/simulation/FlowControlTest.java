@@ -39,6 +39,39 @@ class FlowControlTest {
     checkOverload(2, Fixtures.SEED);
   }
 
+  /** Keeps bug 56 from getting worse while the next test is an expected failure. */
+  @Test
+  void fivefoldOverloadKeepsMostOfTheThroughput() {
+    LoadResult result =
+        runLoad(
+            100,
+            5 * SUSTAINABLE_MEGABYTES_PER_S,
+            CAPACITY_MEGABYTES_PER_S,
+            "none",
+            10,
+            0,
+            Fixtures.SEED);
+
+    assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.8 * SUSTAINABLE_MEGABYTES_PER_S);
+    assertThat(result.fairP99Ms()).isBetween(1L, 3000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 63: a large committee's leader that is short of CPU is deposed",
+      withExceptions = AssertionError.class)
+  void overloadOfOneLargeCommitteeDeposesNoLeader() {
+    LoadScenario scenario =
+        new LoadScenario(
+            40, 1, LoadScenario.CONTINENTAL, 2, 20, 30, LoadFault.parse("none"), 3, 8, 0);
+
+    for (long seed = 1; seed <= 6; seed++) {
+      assertThat(new LoadSimulation(scenario, seed).runLoad().leaderChanges())
+          .as("seed %d", seed)
+          .isEmpty();
+    }
+  }
+
   /** Only an occasional seed meets both limits, and any new message changes which. */
   @Test
   @ExpectedToFail(

@@ -1,0 +1,34 @@
+# Bug 63: four unexplained observations
+
+**Found by** the project's own journal and benchmarks. **Partly fixed.** They were examined in the simulator only.
+
+## 100 members in one committee left 86% unanswered
+
+**Reproduced.** That run had links of 100 Mbit/s, 1,000 instructions/s, and 0.29 cores for each replica. With that share of the simulated CPU, 8 to 10 honest leaders
+were deposed in 20 s, and goodput was 0.27 and 0.04 of 0.4 MB/s (seeds 1 and 2). With four cores each, `fff5327` has a p99 of 0.8 s. So the
+run was short of CPU: even a quarter of the load deposed four leaders.
+
+**A defect found on the way.** A leader sent a batch to every member itself while the copies were at most 1 MiB, in each interval. On a slower link that
+saturates it. The pacer then shrinks the batches, which keeps them below the size from which hubs would help.
+
+**Fix.** The limit is 256 KiB. 64 KiB gave the same figures.
+
+| Seeds 1 to 3 | `fff5327` | With the fix |
+|---|---|---|
+| 40 members, 40 Mbit/s, 0.4 MB/s: worst second | 8.4 to 10.7 s | 0.6 to 0.9 s |
+| Honest leaders deposed | 3 to 4 | None |
+
+**Test.** `SlowLinkTest.largeCommitteeCarriesATwelfthOfItsLinks`.
+
+**Cost.** In a committee of 25, batches of 11 to 43 KB now take one more hop, within a region.
+
+**Open.** The fix does not rescue the run that is short of CPU, which still deposes six leaders.
+`FlowControlTest.overloadOfOneLargeCommitteeDeposesNoLeader` shows that with 40 members.
+
+## The other three
+
+| Observation | Finding |
+|---|---|
+| 8 replicas fell from 120,000/s to 33,000/s | No collapse of the protocol was reproduced. At 48 MB/s, eight replicas with four cores have a p99 of 0.7 s. With half a core they save 15.7 and 11.2 MB/s, which is 39,000 and 28,000/s, with no leader change and at most 3% duplicates. That fits starvation by other work, as does that run's send lag of 6.7 s. It does not explain its 18 GB on disk, which predates the present flow control |
+| Resident memory kept rising in overload | Not examined: the simulator has no resident memory. In the later [runs at five times the capacity](../docs/fault-results.md#overload) no replica exceeded 1.7 GiB, but they lasted 45 s |
+| A p99 of 5.4 s as the first archive copies ended | Not examined again. [Three alternating runs](archive-and-audit.md) had not repeated it, and the machine had a load average near 60 |
