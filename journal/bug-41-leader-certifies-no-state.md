@@ -20,6 +20,7 @@ between states, so that would turn a lag into an exhausted heap on every replica
 
 **Limit.** A liar can still name a state that was not kept if the uncertified ones differ by over 768 MiB. Within 64 blocks that takes
 over 45 MiB of changed pages in every four: more than five million accounts under uniform load near the full rate.
+`LedgerExecutionTest.theLatestStateWithinTheLagLimitIsServedIfStatesDifferBy200Mib` is expected to fail; its control with 32 MiB passes.
 
 **Tests.** `HungDiskTest.anIdleLogReplacesALeaderThatCertifiesNoState` and `LedgerExecutionTest.aStateIsServedHoweverManyUncertifiedOnesPrecedeIt`
 fail without the fix. `HungDiskTest.aLeaderWithASlowDiskStays` guards against false alarms, with syncs of 5 s.

@@ -26,7 +26,8 @@ could have refused or queued the bundle. Otherwise a member could depose correct
 **Test.** `StarvedStreamTest.theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamOfAMember`. Without the fix, the stream is unsaved after 30 s.
 
 **Limit.** With a single committee there is no lane to move to. A liar can then be slow, or keep an excuse alive by filling its lane or by
-repeating the member's bundles.
+repeating the member's bundles. It needs no load: one false overload notice every 2 s restarts the count, and the stream is unsaved after 30 s.
+`StarvedStreamTest.theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamAndAnnouncesAQueue` shows that, and is expected to fail.
 
 ## One member blocks a record (seed 96536): open
 

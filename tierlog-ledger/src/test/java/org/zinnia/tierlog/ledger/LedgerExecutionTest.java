@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.execution.BlockExecutor;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -146,6 +147,36 @@ class LedgerExecutionTest {
     IntStream.range(0, 64).forEach(_ -> log.commitBlock());
     executeAllBlocks();
 
+    certifyState(summaries.getLast(), true);
+
+    assertThat(executor.getCertifiedState())
+        .extracting(CertifiedState::summary)
+        .isEqualTo(summaries.getLast());
+  }
+
+  @Test
+  void theLatestStateWithinTheLagLimitIsServedIfStatesDifferBy32Mib() {
+    assertLatestStateIsServed(32L << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 41: uncertified states beyond 768 MiB are dropped, and a leader may name one")
+  void theLatestStateWithinTheLagLimitIsServedIfStatesDifferBy200Mib() {
+    assertLatestStateIsServed(200L << 20);
+  }
+
+  private void assertLatestStateIsServed(long changedBytes) {
+    Genesis genesis = CLUSTER.getGenesis();
+    executor =
+        new BlockExecutor(
+            genesis,
+            0,
+            log.getStore(),
+            log.getStore(),
+            new ScaledStateMachine(new SettlementLedger(genesis), changedBytes),
+            summaries::add);
+    orderPayments(60, false);
     certifyState(summaries.getLast(), true);
 
     assertThat(executor.getCertifiedState())

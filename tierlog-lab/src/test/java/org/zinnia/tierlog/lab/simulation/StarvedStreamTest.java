@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
@@ -23,6 +25,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -32,17 +35,47 @@ import org.zinnia.tierlog.server.ServerHooks;
 class StarvedStreamTest {
   @Test
   void theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamOfAMember() {
+    assertThat(measureCensorshipMs(false)).isLessThan(2L * ProgressResumes.BOUND_MS);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 55: an overload notice excuses the leader, and the stream has no other lane")
+  void theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamAndAnnouncesAQueue() {
+    assertThat(measureCensorshipMs(true)).isLessThan(2L * ProgressResumes.BOUND_MS);
+  }
+
+  /** Returns the time to save an instruction of a stream that the only lane's leader drops. */
+  private static long measureCensorshipMs(boolean sendsOverloadNotices) {
     ClusterSpec spec = ClusterSpec.create(4, 1, Scenario.CONTINENTAL);
-    int leader =
-        new Cluster(spec, Fixtures.SEED)
-            .getEpoch(0)
-            .getCommittees()
-            .getFirst()
-            .getLeader(View.FIRST);
+    ValidatorSet committee =
+        new Cluster(spec, Fixtures.SEED).getEpoch(0).getCommittees().getFirst();
+    int leader = committee.getLeader(View.FIRST);
     int victim = (leader + 1) % spec.memberCount();
     StreamId censoredStream = new StreamId(victim, 1);
     ServerHooks censor =
         new ServerHooks() {
+          private final List<Network> networks = new ArrayList<>();
+          private long nextNoticeMs = Long.MIN_VALUE;
+
+          @Override
+          public Network decorateNetwork(Network network) {
+            networks.add(network);
+            return network;
+          }
+
+          @Override
+          public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+            if (sendsOverloadNotices && nowMs >= nextNoticeMs) {
+              nextNoticeMs = nowMs + 2000;
+              networks
+                  .getLast()
+                  .multicast(
+                      committee.getMembers().stream().filter(member -> member != leader).toList(),
+                      new PeerMessage.OverloadNotice(committee.getEngine()));
+            }
+            return replica.poll();
+          }
+
           @Override
           public boolean acceptMessage(int sender, InboundMessage inbound) {
             return !(inbound.getMessage() instanceof PeerMessage.BundleForward forward
@@ -63,8 +96,7 @@ class StarvedStreamTest {
     assertThat(cluster.getMachines().get(victim).getStatus().laneLeaders()).containsExactly(leader);
     cluster.addClient(censoredStream, 500, 0);
 
-    assertThat(new ProgressResumes(cluster).waitUntilSaved())
-        .isLessThan(2L * ProgressResumes.BOUND_MS);
+    return new ProgressResumes(cluster).waitUntilSaved();
   }
 
   /** The liar commits one bundle every 380 ms, and the only other lane is idle. */
