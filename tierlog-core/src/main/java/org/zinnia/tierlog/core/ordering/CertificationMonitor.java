@@ -12,6 +12,9 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  * later one. Balances, outcomes and new clients all wait for that.
  */
 final class CertificationMonitor {
+  /** An idle log reports, proposes and commits a state in four blocks at most. Two are a margin. */
+  private static final int MAX_IDLE_BLOCKS = 6;
+
   private final StepClock clock;
   private final long timeoutMs;
   private final NavigableMap<Long, Long> executedAtMsByHeight = new TreeMap<>();
@@ -21,7 +24,10 @@ final class CertificationMonitor {
     this.clock = clock;
     // A leader's execution may lag this long under load before it has to leave out a batch.
     this.timeoutMs =
-        (long) BlockRules.MAX_EXECUTION_LAG_BLOCKS * epoch.getParameters().blockIntervalMs()
+        Math.max(
+                (long) BlockRules.MAX_EXECUTION_LAG_BLOCKS
+                    * epoch.getParameters().blockIntervalMs(),
+                (long) MAX_IDLE_BLOCKS * epoch.getTiming().idleBlockIntervalMs())
             + epoch.getTiming().orderDeadlineMs();
   }
 

@@ -65,7 +65,7 @@ public record ClusterSpec(
             .withEpochDurationMs(parameters.epochDurationMs()));
   }
 
-  private ClusterSpec withParameters(Parameters next) {
+  public ClusterSpec withParameters(Parameters next) {
     return new ClusterSpec(
         memberCount, committeeCount, network, next, storeOptions, syncOptions, machines);
   }
