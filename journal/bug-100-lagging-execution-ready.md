@@ -12,4 +12,8 @@ It still accepts clients, since receipts and reads of the log need no execution.
 
 **Test.** `HungDiskTest.aReplicaThatExecutesItsLogAgainDoesNotCountAsVoting`.
 
+**After a pause.** The first version also reported a replica that had just resumed and was executing the blocks that it had missed, and
+`HungDiskTest.aPauseDuringASyncIsNotAHungDisk` was narrowed to disk faults to let that pass. The test is as strict as before again. A replica that was not lagging before a pause of 8 s
+gets 3 s, in which a real lag is not reported either. `.executionThatStillLagsAfterAPauseIsReported` checks that this time ends.
+
 **Cost.** A restarted replica is ready only once it has replayed the blocks since its snapshot.

@@ -376,7 +376,7 @@ public final class Engine {
     if (wasPaused || !recovery.mayComplain()) {
       return;
     }
-    long slackMs = overloadSlack.pollSlackMs();
+    long slackMs = overloadSlack.pollSlackMs() + config.computeSyncSlackMs(host.getMedianSyncMs());
     pacemaker.poll(
         handover.hasLeaderResigned(pacemaker.getRound())
             || (getView().round() == pacemaker.getRound() && commitTimer.isLeaderSlow(slackMs)),

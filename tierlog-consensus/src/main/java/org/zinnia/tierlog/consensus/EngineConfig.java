@@ -26,6 +26,12 @@ public record EngineConfig(
   /** How far a proposal may be above its {@code justify}. */
   public static final int PIPELINE_DEPTH = 6;
 
+  /** A commit takes two votes in series, and each waits for the running sync and for its own. */
+  private static final int SYNCS_PER_COMMIT = 4;
+
+  /** A new leader needs a view certificate, a first commit, and the commit of the overdue work. */
+  private static final int SYNC_SLACK_COMMITS = 3;
+
   // A long interval means that replicas share cores, so it is shortened by a constant.
   private static final int MAX_LANE_INTERVAL_REDUCTION_MS = 25;
   private static final int MAX_BLOCK_INTERVAL_REDUCTION_MS = 60;
@@ -65,6 +71,15 @@ public record EngineConfig(
   /** Returns the delay from which a commit is slow. It takes two round trips and an interval. */
   int getSlowCommitMs() {
     return baseTimeoutMs() - roundTripMs();
+  }
+
+  /**
+   * Returns for how long a validator whose syncs take {@code syncMs} postpones a complaint, since
+   * the leader may be waiting for its votes. A quorum that needs its votes needs its complaint too.
+   */
+  long computeSyncSlackMs(long syncMs) {
+    long commitDelayMs = SYNCS_PER_COMMIT * syncMs;
+    return commitDelayMs < baseTimeoutMs() ? 0 : SYNC_SLACK_COMMITS * commitDelayMs;
   }
 
   int roundTripMs() {

@@ -70,6 +70,11 @@ public interface EngineHost {
     return false;
   }
 
+  /** Returns the median duration of the latest syncs. */
+  default long getMedianSyncMs() {
+    return 0;
+  }
+
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 

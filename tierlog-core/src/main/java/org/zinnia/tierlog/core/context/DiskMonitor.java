@@ -1,12 +1,13 @@
 package org.zinnia.tierlog.core.context;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 
 /**
- * Notices a data disk that hangs, and execution that lags. Neither reports an error, and commits
- * are still applied in memory, but the replica cannot vote: a vote needs a sync, and the state that
- * its block certifies.
+ * Times the syncs. Notices a data disk that hangs, and execution that lags. Neither reports an
+ * error, and commits are still applied in memory, but the replica cannot vote: a vote needs a sync,
+ * and the state that its block certifies.
  */
 public final class DiskMonitor {
   /** One sync of the store makes several of the disk, so this leaves room for a slow one. */
@@ -18,12 +19,22 @@ public final class DiskMonitor {
   /** A vote needs the certified state, so the log would wait for a replica that lags by more. */
   private static final int MAX_EXECUTION_LAG_BLOCKS = 64;
 
+  /** The time to execute the blocks that were committed during a pause of the process. */
+  private static final int RESUME_GRACE_MS = 3000;
+
+  private static final int SYNC_SAMPLE_COUNT = 5;
+
   private final StepClock clock;
   private final SyncQueue syncQueue;
   private final StallTimer syncStall = new StallTimer();
   private final StallTimer executionStall = new StallTimer();
+  private final long[] syncSamplesMs = new long[SYNC_SAMPLE_COUNT];
   private int timeoutMs = MIN_HANG_TIMEOUT_MS;
   private long executionLagBlocks;
+  private long resumeGraceEndMs = Long.MIN_VALUE;
+  private boolean hasExecutionCaughtUp;
+  private int nextSampleIndex;
+  private long medianSyncMs;
 
   public DiskMonitor(StepClock clock, SyncQueue syncQueue) {
     this.clock = clock;
@@ -36,9 +47,27 @@ public final class DiskMonitor {
    */
   public void poll(int blockTimeoutMs, long executedHeight, long certifiedHeight) {
     timeoutMs = Math.max(MIN_HANG_TIMEOUT_MS, blockTimeoutMs);
+    if (syncStall.wasPending && syncStall.position != syncQueue.getSyncedPosition()) {
+      recordSync(syncStall.computeDurationMs());
+    }
     syncStall.updateDuration(syncQueue.isSyncPending(), syncQueue.getSyncedPosition());
+    if (hasExecutionCaughtUp && clock.getNowMs() - executionStall.lastPollMs >= timeoutMs) {
+      resumeGraceEndMs = clock.getNowMs() + RESUME_GRACE_MS;
+    }
     executionLagBlocks = certifiedHeight - executedHeight;
+    hasExecutionCaughtUp = executedHeight > 0 && executionLagBlocks <= MAX_EXECUTION_LAG_BLOCKS;
     executionStall.updateDuration(executionLagBlocks > 0, executedHeight);
+  }
+
+  private void recordSync(long durationMs) {
+    syncSamplesMs[nextSampleIndex] = durationMs;
+    nextSampleIndex = (nextSampleIndex + 1) % SYNC_SAMPLE_COUNT;
+    medianSyncMs = Arrays.stream(syncSamplesMs).sorted().toArray()[SYNC_SAMPLE_COUNT / 2];
+  }
+
+  /** Returns the median duration of the latest syncs, which one stall does not raise. */
+  long getMedianSyncMs() {
+    return medianSyncMs;
   }
 
   public boolean isDiskHung() {
@@ -58,7 +87,7 @@ public final class DiskMonitor {
       return "execution has not advanced from height %d for over %d ms"
           .formatted(executionStall.position, timeoutMs);
     }
-    return executionLagBlocks > MAX_EXECUTION_LAG_BLOCKS
+    return executionLagBlocks > MAX_EXECUTION_LAG_BLOCKS && clock.getNowMs() >= resumeGraceEndMs
         ? "execution is " + executionLagBlocks + " blocks below the certified state"
         : null;
   }
@@ -70,12 +99,13 @@ public final class DiskMonitor {
     private long lastPollMs;
     private long durationMs;
 
+    long computeDurationMs() {
+      return durationMs + Math.min(clock.getNowMs() - lastPollMs, POLL_INTERVAL_MS);
+    }
+
     void updateDuration(boolean isPending, long currentPosition) {
       long nowMs = clock.getNowMs();
-      durationMs =
-          isPending && wasPending && currentPosition == position
-              ? durationMs + Math.min(nowMs - lastPollMs, POLL_INTERVAL_MS)
-              : 0;
+      durationMs = isPending && wasPending && currentPosition == position ? computeDurationMs() : 0;
       wasPending = isPending;
       position = currentPosition;
       lastPollMs = nowMs;

@@ -67,6 +67,11 @@ public abstract class TierHost implements EngineHost {
   }
 
   @Override
+  public final long getMedianSyncMs() {
+    return context.diskMonitor().getMedianSyncMs();
+  }
+
+  @Override
   public final boolean isTopLayerDiskTrusted() {
     return context.diskTrust().isTrusted(getTopLayerId());
   }

@@ -103,6 +103,21 @@ class HungDiskTest {
         .isFalse();
   }
 
+  /** Bug 117. */
+  @ParameterizedTest
+  @ValueSource(ints = {250, 1500, 3000, 6000})
+  void aQuorumThatNeedsASlowDiskOrdersInstructionsInOneView(int syncMs) {
+    follower.setMinSyncMs(syncMs);
+    cluster.getScheduler().runFor(30_000);
+    machines.get((follower.getMember() + 1) % machines.size()).killProcess();
+    cluster.addClient(new StreamId(leader.getMember(), 0), 1000, 0);
+    ReplicaStatus before = leader.getStatus();
+    cluster.getScheduler().runFor(10_000 + 20L * syncMs);
+
+    assertThat(leader.getStatus().checkpoint().logSize()).isPositive();
+    assertThat(leader.getStatus().topLayerView()).isEqualTo(before.topLayerView());
+  }
+
   @Test
   void aPauseDuringASyncIsNotAHungDisk() {
     follower.setMinSyncMs(1000);
@@ -112,8 +127,19 @@ class HungDiskTest {
     cluster.getScheduler().runFor(30_000);
     follower.setPaused(false);
 
-    assertThat(
-            cluster.getScheduler().runUntil(() -> follower.getStatus().diskFault() != null, 2000))
+    assertThat(cluster.getScheduler().runUntil(() -> !follower.getStatus().isVoting(), 2000))
         .isFalse();
+  }
+
+  /** Bug 100. */
+  @Test
+  void executionThatStillLagsAfterAPauseIsReported() {
+    follower.setPaused(true);
+    cluster.getScheduler().runFor(60_000);
+    follower.setExtraExecutionMs(200);
+    follower.setPaused(false);
+    cluster.getScheduler().runFor(3500);
+
+    assertThat(follower.getStatus().executionFault()).contains("below the certified state");
   }
 }

@@ -1,0 +1,25 @@
+# Bug 117: the log halted when its quorum needed a slow disk
+
+**Found by** an independent model tester.
+
+**How it showed.** Each sync of one of four replicas took 1.5 or 3 s. It was ready and spare, so another was stopped. No block committed in 90 s and 27 rounds.
+
+**Cause.** A view's first commit takes several syncs in series, and a round lasts eight timeouts at most. The slow replica complained about
+leaders that were only waiting for its own vote, and so completed each complaint certificate.
+
+**Fix.** `DiskMonitor` keeps the median of the last five syncs. If four such syncs reach the base timeout, the validator postpones its complaints by twelve,
+in both tiers. A quorum that does not need its votes does not need its complaint, and replaces leaders as fast as before.
+
+**Rejected, without an attempt.** A higher cap on the grace period: it grows by one timeout a round, so the log would first halt for minutes. A lower limit for
+a hung disk: it would depose leaders that work, and a crash of another replica would still halt the log.
+
+**Test.** `HungDiskTest.aQuorumThatNeedsASlowDiskOrdersInstructionsInOneView`. In 120 s of virtual time after the stop, at about one instruction a second:
+
+| Sync | Before: instructions, rounds of tier 2 | After |
+|---|---|---|
+| 250 ms | 124, 38 | 121, 0 |
+| 1.5 s | 0, 30 | 104, 0 |
+| 3 s | 0, 29 | 103, 0 |
+| 6 s | 0, 29 | 64, 0 |
+
+**Cost.** If a complaint certificate needs the slow replica, a lying leader stays twelve of its syncs longer, and a silent one a timeout longer for each failed round.
