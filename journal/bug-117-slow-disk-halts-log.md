@@ -10,10 +10,14 @@ leaders that were only waiting for its own vote, and so completed each complaint
 **Fix.** `DiskMonitor` keeps the median of the last five syncs. If four such syncs reach the base timeout, the validator postpones its complaints by twelve,
 in both tiers. A quorum that does not need its votes does not need its complaint, and replaces leaders as fast as before.
 
+That alone was not enough. On real processes the tester's script then held at 1.5 s. At 3 s, 85 blocks committed in one round, but a new client's `submit` did not finish in 90 s.
+So a replica whose median is 1 s also fails `/readyz` and is not spare. It still votes, leads, serves and confirms governance records. `GetStatus` has the new field `disk_slow`.
+
 **Rejected, without an attempt.** A higher cap on the grace period: it grows by one timeout a round, so the log would first halt for minutes. A lower limit for
 a hung disk: it would depose leaders that work, and a crash of another replica would still halt the log.
 
-**Test.** `HungDiskTest.aQuorumThatNeedsASlowDiskOrdersInstructionsInOneView`. In 120 s of virtual time after the stop, at about one instruction a second:
+**Tests.** `HungDiskTest.aDiskIsReportedAsSlowWhileItsSyncsTakeASecond`, `ClusterStatusTest.replicasWithSlowDisksCountTowardTheQuorumButAreNotSpare` and
+`HungDiskTest.aQuorumThatNeedsASlowDiskOrdersInstructionsInOneView`. In 120 s of virtual time after the stop, at about one instruction a second:
 
 | Sync | Before: instructions, rounds of tier 2 | After |
 |---|---|---|

@@ -19,7 +19,8 @@ import org.zinnia.tierlog.server.monitoring.HealthChecks;
  * support of more than f answers, and is null without it. A liar decides only its own row.
  *
  * @param spareCount how many more replicas may stop or lose their disks. It is negative only if the
- *     active ones are no quorum; backfilling ones are active, but never spare.
+ *     active ones are no quorum; backfilling ones and those with a slow disk are active, but never
+ *     spare.
  */
 record ClusterStatus(
     long epoch,
@@ -37,6 +38,7 @@ record ClusterStatus(
 
   static final String ACTIVE = "active";
   private static final String BACKFILLING = "backfilling";
+  private static final String SLOW_DISK = "slow_disk";
   private static final String LANE_RECOVERING = "lane_recovering";
 
   /** One replica's answer, and the local Unix time of its arrival. */
@@ -59,7 +61,8 @@ record ClusterStatus(
   private record Leadership(long round, int leader) {}
 
   /**
-   * {@code state} is active, backfilling, lane_recovering, recovering, behind or unreachable.
+   * {@code state} is active, backfilling, slow_disk, lane_recovering, recovering, behind or
+   * unreachable.
    *
    * @param lagMs how long it has not committed, or how far its last block trails the others; null
    *     before its first
@@ -94,7 +97,8 @@ record ClusterStatus(
                         answer.response().getTopLayerLeader()))
             .stream()
             .max(Comparator.comparingLong(Leadership::round));
-    int activeCount = countStates(replicas.stream(), ACTIVE, BACKFILLING, LANE_RECOVERING);
+    int activeCount =
+        countStates(replicas.stream(), ACTIVE, BACKFILLING, SLOW_DISK, LANE_RECOVERING);
     int completeCount = countStates(replicas.stream(), ACTIVE);
     int quorum = validators.getQuorum();
     return new ClusterStatus(
@@ -147,6 +151,8 @@ record ClusterStatus(
       state = LANE_RECOVERING;
     } else if (response.getMissingBlockCount() > 0) {
       state = BACKFILLING;
+    } else if (response.getDiskSlow()) {
+      state = SLOW_DISK;
     }
     return new Replica(
         member,
@@ -167,7 +173,10 @@ record ClusterStatus(
         reports.selectAnswers(answer -> answer.response().getStalledLanesList().contains(lane));
     int activeCount =
         countStates(
-            replicas.stream().filter(replica -> replica.lane() == lane), ACTIVE, BACKFILLING);
+            replicas.stream().filter(replica -> replica.lane() == lane),
+            ACTIVE,
+            BACKFILLING,
+            SLOW_DISK);
     String state = "ok";
     if (reports
         .selectAnswers(answer -> answer.response().getSuspendedLanesList().contains(lane))

@@ -158,6 +158,18 @@ class ClusterStatusTest {
     assertThat(status.spareCount()).isZero();
   }
 
+  /** Bug 117. */
+  @Test
+  void replicasWithSlowDisksCountTowardTheQuorumButAreNotSpare() {
+    IntStream.range(0, 3)
+        .forEach(member -> setAnswer(member, 50, NOW_MS, createResponse().setDiskSlow(true)));
+    ClusterStatus status = ClusterStatus.create(EPOCH, answers);
+
+    assertThat(status.replicas().getFirst().state()).isEqualTo("slow_disk");
+    assertThat(status.activeCount()).isEqualTo(8);
+    assertThat(status.spareCount()).isZero();
+  }
+
   private static GetStatusResponse.Builder createResponse() {
     return GetStatusResponse.newBuilder()
         .setActive(true)

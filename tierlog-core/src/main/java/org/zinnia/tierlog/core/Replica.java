@@ -436,6 +436,7 @@ public final class Replica {
         engine.isActive() && !isHalted(),
         runtime.isValidatorActive(ownLane) || lanes.get(ownLane).isSuspended(),
         context.diskMonitor().findSyncFault(),
+        context.diskMonitor().isDiskSlow(),
         context.diskMonitor().findExecutionFault(),
         context.clockMonitor().findFault(context.getLatestEpoch()),
         engine.getView(),

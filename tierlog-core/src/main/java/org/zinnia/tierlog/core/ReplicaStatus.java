@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param isActive whether it has recovered in tier 2, so that it votes and may serve clients
  * @param isLaneActive whether it has recovered in its committee's lane, or that lane is suspended
  * @param diskFault what hangs, if its data disk keeps it from voting and from serving clients
+ * @param isDiskSlow whether its syncs take so long that no other replica should be stopped
  * @param executionFault why its execution keeps it from voting in tier 2, if it does
  * @param clockFault why its clock keeps it from voting in tier 2, if it does
  * @param laneLeaders by lane; for other committees' lanes it follows the relayed batches
@@ -34,6 +35,7 @@ public record ReplicaStatus(
     boolean isActive,
     boolean isLaneActive,
     @Nullable String diskFault,
+    boolean isDiskSlow,
     @Nullable String executionFault,
     @Nullable String clockFault,
     View topLayerView,

@@ -22,6 +22,9 @@ public final class DiskMonitor {
   /** The time to execute the blocks that were committed during a pause of the process. */
   private static final int RESUME_GRACE_MS = 3000;
 
+  /** A receipt takes about ten syncs in series, so clients time out if a quorum needs this disk. */
+  private static final int MIN_SLOW_SYNC_MS = 1000;
+
   private static final int SYNC_SAMPLE_COUNT = 5;
 
   private final StepClock clock;
@@ -30,6 +33,7 @@ public final class DiskMonitor {
   private final StallTimer executionStall = new StallTimer();
   private final long[] syncSamplesMs = new long[SYNC_SAMPLE_COUNT];
   private int timeoutMs = MIN_HANG_TIMEOUT_MS;
+  private int slowSyncMs = MIN_SLOW_SYNC_MS;
   private long executionLagBlocks;
   private long resumeGraceEndMs = Long.MIN_VALUE;
   private boolean hasExecutionCaughtUp;
@@ -47,6 +51,7 @@ public final class DiskMonitor {
    */
   public void poll(int blockTimeoutMs, long executedHeight, long certifiedHeight) {
     timeoutMs = Math.max(MIN_HANG_TIMEOUT_MS, blockTimeoutMs);
+    slowSyncMs = Math.max(MIN_SLOW_SYNC_MS, blockTimeoutMs);
     if (syncStall.wasPending && syncStall.position != syncQueue.getSyncedPosition()) {
       recordSync(syncStall.computeDurationMs());
     }
@@ -68,6 +73,11 @@ public final class DiskMonitor {
   /** Returns the median duration of the latest syncs, which one stall does not raise. */
   long getMedianSyncMs() {
     return medianSyncMs;
+  }
+
+  /** Returns whether this replica, although it votes, cannot stand in for another one. */
+  public boolean isDiskSlow() {
+    return medianSyncMs >= slowSyncMs;
   }
 
   public boolean isDiskHung() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -101,6 +102,27 @@ class HungDiskTest {
 
     assertThat(cluster.getScheduler().runUntil(() -> !leader.getStatus().isVoting(), 40_000))
         .isFalse();
+  }
+
+  /** Bug 117. */
+  @ParameterizedTest
+  @CsvSource({"250, false", "750, false", "1500, true", "3000, true"})
+  void aDiskIsReportedAsSlowWhileItsSyncsTakeASecond(int syncMs, boolean isSlow) {
+    follower.setMinSyncMs(syncMs);
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> follower.getStatus().isDiskSlow(), DETECTION_TIMEOUT_MS))
+        .isEqualTo(isSlow);
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> follower.getStatus().isDiskSlow() != isSlow, 20_000))
+        .isFalse();
+
+    follower.setMinSyncMs(0);
+    cluster.getScheduler().runFor(syncMs + 2000L);
+    assertThat(follower.getStatus().isDiskSlow()).isFalse();
   }
 
   /** Bug 117. */

@@ -196,6 +196,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .setEpochSeed(WireBytes.encodeField(status.epochSeed()))
             .setLane(status.lane())
             .setActive(status.isVoting())
+            .setDiskSlow(status.isDiskSlow())
             .setLaneActive(status.isLaneActive())
             .setTopLayerRound(status.topLayerView().round())
             .setTopLayerCandidate(status.topLayerView().candidate())

@@ -44,7 +44,14 @@ public final class HealthChecks {
     if (replica == null || failure.isPresent()) {
       return failure;
     }
-    return checkHistory(replica.getStatus()).or(replica::findArchiveFailure);
+    ReplicaStatus status = replica.getStatus();
+    return checkHistory(status).or(replica::findArchiveFailure).or(() -> checkDiskLatency(status));
+  }
+
+  private static Optional<String> checkDiskLatency(ReplicaStatus status) {
+    return status.isDiskSlow()
+        ? Optional.of("slow disk: a quorum that needed this replica would wait for its syncs")
+        : Optional.empty();
   }
 
   private static Optional<String> checkHistory(ReplicaStatus status) {

@@ -239,6 +239,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         isActive,
         true,
         null,
+        false,
         null,
         null,
         new View(5, 2),
