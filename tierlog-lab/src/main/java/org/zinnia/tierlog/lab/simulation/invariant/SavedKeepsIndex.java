@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
  * What a client is told is saved comes with valid evidence, and every replica that has reached its
@@ -29,6 +30,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
  */
 public final class SavedKeepsIndex implements Invariant {
   private final Set<Machine> damagedMachines = new HashSet<>();
+  private final Set<Machine> everDamagedMachines = new HashSet<>();
   private final Cluster cluster;
   private final NavigableMap<Long, Run> savedRunsByIndex = new TreeMap<>();
 
@@ -62,12 +64,20 @@ public final class SavedKeepsIndex implements Invariant {
    */
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
+    if (store instanceof SegmentStore opened
+        && opened.getRepairReport().orElse("").contains("the whole log")) {
+      damagedMachines.remove(machine);
+    }
     try {
       lookUpLastRun(machine, store);
-    } catch (DamagedStoreException | HistoryUnavailableException e) {
-      // Only injected damage may make the store refuse the look-up. A wrong answer is never
-      // allowed.
+    } catch (DamagedStoreException e) {
+      // Only injected damage that no rebuild has followed may be undiscovered.
       if (!damagedMachines.contains(machine)) {
+        throw e;
+      }
+    } catch (HistoryUnavailableException e) {
+      // The store must still count a block as lost to injected damage.
+      if (!everDamagedMachines.contains(machine) || store.getSalvage().listLostRanges().isEmpty()) {
         throw e;
       }
     }
@@ -76,6 +86,7 @@ public final class SavedKeepsIndex implements Invariant {
   @Override
   public void onDiskDamaged(Machine machine) {
     damagedMachines.add(machine);
+    everDamagedMachines.add(machine);
   }
 
   @Override
