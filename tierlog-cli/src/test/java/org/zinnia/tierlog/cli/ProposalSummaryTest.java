@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 
@@ -70,7 +71,7 @@ class ProposalSummaryTest extends ClientCommandsTestBase {
             List.of(new MemberChange(3, member)),
             List.of(),
             2,
-            getEpoch().getParameters().withLeaderRegion(leaderRegion));
+            Parameters.derive(1, 2, 1).withLeaderRegion(leaderRegion));
     return ProposalSummary.create(
         new ProposalFile(getEpoch().getClusterId(), proposal, List.of()), getEpoch());
   }
