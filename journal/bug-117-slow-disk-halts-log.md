@@ -26,4 +26,6 @@ a hung disk: it would depose leaders that work, and a crash of another replica w
 | 3 s | 0, 29 | 103, 0 |
 | 6 s | 0, 29 | 64, 0 |
 
+**Limit.** If another replica fails all the same, each vote still waits for that disk, since it must be durable. `HungDiskTest.aQuorumThatNeedsASlowDiskMeetsTheTimeBound` is expected to fail.
+
 **Cost.** If a complaint certificate needs the slow replica, a lying leader stays twelve of its syncs longer, and a silent one a timeout longer for each failed round.

@@ -7,12 +7,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** Leaders that certify no state, and disks that hang: bugs 41 and 42. All times are virtual. */
@@ -138,6 +140,17 @@ class HungDiskTest {
 
     assertThat(leader.getStatus().checkpoint().logSize()).isPositive();
     assertThat(leader.getStatus().topLayerView()).isEqualTo(before.topLayerView());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 117: a receipt waits for several syncs of a slow disk that the quorum needs")
+  void aQuorumThatNeedsASlowDiskMeetsTheTimeBound() {
+    follower.setMinSyncMs(3000);
+    cluster.getScheduler().runFor(30_000);
+    machines.get((follower.getMember() + 1) % machines.size()).killProcess();
+    cluster.addClient(new StreamId(leader.getMember(), 0), 1000, 0);
+
+    assertThat(new ProgressResumes(cluster).waitUntilSaved()).isLessThan(ProgressResumes.BOUND_MS);
   }
 
   @Test
