@@ -14,3 +14,4 @@ A replica that lacks the proof's block confirms if its log has committed since.
 **Test.** `DiskLossTest.aDiscardedLogAlsoStopsAfterItsMemberHasConfirmedFromAnotherDisk`.
 
 **Cost.** In a cluster that has used a plan, each start exchanges its proof with the witnesses, and messages of the first round trip must be sent again.
+Over 300 seeds of `simulate --disk-loss`, with other changes of that day, the time to resume rose from 487 to 744 ms at the median, and from 2.5 to 2.6 s at most.
