@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -112,6 +113,27 @@ class LogTimeTest {
     setAllSkewsMs(0);
 
     assertProgressAtTrueTime();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 6: a quorum that starts with a wrong time sees what an outage would show")
+  void aQuorumThatStartsWithAWrongTimeDoesNotMoveTheLogsTime() {
+    machines.forEach(Machine::killProcess);
+    setAllSkewsMs(HOUR_MS);
+    machines.forEach(Machine::startProcess);
+    runFor(20_000);
+
+    assertThat(getLogTimeOffsetMs()).isLessThan(MAX_DRIFT_MS);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 114: a pause that the monotonic clocks do not count looks like a step")
+  void theLogResumesAtOnceAfterHypervisorsHavePausedAllHosts() {
+    setAllSkewsMs(3 * MINUTE_MS);
+    SimulatedClient client = addClient(leader);
+    runFor(5000);
+
+    assertThat(client.getSavedCount()).isPositive();
   }
 
   @Test
