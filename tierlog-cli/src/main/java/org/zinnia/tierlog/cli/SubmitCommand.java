@@ -145,7 +145,7 @@ final class SubmitCommand implements Callable<Integer> {
       List<Submission> submissions =
           firstToken == null
               ? submitAll(client, instructions, unfinishedRuns)
-              : retryAll(client, instructions, firstToken);
+              : retryAll(client, instructions, firstToken, unfinishedRuns);
       RetryToken token = submissions.getFirst().retryToken();
       output.printProgress("Submitted.");
 
@@ -231,19 +231,18 @@ final class SubmitCommand implements Callable<Integer> {
     } else {
       unfinishedRuns.addRun(firstToken);
     }
-    printToken(unfinishedRuns.formatRetryOptions(firstToken));
+    output.printProgress(unfinishedRuns.formatAdvice(firstToken));
     return prepared.stream()
         .map(next -> new Submission(next.getRetryToken(), next.send()))
         .toList();
   }
 
-  private void printToken(String retryOptions) {
-    output.printProgress("If interrupted, repeat the command with " + retryOptions);
-  }
-
   private List<Submission> retryAll(
-      TierlogClient client, List<Bytes> instructions, RetryToken firstToken) {
-    printToken("--retry " + firstToken);
+      TierlogClient client,
+      List<Bytes> instructions,
+      RetryToken firstToken,
+      UnfinishedRuns unfinishedRuns) {
+    output.printProgress(unfinishedRuns.formatAdvice(firstToken));
     List<Submission> submissions = new ArrayList<>();
     for (Bytes instruction : instructions) {
       RetryToken token = firstToken.advanceSequence(submissions.size());

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
@@ -13,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.protocol.SmallFiles;
@@ -27,7 +29,6 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * not pay twice.
  */
 final class UnfinishedRuns implements Closeable {
-  private static final int MAX_FILE_BYTES = 256;
 
   /** A rotation deletes the one beside the key, and a rerun may have other receipts. */
   private final List<Path> directories;
@@ -93,7 +94,7 @@ final class UnfinishedRuns implements Closeable {
         if (!isWriterRunning(lockFile, writerId) && Files.exists(file)) {
           throw new IllegalStateException(
               "nothing was submitted: an earlier run with the same instructions ended without a result, and may have paid. Finish it with %s, or submit them a second time with a new --token-file. Its record is %s"
-                  .formatted(SmallFiles.readText(file, "record", MAX_FILE_BYTES), file));
+                  .formatted(Files.readAllLines(file).getFirst(), file));
         }
       }
     }
@@ -105,21 +106,35 @@ final class UnfinishedRuns implements Closeable {
     for (FileChannel lockFile : lockFiles) {
       lockFile.lock(getLockPosition(token.writerId()), 1, false);
     }
+    // The first line has the options that finish the run, and each other one a directory.
+    String record =
+        directories.stream()
+            .map(directory -> "\n" + directory.toUri())
+            .collect(Collectors.joining("", "--retry " + token + expiryOption, ""));
     for (Path directory : directories) {
       SmallFiles.syncParentDirectory(directory);
       SmallFiles.replaceFile(
-          resolveFile(directory, token),
-          formatRetryOptions(token).getBytes(StandardCharsets.UTF_8));
+          resolveFile(directory, token), record.getBytes(StandardCharsets.UTF_8));
     }
   }
 
-  String formatRetryOptions(RetryToken token) {
-    return "--retry " + token + expiryOption;
+  String formatAdvice(RetryToken token) {
+    return "If interrupted, repeat the command"
+        + (expiryOption.isEmpty() ? "" : ", keeping" + expiryOption + ",")
+        + " with --retry "
+        + token;
   }
 
+  /** Deletes each copy of the record, also in a directory that only the first run used. */
   void removeRun(RetryToken token) throws IOException {
     for (Path directory : directories) {
-      Files.deleteIfExists(resolveFile(directory, token));
+      Path file = resolveFile(directory, token);
+      if (Files.exists(file)) {
+        for (String other : Files.readAllLines(file).stream().skip(1).toList()) {
+          Files.deleteIfExists(resolveFile(Path.of(URI.create(other)), token));
+        }
+        Files.deleteIfExists(file);
+      }
     }
   }
 

@@ -63,6 +63,20 @@ class RepeatedSubmitTest extends ClientCommandsTestBase {
     assertExit(submit(TRANSFER), 1, "nothing was submitted");
     assertExit(submit(TRANSFER + retry), 1, "token_reused");
     assertExit(submit(TRANSFER), 1, "nothing was submitted");
-    assertThat(advice).contains(retry + EXPIRY);
+    assertThat(advice).contains(EXPIRY, retry + "\n");
+  }
+
+  /** Bug 153. */
+  @Test
+  void aRetryWithOtherReceiptsFinishesTheRunEverywhere() throws Exception {
+    Writer closed = Writer.nullWriter();
+    closed.close();
+    String command = formatSubmit("client.key", TRANSFER);
+    String advice = execute(command, closed, new StringWriter()).err();
+    String retry = advice.replaceFirst("(?s).*( --retry \\S+).*", "$1");
+
+    assertExit(execute(command.replace("@receipts", "@other") + retry), 0, "saved at index 0");
+
+    assertExit(submit(TRANSFER), 0, "saved at index 1");
   }
 }
