@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
@@ -12,8 +14,8 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
  * show that: a recovery plan can drop blocks, and later records take their indexes and identifiers.
  */
 final class TableCheck {
-  /** The proof of a block needs its neighbours, so it must lie well after a lost one. */
-  private static final long LOST_BLOCK_MARGIN_MS = 5000;
+  /** Several, because a block's proof needs its neighbours, and any of them may be lost too. */
+  private static final List<Long> PROBE_OFFSETS_MS = List.of(5000L, 4000L, 3000L, 2000L, 1000L, 0L);
 
   private TableCheck() {}
 
@@ -42,13 +44,12 @@ final class TableCheck {
     if (entry.isPresent()) {
       return TableAnchor.fromEntry(entry.get(), anchor.timestampMs()).equals(anchor);
     }
-    // No log drops blocks and grows again within seconds, so its size at that time also decides.
-    long timeMs =
-        Math.min(anchor.timestampMs() + LOST_BLOCK_MARGIN_MS, log.getCertifiedTimeMs() - 1);
-    Optional<BlockBounds> laterBlock =
-        timeMs < anchor.timestampMs() ? Optional.empty() : log.findBlockAfter(timeMs).join();
+    Optional<BlockBounds> laterBlock = findBlockSoonAfter(log, anchor);
     if (laterBlock.isPresent()) {
       return laterBlock.get().firstIndex() > anchor.index();
+    }
+    if (hasBlockAfter(log, anchor, table.getCutoffMs() + retention.toMillis())) {
+      return true;
     }
     // The table may be the only copy of a lost block's keys, so it stays until they have expired.
     Checks.checkState(
@@ -56,5 +57,26 @@ final class TableCheck {
         "cannot verify the key table: no replica returns its last record, at index %d",
         anchor.index());
     return false;
+  }
+
+  /** No log drops blocks and grows again within seconds, so its size at that time also decides. */
+  private static Optional<BlockBounds> findBlockSoonAfter(LogAccess log, TableAnchor anchor) {
+    long maxTimeMs = log.getCertifiedTimeMs() - 1;
+    List<CompletableFuture<Optional<BlockBounds>>> reads =
+        PROBE_OFFSETS_MS.stream()
+            .map(offsetMs -> Math.min(anchor.timestampMs() + offsetMs, maxTimeMs))
+            .filter(timeMs -> timeMs >= anchor.timestampMs())
+            .distinct()
+            .map(log::findBlockAfter)
+            .toList();
+    return reads.stream().flatMap(read -> read.join().stream()).findFirst();
+  }
+
+  /** The table's last cutoff gives the time of a block that it saw while it matched the log. */
+  private static boolean hasBlockAfter(LogAccess log, TableAnchor anchor, long timestampMs) {
+    return log.findBlockAfter(timestampMs - 1)
+        .join()
+        .filter(block -> block.timestampMs() == timestampMs && block.endIndex() > anchor.index())
+        .isPresent();
   }
 }

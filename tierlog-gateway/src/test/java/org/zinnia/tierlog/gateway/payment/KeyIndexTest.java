@@ -83,6 +83,35 @@ class KeyIndexTest {
     assertThat(startProcess(table).writer.findPayment("a")).isPresent();
   }
 
+  /** Bug 128: only the block 5 s after the lost record could verify the table. */
+  @Test
+  void keepsItsTableWhenALaterBlockIsLostToo() {
+    log.lostIndexes.add(savePayment(startProcess(table), "a"));
+    loseBlocks(4000, 6500);
+
+    assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
+  /** Bug 128. */
+  @Test
+  void keepsATableThatHasSeenABlockAfterALongLostRange() {
+    ModelProcess process = startProcess(table);
+    log.lostIndexes.add(savePayment(process, "a"));
+    loseBlocks(0, 30_000);
+    process.writer.runMaintenance();
+
+    assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 128: only blocks within 5 s, or one that the table saw, can verify it")
+  void keepsATableThatHasSeenNoBlockAfterALongLostRange() {
+    log.lostIndexes.add(savePayment(startProcess(table), "a"));
+    loseBlocks(0, 30_000);
+
+    assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
   @Test
   void distrustsATableWhoseLastRecordWasReplacedByALostOne() {
     long index = savePayment(startProcess(table), "dropped");
@@ -137,6 +166,14 @@ class KeyIndexTest {
     log.lostIndexes.add(savePaymentAndStop("a"));
 
     assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("a")).isPresent();
+  }
+
+  /** The offsets are from the log's time, which then advances by a minute. */
+  private void loseBlocks(long firstOffsetMs, long lastOffsetMs) {
+    long startMs = log.timeMs;
+    log.isLostTime =
+        timeMs -> timeMs >= startMs + firstOffsetMs && timeMs <= startMs + lastOffsetMs;
+    log.timeMs += 60_000;
   }
 
   private ModelProcess startProcess(MemoryKeyTable disk) {

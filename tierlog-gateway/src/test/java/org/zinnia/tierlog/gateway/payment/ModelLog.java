@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -26,6 +27,9 @@ final class ModelLog {
 
   /** The indexes that no replica serves. Each entry has a block of its own. */
   final Set<Long> lostIndexes = new HashSet<>();
+
+  /** Selects the times after which no replica serves the next block. */
+  LongPredicate isLostTime = _ -> false;
 
   private final List<Long> entryTimes = new ArrayList<>();
 

@@ -142,7 +142,8 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs) {
-    return CompletableFuture.completedFuture(Optional.of(log.getBlockAfter(timeMs)));
+    return CompletableFuture.completedFuture(
+        Optional.of(log.getBlockAfter(timeMs)).filter(_ -> !log.isLostTime.test(timeMs)));
   }
 
   @Override
