@@ -174,16 +174,47 @@ class IsoRetryTest {
         postFile(fixture.gateway, createFile("run", paid, paid.replace("BBBBFRPP", "CCCCFRPP")));
 
     assertThat(statuses.getFirst().getTxSts()).isEqualTo("ACSC");
-    try (TierlogClient client = fixture.connectClient(1)) {
-      assertThat(
-              client.readRange(0, Integer.MAX_VALUE).join().entries().stream()
-                  .flatMap(
-                      entry ->
-                          GatewayRecord.parse(entry.instruction())
-                              .map(GatewayRecord::rejection)
-                              .stream()))
-          .extracting(RejectionRecord::reasonCode)
-          .containsExactly("AM05", "RC01");
+    assertThat(readRejectionRecords())
+        .extracting(RejectionRecord::reasonCode)
+        .containsExactly("AM05", "RC01");
+  }
+
+  /** Bug 127: a rejection relied on another transaction's older record, and expired with it. */
+  @Test
+  void ordersANewRecordForEachRejectionWithTheSameId() throws Exception {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
+    try (Gateway standby =
+        fixture.startGateway(
+            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+      postFile(standby, file);
+      postFile(standby, file.replace("Dupont", "Durand"));
+    }
+
+    var statuses = postFile(fixture.gateway, file.replace("Dupont", "Martin"));
+
+    assertRejected(statuses.getFirst(), "RC01", "earlier rejection");
+    List<RejectionRecord> records = readRejectionRecords();
+    assertThat(records).hasSize(3).containsOnly(records.getFirst());
+  }
+
+  /** Bug 126: the group header's name for an agent gave one transaction several rejection ids. */
+  @Test
+  void neverSettlesARejectedTransactionUnderAHeaderWithAnotherNameOfAnAgent() throws Exception {
+    String file =
+        createFile("run", createKeyedTransaction("key", ""))
+            .replace("</BICFI>", "</BICFI><ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId>");
+    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
+    try (Gateway standby =
+        fixture.startGateway(
+            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+      assertRejected(postFile(standby, file).getFirst(), "RC01", "BBBBFRPP");
+    }
+
+    for (String agent :
+        List.of(createAgent("InstgAgt", "AAAADEFF"), createAgent("InstdAgt", "BBBBFRPP"))) {
+      String retry = file.replace("</GrpHdr>", agent + "</GrpHdr>");
+      assertRejected(postFile(fixture.gateway, retry).getFirst(), "RC01", "earlier rejection");
     }
   }
 
@@ -238,6 +269,16 @@ class IsoRetryTest {
             0, data, GatewayFixture.PARTICIPANTS, NEW_SECRET, FakeCluster.getClientSecret(0))) {
       assertRejected(postFile(gateway, other).getFirst(), "AM05", "index");
       assertThat(postFile(gateway, file)).isEqualTo(first);
+    }
+  }
+
+  private List<RejectionRecord> readRejectionRecords() {
+    try (TierlogClient client = fixture.connectClient(1)) {
+      return client.readRange(0, Integer.MAX_VALUE).join().entries().stream()
+          .flatMap(
+              entry ->
+                  GatewayRecord.parse(entry.instruction()).map(GatewayRecord::rejection).stream())
+          .toList();
     }
   }
 }

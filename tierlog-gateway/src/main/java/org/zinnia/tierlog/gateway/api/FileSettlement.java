@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
@@ -115,7 +117,7 @@ public final class FileSettlement {
         rejected.add(transaction);
       }
     }
-    Map<Integer, SubmitResult> finalized = finalizeRejections(rejected, deadlineNs);
+    Map<Integer, SubmitResult> finalized = finalizeRejections(rejected, Map.of(), deadlineNs);
     results.putAll(finalized);
     Map<Integer, LogResult> logResults =
         new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
@@ -145,9 +147,14 @@ public final class FileSettlement {
    * conflict, by position, for each key that is in use.
    */
   private Map<Integer, SubmitResult> finalizeRejections(
-      List<FileTransaction> transactions, long deadlineNs) {
+      List<FileTransaction> transactions, Map<Integer, LogResult> results, long deadlineNs) {
     transactions.stream()
-        .flatMap(transaction -> transaction.createRejectionRecord().stream())
+        .flatMap(
+            transaction ->
+                results.get(transaction.position())
+                        instanceof StatusReport.Rejected(_, String reasonCode)
+                    ? Stream.of(new RejectionRecord(transaction.rejectionId(), reasonCode))
+                    : transaction.createRejectionRecord().stream())
         .gather(Gatherers.windowFixed(PaymentStore.MAX_PAYMENTS_PER_CALL))
         .gather(
             Gatherers.mapConcurrent(
@@ -170,15 +177,19 @@ public final class FileSettlement {
     return conflicts;
   }
 
-  /** A conflict would otherwise end with the other payment's key, which may be about to expire. */
+  /**
+   * A conflict would otherwise end with the earlier payment or rejection, which may expire soon.
+   */
   private void finalizeConflicts(
       List<FileTransaction> transactions, Map<Integer, LogResult> results, long deadlineNs) {
     List<FileTransaction> conflicting =
         transactions.stream()
             .filter(
-                transaction -> results.get(transaction.position()) instanceof StatusReport.Conflict)
+                transaction ->
+                    results.get(transaction.position()) instanceof StatusReport.Conflict
+                        || results.get(transaction.position()) instanceof StatusReport.Rejected)
             .toList();
-    finalizeRejections(conflicting, deadlineNs)
+    finalizeRejections(conflicting, results, deadlineNs)
         .forEach(
             (position, current) -> {
               if (!new StatusReport.Conflict(current.index()).equals(results.get(position))) {
@@ -186,7 +197,7 @@ public final class FileSettlement {
                     ApiException.Kind.UNAVAILABLE,
                     "the key "
                         + current.idempotencyKey()
-                        + " has expired and been used again; repeat the same request");
+                        + " has been used by a concurrent request; repeat the same request");
               }
             });
   }

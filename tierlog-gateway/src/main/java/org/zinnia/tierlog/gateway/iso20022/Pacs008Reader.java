@@ -60,7 +60,7 @@ final class Pacs008Reader {
 
   /**
    * {@code charset} is the one that the transport names, if any. {@code chargeBytes} gets the
-   * growth of the buffers before each wait for input.
+   * growth of the buffers before each wait for input, and the size of each new name.
    */
   Pacs008Reader(
       InputStream source, @Nullable Charset charset, int maxElementBytes, IntConsumer chargeBytes)
@@ -70,15 +70,17 @@ final class Pacs008Reader {
     this.maxElementBytes = maxElementBytes;
     input = new CountingInputStream(source);
     reader =
-        IsoXml.createReader(
-            new FilterInputStream(input) {
-              @Override
-              public int read(byte[] buffer, int offset, int length) throws IOException {
-                checkInputSize();
-                chargeBuffers(copyBuffer.capacity());
-                return super.read(buffer, offset, length);
-              }
-            });
+        new NameChargingReader(
+            IsoXml.createReader(
+                new FilterInputStream(input) {
+                  @Override
+                  public int read(byte[] buffer, int offset, int length) throws IOException {
+                    checkInputSize();
+                    chargeBuffers(copyBuffer.capacity());
+                    return super.read(buffer, offset, length);
+                  }
+                }),
+            chargeBytes);
     copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes);
     // The parser adds the byte order to UTF-16 and UTF-32.
     conflictingCharset =

@@ -35,12 +35,11 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
   }
 
   Agent getPayer() {
-    return Agent.parseNode(selectFirst(getInherited("InstgAgt"), "DbtrAgt"));
+    return selectPayer(getInherited("InstgAgt"));
   }
 
   Agent getPayee() {
-    return Agent.parseNode(
-        selectFirst(selectFirst(getInherited("InstdAgt"), "IntrmyAgt1"), "CdtrAgt"));
+    return selectPayee(getInherited("InstdAgt"));
   }
 
   SettlementTimes getTimes() {
@@ -63,8 +62,12 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
   }
 
   Hash digestAgents() {
+    return digestAgents(getPayer(), getPayee());
+  }
+
+  private static Hash digestAgents(Agent payer, Agent payee) {
     Encoder encoder = new Encoder();
-    for (Agent agent : List.of(getPayer(), getPayee())) {
+    for (Agent agent : List.of(payer, payee)) {
       encoder.writeString(Participants.normalizeAgent(agent.bic()));
       encoder.writeString(Participants.normalizeAgent(agent.memberId()));
     }
@@ -72,13 +75,15 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
   }
 
   /**
-   * Covers every value for which one gateway, or one time, may reject what another accepts, except
-   * for the group header's date, which a retry may change.
+   * Covers the transaction's own values for which one gateway, or one time, may reject what another
+   * accepts. It must read nothing of {@code header}, which a retry may change.
    */
   Bytes computeRejectionId(String key) {
     BigDecimal amount = getAmount().parseDecimal();
     SettlementTimes times = getTimes();
-    Encoder encoder = new Encoder().write(digestAgents());
+    Agent ownPayer = selectPayer(transaction.root().getChild("InstgAgt"));
+    Agent ownPayee = selectPayee(transaction.root().getChild("InstdAgt"));
+    Encoder encoder = new Encoder().write(digestAgents(ownPayer, ownPayee));
     List.of(
             key,
             Ascii.toUpperCase(getAmount().getCurrency()),
@@ -88,6 +93,14 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
             times.rejectTime())
         .forEach(encoder::writeString);
     return Hash.compute(encoder.toBytes()).toBytes().slice(0, RejectionRecord.ID_BYTES);
+  }
+
+  private Agent selectPayer(Node instructingAgent) {
+    return Agent.parseNode(selectFirst(instructingAgent, "DbtrAgt"));
+  }
+
+  private Agent selectPayee(Node instructedAgent) {
+    return Agent.parseNode(selectFirst(selectFirst(instructedAgent, "IntrmyAgt1"), "CdtrAgt"));
   }
 
   private Node getInherited(String name) {

@@ -269,7 +269,8 @@ public final class PaymentWriter {
                 digest.equals(earlier.digest()) ? Status.REPLAYED : Status.CONFLICT,
                 earlier.id(),
                 earlier.index());
-    return findPaymentIn(key, tableRows, toResult)
+    // A rejection is ordered again, because its saved record may be about to expire.
+    return findPaymentIn(key, RejectionRecord.isRejectionKey(key) ? Map.of() : tableRows, toResult)
         .or(
             () ->
                 Optional.ofNullable(payment.rejectionKey())

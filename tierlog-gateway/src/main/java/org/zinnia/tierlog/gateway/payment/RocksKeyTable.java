@@ -218,8 +218,10 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   private void putRow(WriteBatch batch, long endMs, byte[] key, SavedPayment saved)
       throws RocksDBException {
     ColumnFamilyHandle generation = getGeneration(endMs);
+    // A repeated rejection expires with the generation's first one, so it needs no overwrite.
     if (!database.keyExists(generation, key)
-        || decodeRow(database.get(generation, key)).index() < saved.index()) {
+        || (!saved.digest().equals(RejectionRecord.DIGEST)
+            && decodeRow(database.get(generation, key)).index() < saved.index())) {
       batch.put(generation, key, encodeRow(saved));
       // An overwrite counts too. Once compaction has merged it, the next start rebuilds the table.
       summary.rowCounts().merge(endMs, 1L, Long::sum);

@@ -53,6 +53,29 @@ class RocksKeyTableTest {
     }
   }
 
+  /** Bug 127. An overwrite within a generation would make a later start rebuild the table. */
+  @Test
+  void keepsARepeatedRejectionUntilItsLastRecordExpiresWithoutOverwrites() throws IOException {
+    List<KeyTable.Row> rows =
+        IntStream.of(1000, 1999, 2000)
+            .mapToObj(
+                timeMs ->
+                    new KeyTable.Row(
+                        "rejection",
+                        timeMs,
+                        new SavedPayment(
+                            STREAMS.createId(STREAM, timeMs), timeMs, RejectionRecord.DIGEST)))
+            .toList();
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      table.addRows(List.of(rows.get(0)), Map.of());
+      table.addRows(List.of(rows.get(1)), Map.of());
+      assertThat(findRow(table, rows.get(0))).isEqualTo(rows.get(0).saved());
+      table.addRows(List.of(rows.get(2)), Map.of());
+      table.removeExpiredRows(2000);
+      assertThat(findRow(table, rows.get(0))).isEqualTo(rows.get(2).saved());
+    }
+  }
+
   @Test
   void refusesASecondUserAndAnotherMember() throws IOException {
     try (RocksKeyTable _ = openTable(STREAMS)) {
