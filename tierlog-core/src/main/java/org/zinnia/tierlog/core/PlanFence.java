@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -39,12 +42,18 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * quorum has signed.
  */
 final class PlanFence {
+  private static final int MAX_UNCOMPARED_BYTES_PER_PEER = 256 << 10;
+
   private final ReplicaContext context;
+  private final Deadline nextComparison;
   private final Deadline nextNotice;
   private final Map<Hash, Resumption> resumptionsByPlan = new LinkedHashMap<>();
   private final Set<Integer> fencedMembers = new HashSet<>();
   private final Set<Integer> restartedMembers = new HashSet<>();
   private final Map<Integer, Nonce> noncesByMember = new HashMap<>();
+
+  /** Confirmed while the log lacked the proof's block. No peer sends them again. */
+  private final SequencedSet<Notice> uncomparedNotices = new LinkedHashSet<>();
 
   /** Limits the pairings and reads that a peer can cause. */
   private final Map<Integer, Long> nextComparisonMs = new HashMap<>();
@@ -53,6 +62,8 @@ final class PlanFence {
   private @Nullable RecoveryCertificate pendingPlan;
 
   private final List<Proposal> pendingBlocks = new ArrayList<>();
+
+  private record Notice(int sender, ResumptionProof proof) {}
 
   private record Resumption(ResumptionProof proof, Set<Integer> unconfirmedMembers)
       implements Encodable {
@@ -70,6 +81,7 @@ final class PlanFence {
 
   PlanFence(ReplicaContext context) {
     this.context = context;
+    this.nextComparison = context.createDeadline();
     this.nextNotice = context.createDeadline();
     for (Bytes encoding : context.store().getClaimStore().getResumptions()) {
       Resumption resumption = Decoder.decodeAll(encoding, Resumption::decode);
@@ -128,12 +140,32 @@ final class PlanFence {
   /** Confirms a proof that the log agrees with, or throws {@link DiscardedLogException}. */
   void onNotice(int sender, ResumptionProof proof) {
     Hash planDigest = proof.computePlanDigest();
-    boolean isLogShorter =
-        context.store().getCommittedHeight() < proof.blocks().getFirst().getParent().height();
-    if (resumptionsByPlan.containsKey(planDigest) || isLogShorter || tryAdoptProof(sender, proof)) {
+    if (acceptNotice(new Notice(sender, proof))) {
       onConfirmation(sender, planDigest);
       context.outbox().send(sender, new PeerMessage.ResumptionConfirmation(planDigest));
     }
+  }
+
+  /** Returns whether the log agrees with the proof, as far as the two can be compared yet. */
+  private boolean acceptNotice(Notice notice) {
+    ResumptionProof proof = notice.proof();
+    Hash planDigest = proof.computePlanDigest();
+    boolean isLogShorter =
+        context.store().getCommittedHeight() < proof.blocks().getFirst().getParent().height();
+    boolean isAccepted =
+        resumptionsByPlan.containsKey(planDigest)
+            || isLogShorter
+            || tryAdoptProof(notice.sender(), proof);
+    if (isAccepted
+        && !resumptionsByPlan.containsKey(planDigest)
+        && Stream.concat(Stream.of(notice), uncomparedNotices.stream())
+                .filter(other -> other.sender() == notice.sender())
+                .mapToLong(other -> other.proof().toBytes().getLength())
+                .sum()
+            <= MAX_UNCOMPARED_BYTES_PER_PEER) {
+      uncomparedNotices.add(notice);
+    }
+    return isAccepted;
   }
 
   void onConfirmation(int sender, Hash planDigest) {
@@ -153,6 +185,9 @@ final class PlanFence {
   }
 
   void poll() {
+    if (!uncomparedNotices.isEmpty() && nextComparison.restartIfExpired(getTimeoutMs())) {
+      acceptNotice(uncomparedNotices.removeFirst());
+    }
     if (!resumptionsByPlan.isEmpty() && nextNotice.restartIfExpired(getTimeoutMs())) {
       for (Resumption resumption : resumptionsByPlan.values()) {
         context

@@ -627,7 +627,7 @@ public final class Replica {
       case PeerMessage.ClockReply reply -> context.clockMonitor().onReply(sender, reply);
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
       case PeerMessage.ReadinessQuery query -> {
-        if (isVotingIn(query.epoch())) {
+        if (isVotingIn(query.epoch()) && !context.diskMonitor().isDiskSlow()) {
           governance.answerQuery(sender, query);
         }
       }

@@ -248,6 +248,31 @@ class DiskLossTest {
     waitForHeight(getMachines(0, 1, 2), 120);
   }
 
+  /** Bug 134. */
+  @Test
+  void aDiscardedLogAlsoStopsAfterEveryOtherDiskHasBeenReplaced() {
+    Runnable healPartition = discardLogOfMemberThree(ServerHooks.NONE);
+    Machine survivor = getMachines(3).getFirst();
+    survivor.backUpDisk();
+    survivor.wipeDisk();
+    cluster.getScheduler().runFor(1000);
+    healPartition.run();
+    survivor.startProcess();
+    waitUntilActive();
+    for (Machine machine : getMachines(0, 1, 2)) {
+      restartMachines(List.of(machine), Machine::wipeDisk);
+      waitUntilActive();
+      cluster.getScheduler().runFor(2000);
+    }
+
+    restartMachines(List.of(survivor), Machine::restoreDataDirectory);
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
+        .isInstanceOf(DiscardedLogException.class);
+    survivor.killProcess();
+    waitForHeight(getMachines(0, 1, 2), 200);
+  }
+
   /** Bug 131. */
   @Test
   void theProofOfAnEarlierPlanStopsNoReplicaOfALaterPlansLog() {

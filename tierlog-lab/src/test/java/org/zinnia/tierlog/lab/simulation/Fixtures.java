@@ -5,8 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
@@ -14,6 +17,13 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -76,5 +86,29 @@ final class Fixtures {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the record that adds member 4 to a cluster of four. */
+  static GovernanceRecord signFifthMember(Cluster cluster) {
+    ClusterSpec spec = cluster.getSpec();
+    Epoch epoch = cluster.getEpoch(0);
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1,
+            Limits.MAX_COUNTER,
+            List.of(new MemberChange(4, SimulatedKeys.createMember(spec, 4, 1))),
+            List.of(),
+            1,
+            spec.parameters());
+    Bytes message = proposal.createMessage(epoch.getClusterId());
+    Map<Integer, Bytes> signatures =
+        Stream.of(0, 1, 2)
+            .collect(
+                Collectors.toMap(
+                    signer -> signer,
+                    signer ->
+                        SimulatedKeys.findVoteSigner(signer, epoch.getConfiguration())
+                            .sign(message)));
+    return GovernanceRecord.assemble(epoch, proposal, signatures);
   }
 }

@@ -177,4 +177,21 @@ class HungDiskTest {
 
     assertThat(follower.getStatus().executionFault()).contains("below the certified state");
   }
+
+  /** Bug 135. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1500, 0"})
+  void aFifthMemberIsAddedOnlyIfTheNewQuorumNeedsNoSlowDisk(int syncMs, long configurationNumber) {
+    Cluster growing =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, Scenario.CONTINENTAL).withLaterMembers(1),
+            Invariant::createSafetyInvariants);
+    growing.getMachines().get(3).setMinSyncMs(syncMs);
+    growing.getScheduler().runFor(2L * DETECTION_TIMEOUT_MS);
+
+    growing.getMachines().getFirst().submitGovernance(Fixtures.signFifthMember(growing));
+    growing.getScheduler().runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(growing.getLatestEpoch().getConfiguration().number()).isEqualTo(configurationNumber);
+  }
 }

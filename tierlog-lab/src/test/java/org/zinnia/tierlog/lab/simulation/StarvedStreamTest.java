@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.Replica;
@@ -16,17 +13,10 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
-import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.View;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
-import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -123,30 +113,9 @@ class StarvedStreamTest {
             .withLaterMembers(1)
             .withMachine(3, new ClusterSpec.MachineSpec(3, silence, false));
     Cluster cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants);
-    Epoch epoch = cluster.getEpoch(0);
-    GovernanceProposal proposal =
-        new GovernanceProposal(
-            1,
-            Limits.MAX_COUNTER,
-            List.of(new MemberChange(4, SimulatedKeys.createMember(spec, 4, 1))),
-            List.of(),
-            1,
-            spec.parameters());
-    Bytes message = proposal.createMessage(epoch.getClusterId());
-    Map<Integer, Bytes> signatures =
-        Stream.of(0, 1, 2)
-            .collect(
-                Collectors.toMap(
-                    signer -> signer,
-                    signer ->
-                        SimulatedKeys.findVoteSigner(signer, epoch.getConfiguration())
-                            .sign(message)));
     cluster.getScheduler().runFor(4000);
 
-    cluster
-        .getMachines()
-        .getFirst()
-        .submitGovernance(GovernanceRecord.assemble(epoch, proposal, signatures));
+    cluster.getMachines().getFirst().submitGovernance(Fixtures.signFifthMember(cluster));
     cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
 
     assertThat(cluster.getLatestEpoch().getConfiguration().number()).isEqualTo(1);
