@@ -145,7 +145,7 @@ final class SubmitCommand implements Callable<Integer> {
       List<Submission> submissions =
           firstToken == null
               ? submitAll(client, instructions, unfinishedRuns)
-              : retryAll(client, instructions, firstToken, unfinishedRuns);
+              : retryAll(client, instructions, firstToken);
       RetryToken token = submissions.getFirst().retryToken();
       output.printProgress("Submitted.");
 
@@ -160,7 +160,12 @@ final class SubmitCommand implements Callable<Integer> {
           () ->
               results.stream().map(SubmitCommand::formatResult).collect(Collectors.joining("\n")));
       if (results.stream().allMatch(this::isFinal) && !Output.hasWriteFailed(output.getOut())) {
-        unfinishedRuns.removeRun(token);
+        try {
+          unfinishedRuns.removeRun(token);
+        } catch (IOException e) {
+          output.printProgress(
+              "Cannot delete this run's record, so an equal payment stays refused: " + e);
+        }
       }
       return results.stream().allMatch(this::isSuccess) ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
@@ -238,11 +243,8 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private List<Submission> retryAll(
-      TierlogClient client,
-      List<Bytes> instructions,
-      RetryToken firstToken,
-      UnfinishedRuns unfinishedRuns) {
-    output.printProgress(unfinishedRuns.formatAdvice(firstToken));
+      TierlogClient client, List<Bytes> instructions, RetryToken firstToken) {
+    output.printProgress("If interrupted, repeat the command with --retry " + firstToken);
     List<Submission> submissions = new ArrayList<>();
     for (Bytes instruction : instructions) {
       RetryToken token = firstToken.advanceSequence(submissions.size());

@@ -93,7 +93,7 @@ final class UnfinishedRuns implements Closeable {
         // A run deletes its file before it releases its lock.
         if (!isWriterRunning(lockFile, writerId) && Files.exists(file)) {
           throw new IllegalStateException(
-              "nothing was submitted: an earlier run with the same instructions ended without a result, and may have paid. Finish it with %s, or submit them a second time with a new --token-file. Its record is %s"
+              "nothing was submitted: an earlier run with the same instructions ended without a result, and may have paid. Finish it with %s, in place of any other expiry, or submit them a second time with a new --token-file. Its record is %s"
                   .formatted(Files.readAllLines(file).getFirst(), file));
         }
       }
@@ -125,12 +125,15 @@ final class UnfinishedRuns implements Closeable {
         + token;
   }
 
-  /** Deletes each copy of the record, also in a directory that only the first run used. */
+  /**
+   * Deletes each copy of the record, also in a directory that only the first run used. The one
+   * beside the key goes last.
+   */
   void removeRun(RetryToken token) throws IOException {
     for (Path directory : directories) {
       Path file = resolveFile(directory, token);
       if (Files.exists(file)) {
-        for (String other : Files.readAllLines(file).stream().skip(1).toList()) {
+        for (String other : Files.readAllLines(file).stream().skip(1).toList().reversed()) {
           Files.deleteIfExists(resolveFile(Path.of(URI.create(other)), token));
         }
         Files.deleteIfExists(file);

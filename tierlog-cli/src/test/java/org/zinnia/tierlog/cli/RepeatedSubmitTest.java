@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 
@@ -61,22 +62,43 @@ class RepeatedSubmitTest extends ClientCommandsTestBase {
 
     FileTrees.deleteTree(directory.resolve("client.key.lock.unfinished"));
     assertExit(submit(TRANSFER), 1, "nothing was submitted");
-    assertExit(submit(TRANSFER + retry), 1, "token_reused");
-    assertExit(submit(TRANSFER), 1, "nothing was submitted");
+    Execution changed = submit(TRANSFER + retry + " --expires-at 2998-01-01T00:00Z");
+    assertExit(changed, 1, "token_reused");
+    assertThat(changed.err()).doesNotContain("2998-01");
+    assertExit(submit(TRANSFER), 1, retry + EXPIRY + ", in place of any other");
     assertThat(advice).contains(EXPIRY, retry + "\n");
   }
 
   /** Bug 153. */
   @Test
   void aRetryWithOtherReceiptsFinishesTheRunEverywhere() throws Exception {
-    Writer closed = Writer.nullWriter();
-    closed.close();
+    String retry = submitWithoutResult();
     String command = formatSubmit("client.key", TRANSFER);
-    String advice = execute(command, closed, new StringWriter()).err();
-    String retry = advice.replaceFirst("(?s).*( --retry \\S+).*", "$1");
 
     assertExit(execute(command.replace("@receipts", "@other") + retry), 0, "saved at index 0");
 
     assertExit(submit(TRANSFER), 0, "saved at index 1");
+  }
+
+  /** Bug 154. A file in place of the directory fails the deletion, even for root. */
+  @Test
+  void aCopyThatCannotBeDeletedNeitherFailsTheRetryNorEndsTheProtection() throws Exception {
+    String retry = submitWithoutResult();
+    FileTrees.deleteTree(directory.resolve("receipts"));
+    Files.createFile(directory.resolve("receipts"));
+    String command = formatSubmit("client.key", TRANSFER).replace("@receipts", "@other");
+
+    assertExit(execute(command + retry), 0, "saved at index 0");
+
+    assertExit(execute(command), 1, "nothing was submitted");
+  }
+
+  /** Returns the option that repeats the run. */
+  private String submitWithoutResult() throws Exception {
+    Writer closed = Writer.nullWriter();
+    closed.close();
+    return execute(formatSubmit("client.key", TRANSFER), closed, new StringWriter())
+        .err()
+        .replaceFirst("(?s).*( --retry \\S+).*", "$1");
   }
 }
