@@ -13,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
@@ -271,6 +272,36 @@ class DiskLossTest {
         .isInstanceOf(DiscardedLogException.class);
     survivor.killProcess();
     waitForHeight(getMachines(0, 1, 2), 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 136: a proof that is not compared yet fences nobody",
+      withExceptions = AssertionError.class)
+  void aNewDiskThatIsCatchingUpTakesNoBlockOfADiscardedLog() {
+    Runnable healPartition = discardLogOfMemberThree(ServerHooks.NONE);
+    Machine replaced = getMachines(0).getFirst();
+    restartMachines(List.of(replaced), Machine::wipeDisk);
+    // The proof arrives, and the blocks that it must be compared with do not.
+    cluster
+        .getNetwork()
+        .stallConnections(
+            getMachines(1, 2),
+            List.of(replaced),
+            TrafficClass.BULK,
+            cluster.getScheduler().getNowMs() + 2L * STALL_MS);
+    cluster.getScheduler().runFor(2000);
+    cluster.getNetwork().blockLinks(getMachines(1, 2), getMachines(0, 3));
+
+    healPartition.run();
+    restartMachines(getMachines(3), Machine::killProcess);
+    try {
+      cluster.getScheduler().runFor(STALL_MS);
+    } catch (DiscardedLogException _) {
+      // Member 3 may stop.
+    }
+
+    assertThat(replaced.getLog().getCommittedHeight()).isLessThan(90);
   }
 
   /** Bug 131. */
