@@ -101,6 +101,37 @@ class SubmitFailoverTest {
     assertThat(transport.failover.getReplica()).isNotEqualTo(replica);
   }
 
+  /** Bug 163: the grace period outlasted the avoidance of the replicas that the client had left. */
+  @Test
+  void noCensoringReplicaIsTriedTwiceBeforeTheCorrectOne() {
+    int correctReplica = ranking.rankReplicas(0).getLast();
+    transport.resultDelayMs =
+        callIndex -> transport.entryReplicas.get(callIndex) == correctReplica ? 500 : NEVER_MS;
+
+    submitBundle(0);
+    transport.runFor(3_600_000);
+
+    assertThat(transport.entryReplicas).endsWith(correctReplica).doesNotHaveDuplicates();
+  }
+
+  /** Bug 163. */
+  @Test
+  void theCorrectReplicaIsFoundAfterEveryReplicaHasStalled() {
+    int correctReplica = ranking.rankReplicas(0).getLast();
+    transport.resultDelayMs = _ -> NEVER_MS;
+    submitBundle(0);
+    transport.runFor(3_600_000);
+    int earlierCallCount = transport.entryReplicas.size();
+    transport.resultDelayMs =
+        callIndex -> transport.entryReplicas.get(callIndex) == correctReplica ? 500 : NEVER_MS;
+
+    transport.runFor(3_600_000);
+
+    assertThat(transport.entryReplicas.subList(earlierCallCount, transport.entryReplicas.size()))
+        .endsWith(correctReplica)
+        .doesNotHaveDuplicates();
+  }
+
   /** Bug 150. */
   @Test
   void theGracePeriodEndsWithTheLastBundle() {

@@ -33,19 +33,23 @@ public final class ProbeRounds {
     isWidening = true;
   }
 
-  /** An avoided replica does not share a round with a better one, since it might answer first. */
+  /**
+   * A replica does not share a round with one of a higher priority, since it might answer first.
+   */
   public List<Integer> startRound(IntPredicate isExcluded, long nowMs) {
     List<Integer> ranked =
-        ranking.rankReplicas(nowMs).stream().filter(replica -> !isExcluded.test(replica)).toList();
+        ranking.rankCandidates(nowMs).stream()
+            .filter(replica -> !isExcluded.test(replica))
+            .toList();
     if (ranked.stream().allMatch(probed::get)) {
       probed.clear();
     }
     List<Integer> remaining = ranked.stream().filter(replica -> !probed.get(replica)).toList();
-    boolean isAvoided = ranking.isAvoided(remaining.getFirst(), nowMs);
+    ReplicaRanking.Priority priority = ranking.getPriority(remaining.getFirst(), nowMs);
     intervalMs = Math.clamp(2 * intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
     List<Integer> candidates =
         remaining.stream()
-            .takeWhile(replica -> ranking.isAvoided(replica, nowMs) == isAvoided)
+            .takeWhile(replica -> ranking.getPriority(replica, nowMs) == priority)
             .limit(
                 (isWidening && intervalMs > MIN_INTERVAL_MS)
                     ? PROBES_PER_WIDE_ROUND

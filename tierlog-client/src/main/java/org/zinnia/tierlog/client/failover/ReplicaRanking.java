@@ -28,9 +28,23 @@ public final class ReplicaRanking {
 
   private static final long MAX_STALL_AVOIDANCE_MS = 64_000;
 
+  /** Stalls affect a search until none has occurred for this time, which exceeds any attempt. */
+  private static final long STALL_HISTORY_MS = 3 * 3_600_000;
+
   private static final int NEAR_REPLICAS_PER_FAR = 2;
 
-  private record Stall(long avoidedUntilMs, long avoidanceMs) {}
+  /** The classes of a search's candidates, best first. */
+  enum Priority {
+    NORMAL,
+    STALLED_EARLIER,
+    AVOIDED
+  }
+
+  private record Stall(long avoidedUntilMs, long avoidanceMs) {
+    long getStartMs() {
+      return avoidedUntilMs - avoidanceMs;
+    }
+  }
 
   private final int member;
   private final EpochChain epochs;
@@ -38,6 +52,7 @@ public final class ReplicaRanking {
   private final Map<Integer, Stall> lastStalls = new HashMap<>();
   private List<Integer> preferences = List.of();
   private long preferencesEpoch = -1;
+  private long stallHistoryEndMs = Long.MIN_VALUE;
 
   public ReplicaRanking(int member, EpochChain epochs) {
     this.member = member;
@@ -51,6 +66,32 @@ public final class ReplicaRanking {
             Comparator.comparingLong(
                 replica -> Math.max(nowMs, avoidedUntilMs.getOrDefault(replica, nowMs))))
         .toList();
+  }
+
+  /**
+   * Returns the order of a search. An attempt can outlast an avoidance, so replicas that have
+   * stalled follow the others, least recent first. Otherwise a few could take all attempts.
+   */
+  List<Integer> rankCandidates(long nowMs) {
+    if (nowMs > stallHistoryEndMs) {
+      lastStalls.clear();
+    }
+    return rankReplicas(nowMs).stream()
+        .sorted(
+            Comparator.<Integer, Priority>comparing(replica -> getPriority(replica, nowMs))
+                .thenComparingLong(
+                    replica ->
+                        getPriority(replica, nowMs) == Priority.STALLED_EARLIER
+                            ? Objects.requireNonNull(lastStalls.get(replica)).getStartMs()
+                            : 0))
+        .toList();
+  }
+
+  Priority getPriority(int replica, long nowMs) {
+    if (isAvoided(replica, nowMs)) {
+      return Priority.AVOIDED;
+    }
+    return lastStalls.containsKey(replica) ? Priority.STALLED_EARLIER : Priority.NORMAL;
   }
 
   public boolean isAvoided(int replica, long nowMs) {
@@ -81,6 +122,7 @@ public final class ReplicaRanking {
             : Math.min(2 * last.avoidanceMs(), MAX_STALL_AVOIDANCE_MS);
     Stall stall = new Stall(nowMs + avoidanceMs, avoidanceMs);
     lastStalls.put(replica, stall);
+    stallHistoryEndMs = nowMs + STALL_HISTORY_MS;
     return stall;
   }
 
