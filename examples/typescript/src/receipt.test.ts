@@ -38,6 +38,7 @@ test("proves the outcome of a receipt whose epoch chain is beside it", () => {
   const proof = rejected.outcome_proof ?? "";
   for (const [alteration, cause] of [
     [{ outcome: "settled" }, /shows the outcome/],
+    [{ epoch_boundaries: rejected.epoch_boundaries.concat(boundary) }, /not of epoch/],
     [{ outcome_proof: alterByte(proof, -1) }, /not in the state/],
     [{ outcome_proof: alterByte(proof, 40) }, /another checkpoint/],
   ] as const) {
@@ -54,6 +55,7 @@ const ALTERATIONS: [Partial<Receipt>, RegExp][] = [
   [{ saved_checkpoint: alterByte(receipt.saved_checkpoint, 40) }, /another checkpoint/],
   [{ saved_checkpoint: alterByte(receipt.saved_checkpoint, -20) }, /wrongly signed/],
   [{ epoch_boundaries: [] }, /not of epoch 0/],
+  [{ epoch_boundaries: [...receipt.epoch_boundaries, boundary] }, /surplus boundaries/],
   // The byte is in the vote's committed height, which only the signature covers.
   [{ epoch_boundaries: [alterByte(boundary, -140)] }, /signature is wrong/],
 ];

@@ -39,7 +39,13 @@ export function readReceipt(path: string): Receipt {
   if (receipt.epoch_boundaries.length > 0 || !existsSync(chainPath)) {
     return receipt;
   }
-  return { ...receipt, epoch_boundaries: readFileSync(chainPath, "utf8").match(/\w+/g) ?? [] };
+  const orders = [Decoder.decodeHex(receipt.saved_checkpoint, readSavedCheckpoint).order];
+  if (receipt.outcome_proof !== undefined) {
+    orders.push(Decoder.decodeHex(receipt.outcome_proof, readOutcomeProof).order);
+  }
+  const lastEpoch = Math.max(...orders.map((order) => Number(order.checkpoint.epoch)));
+  const chain = readFileSync(chainPath, "utf8").match(/\w+/g) ?? [];
+  return { ...receipt, epoch_boundaries: chain.slice(0, lastEpoch) };
 }
 
 /** Returns epoch `number`, or the last one that the boundaries lead to. */
@@ -70,10 +76,13 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   check(receipt.index === entry.index, `the proof shows the index ${entry.index}`);
   const digest = computeSha256(entry.instruction).toString("hex");
   check(receipt.instruction_sha256 === digest, `the proof shows the SHA-256 ${digest}`);
+  const boundaryCount = BigInt(receipt.epoch_boundaries.length);
   if (!hasOutcome) {
+    check(boundaryCount === epoch.number, `it has surplus boundaries for epoch ${epoch.number}`);
     return { ...entry, outcome: undefined };
   }
-  // This example shows no time, so it does not read block_proof.
+  // This example shows no time, so it does not read block_proof, whose epoch may be the latest.
+  followEpochs(genesis, receipt.epoch_boundaries, boundaryCount);
   const outcomeProof = Decoder.decodeHex(receipt.outcome_proof ?? "", readOutcomeProof);
   const { order } = outcomeProof;
   verifyOrder(order, followEpochs(genesis, receipt.epoch_boundaries, order.checkpoint.epoch));
