@@ -152,7 +152,7 @@ final class AuditCommand implements Callable<Integer> {
                 state
                     .filter(_ -> cursor.getNewDamage().isEmpty())
                     .ifPresent(AuditStateFile::saveIfDue));
-    return createReport(report, firstHeight, null, cursor.getNewDamage());
+    return createReport(report, firstHeight, /* isEndKnown= */ false, cursor.getNewDamage());
   }
 
   private Disk openDisk() {
@@ -189,13 +189,16 @@ final class AuditCommand implements Callable<Integer> {
               .exceptionally(_ -> Optional.empty())
               .join()
               .orElse(null);
+      if (logEnd != null) {
+        auditor.requireCheckpoint(logEnd);
+      }
       long firstHeight = auditor.getFirstHeight();
       BlockSource blocks =
           new ReplicaBlockSource(client, source, firstHeight, logEnd == null ? 0 : logEnd.height());
       return createReport(
           auditLog(auditor, blocks, () -> state.ifPresent(AuditStateFile::saveIfDue)),
           firstHeight,
-          logEnd,
+          logEnd != null,
           List.of());
     }
   }
@@ -221,23 +224,14 @@ final class AuditCommand implements Callable<Integer> {
   private static Report createReport(
       AuditReport audit,
       long firstHeight,
-      @Nullable Checkpoint logEnd,
+      boolean isEndKnown,
       List<LogCursor.DamagedRange> damagedRanges) {
     Checkpoint verified = audit.verified();
     AuditReport.Violation violation = audit.violation();
-    if (violation == null && logEnd != null && verified.height() < logEnd.height()) {
-      violation =
-          new AuditReport.Violation(
-              verified.logSize(),
-              verified.logSize(),
-              verified.height() + 1,
-              "the source ends here, but the log has %d instructions in %d blocks"
-                  .formatted(logEnd.logSize(), logEnd.height()));
-    }
     return new Report(
         violation == null && damagedRanges.isEmpty(),
         firstHeight,
-        violation == null && logEnd != null,
+        violation == null && isEndKnown,
         verified.epoch(),
         verified.height(),
         verified.timestampMs(),

@@ -70,6 +70,7 @@ public final class Auditor {
   private @Nullable AuditState lastState;
   private EpochStart end;
   private Checkpoint verified = Checkpoint.GENESIS;
+  private @Nullable Checkpoint missingCheckpoint;
   private long byteCount;
 
   /**
@@ -109,6 +110,15 @@ public final class Auditor {
     lastState = saved;
   }
 
+  /**
+   * Requires the source to contain {@code checkpoint}, which is later than any earlier audit. Its
+   * height alone proves nothing, since a recovery plan reuses the heights of the blocks that it
+   * discards.
+   */
+  public void requireCheckpoint(Checkpoint checkpoint) {
+    missingCheckpoint = checkpoint;
+  }
+
   /** Returns the height at which the source of {@link #auditLog} must start. */
   public long getFirstHeight() {
     return lastState == null ? 1 : lastState.block().getHeight();
@@ -125,6 +135,9 @@ public final class Auditor {
   public AuditReport auditLog(BlockSource source, Consumer<AuditReport> onProgress) {
     try {
       if (lastState != null) {
+        checkCondition(
+            missingCheckpoint == null || missingCheckpoint.height() > verified.height(),
+            "the earlier audit has verified another log than the cluster's");
         OrderedBlock first = readBlock(source);
         checkCondition(
             first != null
@@ -134,6 +147,11 @@ public final class Auditor {
       for (OrderedBlock block = readBlock(source); block != null; block = readBlock(source)) {
         auditBlock(block);
         onProgress.accept(createReport(null));
+      }
+      if (missingCheckpoint != null) {
+        throw createViolation(
+            "the source ends here, but the log has %d instructions in %d blocks"
+                .formatted(missingCheckpoint.logSize(), missingCheckpoint.height()));
       }
       return createReport(null);
     } catch (ViolationException e) {
@@ -155,6 +173,11 @@ public final class Auditor {
     CommittedBlock block = ordered.block();
     checkProposal(block);
     Checkpoint checkpoint = block.getCheckpoint();
+    checkCondition(
+        missingCheckpoint == null
+            || missingCheckpoint.height() != checkpoint.height()
+            || missingCheckpoint.equals(checkpoint),
+        "the source has another log than the cluster, from this block or an earlier one");
     Epoch epoch = end.epoch();
     List<ScannedBatch> batches =
         batchStreamer
@@ -174,6 +197,9 @@ public final class Auditor {
     }
     if (block.certificate() != null) {
       verified = checkpoint;
+      if (missingCheckpoint != null && checkpoint.height() >= missingCheckpoint.height()) {
+        missingCheckpoint = null;
+      }
       if (block.getHeight() % StateSummary.INTERVAL_BLOCKS == 0) {
         lastState =
             new AuditState(

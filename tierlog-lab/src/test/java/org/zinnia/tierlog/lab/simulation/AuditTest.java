@@ -9,11 +9,13 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.zinnia.tierlog.core.audit.AuditReport;
+import org.zinnia.tierlog.core.audit.AuditState;
 import org.zinnia.tierlog.core.audit.Auditor;
 import org.zinnia.tierlog.core.audit.BlockSource;
 import org.zinnia.tierlog.core.audit.OrderedBlock;
@@ -27,6 +29,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.ledger.SettlementLedger;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -245,6 +248,34 @@ class AuditTest {
     assertThat(report.violation()).isNull();
     assertThat(report.verified().height()).isGreaterThan(12);
     assertThat(cursor.getNewDamage()).isEmpty();
+  }
+
+  /** Bugs 28 and 200. A log that a recovery plan has discarded has valid certificates. */
+  @Test
+  void passesOnlyIfTheSourceContainsTheRequiredCheckpoint() {
+    SnapshotCluster other = new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 1 << 20), 5);
+    other.commitBlocks(20);
+    Checkpoint foreign = other.getMachine(0).getLog().readBlock(10).getCheckpoint();
+    Auditor finished = createAuditor(RUN.cluster.getEpoch(0).getGenesis());
+    finished.requireCheckpoint(log.readBlock(10).getCheckpoint());
+    assertThat(finished.auditLog(createCursor(DISKS.getFirst()), _ -> {}).violation()).isNull();
+
+    assertThat(findCause(null, foreign, () -> null)).contains("the source ends here");
+    assertThat(findCause(null, foreign, createCursor(DISKS.getFirst()))).contains("another log");
+    LogCursor resumed = createCursor(DISKS.getFirst());
+    resumed.skipToHeight(finished.getFirstHeight());
+    assertThat(findCause(finished.getLastState(), foreign, resumed)).contains("another log");
+  }
+
+  private static String findCause(
+      @Nullable AuditState state, Checkpoint required, BlockSource source) {
+    Auditor auditor = createAuditor(RUN.cluster.getEpoch(0).getGenesis());
+    if (state != null) {
+      auditor.resumeFrom(state);
+    }
+    auditor.requireCheckpoint(required);
+    AuditReport.Violation violation = auditor.auditLog(source, _ -> {}).violation();
+    return violation == null ? "passed" : violation.cause();
   }
 
   private static Bytes removeBody(Bytes batch) {
