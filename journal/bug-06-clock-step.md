@@ -20,12 +20,49 @@ series of small steps counts as one.
 | Trust the leader's timestamp if it matches the stepped clock | One liar, or one leader that restarts during the step, moves the time |
 | Never accept a step without a restart | A correction of all clocks would stop the log until operators act |
 
-**What cannot be fixed.** A quorum that starts with a wrong time sees exactly what it would see after an outage of that length. The same
-holds for a wrong step that lasts as long as a correction would, and for one that more than `f` restarted or lying replicas confirm.
-
 **Tests.** `LogTimeTest.aBriefStepOfAllClocksDoesNotMoveTheLogsTime`, `.oneRestartedReplicaDoesNotConfirmAStep`,
 `.aSeriesOfSmallStepsDoesNotMoveTheLogsTime` and `.aLastingStepIsAcceptedAndSoIsItsCorrection` fail without the fix.
 `.moreThanFPeersConfirmAStepAtOnce` guards the way out.
 
 **Cost.** Nothing commits during a step of more than `f` clocks. A true correction of nearly all clocks by over two minutes stops the log for five
 minutes or more, unless more than `f` replicas are restarted.
+
+## A wrong time that lasts, or that a quorum starts with
+
+**How it showed.** Four real replicas started eight days ahead and were then corrected. A gateway whose own clock was right paid a retry twice, and
+a new governance record was accepted and never ordered. The same run now passes, also if the gateway shares the wrong time and is corrected.
+
+| Harm | Fix | Test, which fails without it |
+|---|---|---|
+| A step of an hour was accepted after five minutes | A forward step must last as long as its size, which is how long it would do harm | `LogTimeTest.aStepThatIsCorrectedAfterSixMinutesDoesNotMoveTheLogsTime` |
+| Keys expired early | `RetentionClock` counts a jump between two blocks only as far as the gateway's clock confirms it. A writer whose table has dropped keys by a wrong time ends its term, and the table is rebuilt | `RetentionClockTest` |
+| Governance stopped | `propose` counts the validity from the epoch's certified start if that is later than the clock. A replica refuses an expired record, and names the log's time | `GovernanceCommandsTest.aRecordIsOrderedAfterAQuorumHasStartedWithAWrongTime` |
+
+A jump within an epoch's first 16 blocks starts no epoch. The proposer then has to raise `--valid-hours`, which allows a year.
+
+**Cost.** A true forward step of nearly all clocks stops the log for its own size, instead of a hundredth of it, unless more than `f` replicas restart.
+After a true outage, a gateway with a slow clock keeps keys longer by its error. It searches for the jump with about 260 reads at most.
+
+### Why the log's time itself cannot be protected
+
+Take a run in which all replicas are down for a day, and one in which they are down for a second and start a day ahead. Disks, clocks and messages
+are the same in both, so the replicas do the same. In the first they must commit within 5 s, and the block must carry their clocks' time, or a transfer that expired
+during the outage settles ([bug 7](bug-07-backdated-blocks.md)). So that block exists in the second run too.
+
+Its certificate is a proof, valid offline and for good, that no absent transfer with an earlier expiry will settle. A bank may already have paid again
+on that basis. Replicas cannot know which transfers it was used for, since a signed transfer need never have reached them. So after the correction they must still expire every transfer whose
+expiry is below that time. That rejection moves no money, and a transfer without an expiry, or with a later one, settles.
+`LogTimeTest.aQuorumThatStartsWithAWrongTimeDoesNotMoveTheLogsTime` stays an expected failure.
+
+| Design, rejected by reasoning | Why |
+|---|---|
+| Lower the time after the correction, by rule or by a governance record | It contradicts those proofs |
+| Two times in each block: a lagging final one, and the clocks' for expiries | After every true outage, payments would be dated before it in statements and receipts. A wrong time that outlasts the lag still becomes final |
+| Wait, or ask operators, after each outage of over two minutes | No power cut would recover within 5 s, and a wrong time that outlasts the wait still sticks |
+| Hold such transfers until the clocks reach the log's time | By then they have truly expired, and their streams have waited |
+
+### Why block times can be off by two minutes
+
+A voter knows only its own clock, and cannot tell a lying leader's timestamp from that of a correct leader whose clock or message is off by as much. So whatever
+error is tolerated in correct clocks and delays, a liar can use. A tolerance of zero commits nothing. A median of signed clock readings would bound the error by that of the correct clocks,
+but only if they were fresh, and freshness is judged with the same tolerance. A smaller constant is possible, and would stop the log for smaller faults: the lab's `skew_clock` puts clocks 60 s apart.

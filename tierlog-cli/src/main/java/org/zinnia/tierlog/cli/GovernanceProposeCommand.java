@@ -92,10 +92,12 @@ final class GovernanceProposeCommand implements Callable<Integer> {
     Configuration current = epoch.getConfiguration();
     int memberCount =
         current.listActiveMembers().size() + addedFiles.size() - removedMembers.size();
+    // Proposals expire by the log's time. A jump of that time starts an epoch.
+    long nowMs = Math.max(System.currentTimeMillis(), epoch.getStartCheckpoint().timestampMs());
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,
-            System.currentTimeMillis() + Duration.ofHours(validHours).toMillis(),
+            nowMs + Duration.ofHours(validHours).toMillis(),
             readChanges(epoch),
             removedMembers.stream().sorted().toList(),
             Objects.requireNonNullElse(

@@ -54,6 +54,7 @@ final class GovernanceCluster implements AutoCloseable {
   private final Map<Integer, ReplicaServer> servers = new TreeMap<>();
   private volatile Predicate<PeerMessage> messageFilter = _ -> true;
   private volatile int isolatedMember = -1;
+  private volatile long clockOffsetMs;
   private int proposalCount;
 
   GovernanceCluster(Path directory) throws IOException {
@@ -129,6 +130,11 @@ final class GovernanceCluster implements AutoCloseable {
     ServerHooks hooks =
         new ServerHooks() {
           @Override
+          public long getWallClockMs() {
+            return System.currentTimeMillis() + clockOffsetMs;
+          }
+
+          @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
             return member != isolatedMember && messageFilter.test(message.getMessage());
           }
@@ -143,6 +149,10 @@ final class GovernanceCluster implements AutoCloseable {
   /** Has every replica ignore the messages that {@code filter} rejects. */
   void setMessageFilter(Predicate<PeerMessage> filter) {
     messageFilter = filter;
+  }
+
+  void setClockOffsetMs(long offsetMs) {
+    clockOffsetMs = offsetMs;
   }
 
   /** Has one replica ignore every message of its peers. */

@@ -100,6 +100,40 @@ class GovernanceCommandsTest {
     verifyOffline(first, last);
   }
 
+  /** Bug 6: every proposal with the default validity had already expired. */
+  @Test
+  void aRecordIsOrderedAfterAQuorumHasStartedWithAWrongTime() throws Exception {
+    List<Integer> members = List.of(0, 1, 2, 3);
+    Duration timeout = Duration.ofSeconds(60);
+    // An epoch's first 16 blocks never end it.
+    assertThat(
+            Polling.waitUntil(
+                timeout, () -> cluster.getServer(0).getStatus().checkpoint().height() > 16))
+        .isTrue();
+    members.forEach(cluster::stopReplica);
+    cluster.setClockOffsetMs(Duration.ofDays(8).toMillis());
+    for (int member : members) {
+      cluster.startReplica(member);
+    }
+    for (int member : members) {
+      assertThat(
+              Polling.waitUntil(
+                  timeout,
+                  () ->
+                      cluster.getServer(member).getStatus().epoch() > 0
+                          && cluster.getServer(member).getStatus().checkpoint().timestampMs()
+                              > System.currentTimeMillis() + Duration.ofDays(7).toMillis()))
+          .isTrue();
+    }
+    members.forEach(cluster::stopReplica);
+    cluster.setClockOffsetMs(0);
+    for (int member : members) {
+      cluster.startReplica(member);
+    }
+
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
+  }
+
   private CommandResult runRecovery(String command, int member, String keyKind, String arguments) {
     return CommandResult.runCommand(
         "recovery %s --genesis %s --member %d --key %s/%s.key %s",

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -259,6 +260,15 @@ public final class Replica {
    *     one
    */
   public void submitGovernance(GovernanceRecord record, Consumer<Optional<String>> resultListener) {
+    long logTimeMs = runtime.getTopLayer().getCheckpoint().timestampMs();
+    if (logTimeMs > record.proposal().expiresAtMs()) {
+      resultListener.accept(
+          Optional.of(
+              record.findFault(getEpoch(), logTimeMs)
+                  + "; the log's time is "
+                  + Instant.ofEpochMilli(logTimeMs)));
+      return;
+    }
     governance.startCheck(getEpoch(), record, resultListener);
   }
 

@@ -34,6 +34,8 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   private static final long WRITER_ID = 0;
 
   private final TierlogClient client;
+  private final long startNs = System.nanoTime();
+  private final long startTimeMs = System.currentTimeMillis();
   private volatile boolean isClosed;
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
@@ -116,6 +118,13 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   @Override
   public synchronized long getCertifiedTimeMs() {
     return certifiedTimeMs;
+  }
+
+  @Override
+  public long getHostTimeMs() {
+    return Math.min(
+        System.currentTimeMillis(),
+        startTimeMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
   }
 
   /** A wall clock that is slow would shorten the retention, so it is only a lower bound. */

@@ -19,7 +19,7 @@ public final class ClockMonitor {
   /** A step that nothing else confirms must last this long. */
   public static final int MIN_STEP_DURATION_MS = 300_000;
 
-  /** A larger step does more harm, so it must also last for its size divided by this. */
+  /** A backward step, which can be undone, must also last for its size divided by this. */
   private static final int STEP_DURATION_DIVISOR = 100;
 
   private final StepClock clock;
@@ -130,12 +130,14 @@ public final class ClockMonitor {
   }
 
   /**
-   * A clock that is behind the log freezes the log's time, so that nothing expires. Such a step
-   * must also have lasted for most of this incarnation.
+   * A wrong forward step would leave the log ahead for as long as its size, so it must last that
+   * long. A clock that is behind the log freezes the log's time, so that nothing expires. Such a
+   * step must also have lasted for most of this incarnation.
    */
   private boolean hasStepLasted(long logTimeMs) {
+    long stepMs = getStepMs();
     long minDurationMs =
-        Math.max(MIN_STEP_DURATION_MS, Math.abs(getStepMs()) / STEP_DURATION_DIVISOR);
+        Math.max(MIN_STEP_DURATION_MS, stepMs > 0 ? stepMs : -stepMs / STEP_DURATION_DIVISOR);
     return getAgeMs(stepStart) >= minDurationMs
         && (clock.getWallClockMs() >= logTimeMs - MAX_DRIFT_MS
             || getAgeMs(stepStart) > clock.getNowMs() / 2);

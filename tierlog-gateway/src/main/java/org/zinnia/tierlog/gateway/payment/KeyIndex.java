@@ -22,7 +22,7 @@ public final class KeyIndex {
   private final int member;
   private final MonitoredKeyTable table;
   private final MessageCipher cipher;
-  private final Duration retention;
+  private final RetentionClock clock;
   private volatile boolean isUpToDate;
 
   public KeyIndex(
@@ -41,11 +41,11 @@ public final class KeyIndex {
     this.member = writableStreams.member();
     this.table = new MonitoredKeyTable(table);
     this.cipher = cipher;
-    this.retention = retention;
+    this.clock = new RetentionClock(log, retention);
   }
 
   public Duration getRetention() {
-    return retention;
+    return clock.getRetention();
   }
 
   /** Returns whether the last update of the table has succeeded, so that a takeover is short. */
@@ -72,14 +72,14 @@ public final class KeyIndex {
             nextSequences, next -> next.getValue() != table.getNextSequence(next.getKey()));
     try {
       if (!(isUpToDate && endSequences.isEmpty())
-          && !TableCheck.matchesLog(log, table, nextSequences, retention)) {
+          && !TableCheck.matchesLog(log, table, nextSequences, clock)) {
         LOGGER.log(
             Logger.Level.WARNING, "rebuilding the key table, because the log does not bear it out");
         isUpToDate = false;
         table.clearTable();
       }
       new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences))
-          .recoverKeys(log.getCertifiedTimeMs() - retention.toMillis());
+          .recoverKeys(clock.fetchCutoffMs());
       isUpToDate = true;
     } catch (RuntimeException e) {
       isUpToDate = false;
@@ -117,8 +117,7 @@ public final class KeyIndex {
   public PaymentWriter startWriter(CompletableFuture<?> tableUpdate, Executor executor) {
     prepareTable(tableUpdate);
     try {
-      return PaymentWriter.start(
-          log, writableStreams, table, tableUpdate, cipher, retention, executor);
+      return PaymentWriter.start(log, writableStreams, table, tableUpdate, cipher, clock, executor);
     } catch (RuntimeException e) {
       isUpToDate = false;
       throw e;

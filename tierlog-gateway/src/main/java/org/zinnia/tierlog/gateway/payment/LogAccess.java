@@ -49,8 +49,11 @@ public interface LogAccess {
   /** Returns a size of the log that covers every earlier answer. */
   long getFloor();
 
-  /** Returns a time that has passed: the latest certified timestamp. Keys expire by it. */
+  /** Returns a time that has passed: the latest certified timestamp. */
   long getCertifiedTimeMs();
+
+  /** Returns the host's Unix time, less its clock's forward steps since this process started. */
+  long getHostTimeMs();
 
   /**
    * Returns the current time, erring towards the future. Records are stamped with it, because

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import com.google.common.collect.Maps;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,7 +81,7 @@ public final class PaymentWriter {
   private final StreamSet streams;
   private final KeyTable table;
   private final KeyLookUps lookUps;
-  private final Duration retention;
+  private final RetentionClock clock;
   private final Executor executor;
   private final List<StreamState> streamStates = new ArrayList<>();
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
@@ -94,12 +93,12 @@ public final class PaymentWriter {
   private boolean isStopping;
 
   private PaymentWriter(
-      LogAccess log, StreamSet streams, KeyTable table, Duration retention, Executor executor) {
+      LogAccess log, StreamSet streams, KeyTable table, RetentionClock clock, Executor executor) {
     this.log = log;
     this.streams = streams;
     this.table = table;
     this.lookUps = new KeyLookUps(table);
-    this.retention = retention;
+    this.clock = clock;
     this.executor = executor;
   }
 
@@ -109,21 +108,21 @@ public final class PaymentWriter {
    *
    * @param tableUpdate completes when no other thread uses {@code table}
    */
-  public static PaymentWriter start(
+  static PaymentWriter start(
       LogAccess log,
       StreamSet streams,
       KeyTable table,
       CompletableFuture<?> tableUpdate,
       MessageCipher cipher,
-      Duration retention,
+      RetentionClock clock,
       Executor executor) {
     Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams, tableUpdate);
-    PaymentWriter writer = new PaymentWriter(log, streams, table, retention, executor);
+    PaymentWriter writer = new PaymentWriter(log, streams, table, clock, executor);
     Checks.checkState(
         TableCheck.matchesLog(
-            log, table, Maps.transformValues(firstSequences, first -> first - 1), retention),
+            log, table, Maps.transformValues(firstSequences, first -> first - 1), clock),
         "the key table is of another log");
-    new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(writer.getCutoffMs());
+    new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(clock.fetchCutoffMs());
     firstSequences.forEach(
         (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
     return writer;
@@ -253,10 +252,6 @@ public final class PaymentWriter {
             .map(CompletableFuture::completedFuture);
   }
 
-  private long getCutoffMs() {
-    return log.getCertifiedTimeMs() - retention.toMillis();
-  }
-
   private CompletableFuture<SubmitResult> submitPayment(
       EncodedPayment payment, Map<String, SavedPayment> tableRows) {
     String key = payment.key();
@@ -372,7 +367,10 @@ public final class PaymentWriter {
           throw new FencedException(streamStates.get(i).stream);
         }
       }
-      table.removeExpiredRows(getCutoffMs());
+      Checks.checkState(
+          !clock.isPremature(table.getCutoffMs()),
+          "the key table has expired keys by a wrong time, and the next term rebuilds it");
+      table.removeExpiredRows(clock.getCutoffMs());
     } catch (RuntimeException e) {
       fail(e);
       throw e;

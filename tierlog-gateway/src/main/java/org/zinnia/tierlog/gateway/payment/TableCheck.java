@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +24,8 @@ final class TableCheck {
    * @param nextSequences of the log, by stream
    */
   static boolean matchesLog(
-      LogAccess log, KeyTable table, Map<Integer, Long> nextSequences, Duration retention) {
-    long cutoffMs = log.getCertifiedTimeMs() - retention.toMillis();
+      LogAccess log, KeyTable table, Map<Integer, Long> nextSequences, RetentionClock clock) {
+    long cutoffMs = clock.fetchCutoffMs();
     if (table.getCutoffMs() > cutoffMs
         || nextSequences.entrySet().stream()
             .anyMatch(next -> table.getNextSequence(next.getKey()) > next.getValue())) {
@@ -48,7 +47,7 @@ final class TableCheck {
     if (laterBlock.isPresent()) {
       return laterBlock.get().firstIndex() > anchor.index();
     }
-    if (hasBlockAfter(log, anchor, table.getCutoffMs() + retention.toMillis())) {
+    if (hasBlockAfter(log, anchor, table.getCutoffMs() + clock.getRetention().toMillis())) {
       return true;
     }
     // The table may be the only copy of a lost block's keys, so it stays until they have expired.

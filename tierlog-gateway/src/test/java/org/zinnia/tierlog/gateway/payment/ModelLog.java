@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -31,6 +33,7 @@ final class ModelLog {
   /** Selects the times after which no replica serves the next block. */
   LongPredicate isLostTime = _ -> false;
 
+  private final NavigableMap<Long, Long> jumpEndsByStartMs = new TreeMap<>();
   private final List<Long> entryTimes = new ArrayList<>();
 
   private final Map<Integer, List<LogEntry>> entriesByStream = new HashMap<>();
@@ -88,9 +91,19 @@ final class ModelLog {
     return entryTimes.get((int) index);
   }
 
-  /** The log has an empty block at the start of each millisecond. */
+  /** Advances the time without any block in between, as an outage or a wrong quorum does. */
+  void skipTime(long durationMs) {
+    jumpEndsByStartMs.put(timeMs, timeMs + durationMs);
+    timeMs += durationMs;
+  }
+
+  /** Outside its jumps, the log has an empty block at the start of each millisecond. */
   BlockBounds getBlockAfter(long afterMs) {
     long index = entryTimes.stream().filter(entryMs -> entryMs <= afterMs).count();
+    Map.Entry<Long, Long> jump = jumpEndsByStartMs.floorEntry(afterMs);
+    if (jump != null && afterMs < jump.getValue()) {
+      return new BlockBounds(index, index, jump.getKey(), jump.getValue());
+    }
     return new BlockBounds(index, index, afterMs, afterMs + 1);
   }
 

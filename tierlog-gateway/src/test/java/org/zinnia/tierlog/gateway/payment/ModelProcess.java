@@ -54,7 +54,7 @@ final class ModelProcess implements LogAccess {
             table,
             CompletableFuture.allOf(),
             Payments.CIPHER,
-            retention,
+            new RetentionClock(this, retention),
             Runnable::run);
   }
 
@@ -169,6 +169,11 @@ final class ModelProcess implements LogAccess {
   @Override
   public long getCertifiedTimeMs() {
     return log.timeMs;
+  }
+
+  @Override
+  public long getHostTimeMs() {
+    return log.timeMs + clockErrorMs;
   }
 
   @Override

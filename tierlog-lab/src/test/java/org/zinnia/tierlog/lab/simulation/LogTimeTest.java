@@ -90,6 +90,17 @@ class LogTimeTest {
     assertProgressAtTrueTime();
   }
 
+  /** Bug 6. */
+  @Test
+  void aStepThatIsCorrectedAfterSixMinutesDoesNotMoveTheLogsTime() {
+    setAllSkewsMs(HOUR_MS);
+    runFor(6 * MINUTE_MS);
+    setAllSkewsMs(0);
+    addClient(leader);
+
+    assertProgressAtTrueTime();
+  }
+
   /** Bug 6. A replica that starts during the step cannot notice it. */
   @Test
   void oneRestartedReplicaDoesNotConfirmAStep() {
@@ -139,13 +150,13 @@ class LogTimeTest {
   @Test
   void aLastingStepIsAcceptedAndSoIsItsCorrection() {
     addClient(leader);
-    setAllSkewsMs(HOUR_MS);
-    runFor(5 * MINUTE_MS - 1000);
+    setAllSkewsMs(7 * MINUTE_MS);
+    runFor(7 * MINUTE_MS - 1000);
     assertThat(getLogTimeOffsetMs()).isNegative();
 
     runFor(2000);
     new ProgressResumes(cluster).measureRecoveryMs();
-    assertThat(getLogTimeOffsetMs()).isBetween(HOUR_MS - MAX_DRIFT_MS, HOUR_MS);
+    assertThat(getLogTimeOffsetMs()).isBetween(7 * MINUTE_MS - MAX_DRIFT_MS, 7 * MINUTE_MS);
 
     setAllSkewsMs(0);
     new ProgressResumes(cluster).measureRecoveryMs();

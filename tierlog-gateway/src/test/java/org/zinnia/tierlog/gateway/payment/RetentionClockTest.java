@@ -1,0 +1,90 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bug 6: a jump of the log's time expired keys early, so a retry paid twice. */
+class RetentionClockTest {
+  private static final StreamSet STREAMS = new StreamSet(ModelLog.MEMBER, 256, 2, 8);
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final Duration RETENTION = Duration.ofHours(24);
+
+  private final ModelLog log = new ModelLog();
+  private final MemoryKeyTable table = new MemoryKeyTable();
+  private final ModelProcess process;
+
+  RetentionClockTest() {
+    log.timeMs = 1000 * HOUR_MS;
+    process = startProcess(table, 0);
+    assertThat(process.trySubmit(List.of(createPayment("a", 1)))).isPresent();
+    process.drainSubmissions();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAKeyThroughAJumpThatTheHostDoesNotConfirm(boolean isJumpLost) {
+    log.skipTime(48 * HOUR_MS);
+    log.isLostTime = _ -> isJumpLost;
+    process.clockErrorMs = -48 * HOUR_MS;
+
+    process.writer.proveOwnership().join();
+
+    assertThat(process.writer.findPayment("a")).isPresent();
+    assertKeyPresence(-48 * HOUR_MS, true);
+  }
+
+  @Test
+  void keepsAKeyForItsTrueRetentionWhileTheLogRunsAhead() {
+    log.skipTime(2 * HOUR_MS);
+    log.timeMs += 23 * HOUR_MS;
+    assertKeyPresence(-2 * HOUR_MS, true);
+
+    log.timeMs += 2 * HOUR_MS;
+    assertKeyPresence(-2 * HOUR_MS, false);
+  }
+
+  @Test
+  void countsAnOutageThatTheHostConfirms() {
+    log.skipTime(48 * HOUR_MS);
+
+    assertKeyPresence(0, false);
+  }
+
+  @Test
+  void restoresAKeyOnceAHostThatSharedTheWrongTimeIsCorrected() {
+    log.skipTime(48 * HOUR_MS);
+    ModelProcess restarted = startProcess(table, 0);
+    assertThat(restarted.writer.findPayment("a")).isEmpty();
+
+    restarted.clockErrorMs = -48 * HOUR_MS;
+
+    assertThat(restarted.writer.proveOwnership()).isCompletedExceptionally();
+    assertKeyPresence(-48 * HOUR_MS, true);
+  }
+
+  private void assertKeyPresence(long clockErrorMs, boolean isExpected) {
+    for (MemoryKeyTable disk : List.of(table, new MemoryKeyTable())) {
+      assertThat(startProcess(disk, clockErrorMs).writer.findPayment("a").isPresent())
+          .isEqualTo(isExpected);
+    }
+  }
+
+  /** {@code clockErrorMs} is the host's time less the log's. */
+  private ModelProcess startProcess(MemoryKeyTable disk, long clockErrorMs) {
+    ModelProcess started = new ModelProcess(log, disk, new Random(1));
+    started.hasExactSequences = true;
+    started.clockErrorMs = clockErrorMs;
+    started.writer =
+        new KeyIndex(started, STREAMS, disk, Payments.CIPHER, RETENTION)
+            .startWriter(CompletableFuture.allOf(), Runnable::run);
+    return started;
+  }
+}
