@@ -12,3 +12,5 @@ A sequence number in the plan was rejected: members that restore backups do not 
 **Test.** `DiskLossTest.theProofOfAnEarlierPlanStopsNoReplicaOfALaterPlansLog`.
 
 **Cost.** None.
+
+**Later.** [Terms](bug-136-new-disk-adopts-discarded-log.md) replaced these proofs. The test still applies.

@@ -9,3 +9,5 @@
 **Test.** `DiskLossTest.aDiscardedLogAlsoStopsAfterEveryOtherDiskHasBeenReplaced` failed before the fix.
 
 **Cost.** One verification for each block timeout, until backfill has reached that block.
+
+**Later.** [Terms](bug-136-new-disk-adopts-discarded-log.md) replaced these proofs. The test still applies.

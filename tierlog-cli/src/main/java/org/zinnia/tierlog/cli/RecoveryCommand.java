@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -25,7 +26,9 @@ final class RecoveryCommand {
 
   RecoveryCommand() {}
 
-  /** Reads a plan, and rejects one whose certificate is not of {@code epoch}. */
+  /**
+   * Reads a plan, and rejects one whose certificate is not of {@code epoch}, or that is postdated.
+   */
   static RecoveryPlan readPlan(Path file, Epoch epoch) throws IOException {
     RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
     Checks.checkArgument(
@@ -45,6 +48,7 @@ final class RecoveryCommand {
         "recovery plan file %s has no valid certificate of the current epoch, %d",
         file,
         epoch.getNumber());
+    plan.checkTerm(Instant.now());
     return plan;
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,7 +46,7 @@ final class RecoveryProposeCommand implements Callable<Integer> {
       Epoch epoch = replicas.getEpoch();
       Map<Integer, RecoveryReport> reports = replicas.fetchReports();
       reports.keySet().removeAll(ignoredMembers);
-      RecoveryPlan plan = RecoveryPlan.draft(epoch, reports);
+      RecoveryPlan plan = RecoveryPlan.draft(epoch, reports, Instant.now());
       RecoveryPlanFile.FORMAT.write(
           planFile, new RecoveryPlanFile(epoch.getClusterId(), plan.toBytes()));
       RecoverySummary summary = RecoverySummary.create(plan, epoch);

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.time.Instant;
 import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -15,6 +16,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
  */
 record RecoverySummary(
     String digest,
+    long term,
     long epoch,
     long height,
     List<Integer> intactMembers,
@@ -27,6 +29,7 @@ record RecoverySummary(
         plan.lostReplicas().stream().map(RecoveryPlan.LostReplica::member).toList();
     return new RecoverySummary(
         Hash.compute(validators.createMessage(plan)).toHex(),
+        plan.term(),
         epoch.getNumber(),
         plan.certificate().getProposal().height(),
         plan.intactMembers(),
@@ -46,6 +49,7 @@ record RecoverySummary(
             : "Too few members are intact to show that. Check that no receipt of yours has a greater height.";
     return """
         recovery plan %s
+        drafted at %s, which must be after any earlier plan
         intact disk: members %s
         empty or old disk: members %s
         no answer: members %s
@@ -53,6 +57,14 @@ record RecoverySummary(
         %s
         If it is wrong, the later instructions are lost, their indexes are used again, and a replica that holds them stops.
         """
-        .formatted(digest, intactMembers, lostMembers, absentMembers, epoch, height, evidence);
+        .formatted(
+            digest,
+            Instant.ofEpochSecond(term),
+            intactMembers,
+            lostMembers,
+            absentMembers,
+            epoch,
+            height,
+            evidence);
   }
 }

@@ -65,6 +65,7 @@ public final class Engine {
   private Handover handover;
   private @Nullable ViewClaim claim;
   private @Nullable Proposer proposer;
+  private @Nullable TermChange termChange;
 
   /**
    * Creates a validator from its stored state.
@@ -207,11 +208,18 @@ public final class Engine {
     recovery.restart(nonce);
   }
 
-  /** Follows a plan whose signatures have been verified, if it names this incarnation. */
+  /**
+   * Follows a verified plan of this epoch or an earlier one, whose term has not begun. It replaces
+   * the lost safety state only if it names this incarnation.
+   */
   public void onRecoveryPlan(RecoveryPlan plan) {
     if (plan.engine().equals(validators.getEngine()) && plan.containsNonce(recovery.getNonce())) {
       onVerifiedCertificate(plan.certificate());
       recovery.assumeCertificate(highest);
+    }
+    recovery.restrictAssumption(plan.term());
+    if (termChange == null || termChange.getRound() < View.createFirst(plan.term()).round()) {
+      termChange = new TermChange(config, safety, peers, clock, plan.term());
     }
   }
 
@@ -362,6 +370,11 @@ public final class Engine {
         getLeader(),
         highest,
         highestCommit == null || chain.hasReached(highestCommit.getCommitted()));
+    if (termChange != null
+        && termChange.getRound() >= pacemaker.getRound()
+        && recovery.isStalled()) {
+      termChange.poll(getProgress());
+    }
     voter.poll(this::getProgress, highest);
     boolean wasPaused = pauseDetector.pollRecentPause();
     if (recovery.mayLead()) {
@@ -417,7 +430,7 @@ public final class Engine {
 
   private boolean isFirstViewUnused() {
     QuorumCertificate genesis = validators.getGenesisCertificate();
-    return getView().equals(View.FIRST)
+    return getView().equals(genesis.getView())
         && highest.equals(genesis)
         && safety.getState().lastVoted().equals(genesis.statement());
   }
@@ -471,9 +484,15 @@ public final class Engine {
 
   private void onComplaint(int sender, Complaint complaint) {
     onProgress(sender, complaint.progress());
-    ComplaintCertificate certificate = pacemaker.onComplaint(sender, complaint);
+    ComplaintCertificate certificate =
+        termChange != null && complaint.round() > pacemaker.getRound()
+            ? termChange.onComplaint(sender, complaint)
+            : pacemaker.onComplaint(sender, complaint);
     if (certificate != null) {
-      candidacy.onAssembled(certificate);
+      // All validators assemble the certificate of a term change, and few may claim its round.
+      if (complaint.round() == pacemaker.getRound()) {
+        candidacy.onAssembled(certificate);
+      }
       enterRound(certificate);
     }
     peers.send(sender, new Report(getProgress()));
@@ -566,10 +585,13 @@ public final class Engine {
 
   /**
    * Returns whether the view has a leader and a next round. A corrupted committee can certify one
-   * that has not, and that must not stop its correct members, which also vote in tier 2.
+   * that has not, and that must not stop its correct members, which also vote in tier 2. A correct
+   * replica that has not learned of a recovery plan may send a view of an earlier term.
    */
   private boolean isUsable(View view) {
-    return view.round() < Limits.MAX_COUNTER && view.candidate() < validators.getCandidateCount();
+    return !validators.isDiscarded(view)
+        && view.round() < Limits.MAX_COUNTER
+        && view.candidate() < validators.getCandidateCount();
   }
 
   private boolean isNewCommit(QuorumCertificate certificate) {

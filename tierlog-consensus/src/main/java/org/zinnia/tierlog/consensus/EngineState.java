@@ -30,7 +30,7 @@ public record EngineState(
   /** Returns the state of a validator that has signed nothing. */
   public static EngineState createInitial(ValidatorSet validators) {
     QuorumCertificate genesis = validators.getGenesisCertificate();
-    return new EngineState(View.FIRST, genesis.statement(), genesis, null);
+    return new EngineState(genesis.getView(), genesis.statement(), genesis, null);
   }
 
   public static EngineState decode(Decoder decoder) {

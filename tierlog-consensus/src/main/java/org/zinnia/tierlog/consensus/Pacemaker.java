@@ -81,6 +81,8 @@ final class Pacemaker {
   void enterRound(long nextRound) {
     if (nextRound > round) {
       round = nextRound;
+      // The rounds that a term change skips have not failed.
+      firstFailedRound = Math.max(firstFailedRound, round - new View(round, 0).getRoundInTerm());
       startRound();
     }
   }

@@ -77,7 +77,10 @@ final class Proposer {
     this.host = host;
     this.peers = peers;
     this.nonces = nonces;
-    this.view = viewCertificate == null ? View.FIRST : viewCertificate.statement().view();
+    this.view =
+        viewCertificate == null
+            ? config.validators().getFirstView()
+            : viewCertificate.statement().view();
     this.viewCertificate = viewCertificate;
     this.justify = base;
     this.tip = base.getProposal();

@@ -7,6 +7,7 @@ import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
@@ -35,7 +36,7 @@ final class Recovery {
   private boolean needsEndorsements;
 
   /** The first round in which an assumed certificate lets this validator sign. */
-  private long firstAssumedRound = 1;
+  private long firstAssumedRound;
 
   /** Starts a recovery at the {@code stage} that this incarnation reached in the previous epoch. */
   Recovery(
@@ -53,6 +54,7 @@ final class Recovery {
     this.nonce = nonce;
     this.clock = clock;
     this.stage = stage;
+    this.firstAssumedRound = config.validators().getFirstView().round() + 1;
     this.stallDeadline = new Deadline(clock);
     this.nextRequest = new Deadline(clock);
     this.nextEscalation = new Deadline(clock);
@@ -171,6 +173,15 @@ final class Recovery {
     }
   }
 
+  /** Lets an assumed certificate cover only the views that follow a change to {@code term}. */
+  void restrictAssumption(long term) {
+    firstAssumedRound = Math.max(firstAssumedRound, View.createFirst(term).round() + 1);
+  }
+
+  boolean isStalled() {
+    return stallDeadline.hasExpired();
+  }
+
   /** Signs nothing more until it has recovered again, by {@code nextNonce}. */
   void restart(Nonce nextNonce) {
     nonce = nextNonce;
@@ -228,7 +239,7 @@ final class Recovery {
       }
       return;
     }
-    boolean isStalled = stallDeadline.hasExpired();
+    boolean isStalled = isStalled();
     requestNonce(leader, !isStalled && isCaughtUp);
     if (host.isDiskTrusted()) {
       pollTrustedDisk(isStalled, isCaughtUp);

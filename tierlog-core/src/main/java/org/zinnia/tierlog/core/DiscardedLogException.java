@@ -8,6 +8,6 @@ public final class DiscardedLogException extends IllegalStateException {
     super(
         "a recovery plan has discarded this replica's block "
             + height
-            + " and those after it: move the data directory aside, and start on an empty one");
+            + ": move the data directory aside, and start on an empty one");
   }
 }

@@ -89,7 +89,8 @@ public final class Replica {
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
   private final DiskVerifier diskVerifier;
-  private final PlanFence planFence;
+  private final DiscardedLogFilter discardedLogFilter;
+  private final TermExchange termExchange;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
@@ -99,6 +100,9 @@ public final class Replica {
   private EntryReplica entry;
   private long caughtUpAtMs = Long.MIN_VALUE;
   private @Nullable RecoveryPlan recoveryPlan;
+
+  /** The latest term that the log has been compared with. */
+  private long checkedTerm;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
@@ -160,7 +164,8 @@ public final class Replica {
     this.nonceRequester = new NonceRequester(context);
     this.diskVerifier = new DiskVerifier(context, this::onDiskSuperseded);
     epochs.addVerifiedBoundaries(store.getBoundaries());
-    this.planFence = new PlanFence(context);
+    this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
+    this.termExchange = new TermExchange(context, discardedLogFilter);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
 
@@ -212,10 +217,11 @@ public final class Replica {
    * Delivers a message whose sender the transport has authenticated. A removed member's is ignored.
    */
   public void onMessage(int sender, InboundMessage message) {
-    if (!context.getLatestEpoch().getConfiguration().isActive(sender)
-        || !planFence.admitMessage(sender, message.getMessage())) {
+    if (!context.getLatestEpoch().getConfiguration().isActive(sender)) {
       return;
     }
+    followLatestTerm();
+    termExchange.announceTerm(sender, message.getMessage());
     Proposal batch =
         message.getMessage() instanceof PeerMessage.BatchDelivery delivery
             ? delivery.proposal()
@@ -328,15 +334,33 @@ public final class Replica {
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
   public void onRecoveryPlan(RecoveryCertificate certificate) {
-    recoveryPlan = certificate.statement();
-    planFence.onRecoveryPlan(certificate);
-    applyRecoveryPlan();
+    if (recoveryPlan == null || recoveryPlan.term() <= certificate.statement().term()) {
+      recoveryPlan = certificate.statement();
+      applyRecoveryPlan();
+    }
   }
 
-  /** Gives the last plan to the engine, which a snapshot or a restored tip may have replaced. */
+  /** Drops what was received of a discarded log before its plan was known. */
+  private void followLatestTerm() {
+    long term = context.epochs().getLatestTerm();
+    if (term != checkedTerm) {
+      discardedLogFilter.checkOwnLog();
+      checkedTerm = term;
+      runtime.getTopLayer().removeCommits(discardedLogFilter::isDiscarded);
+      snapshotFetcher.cancelTransfer(getEpoch());
+    }
+  }
+
+  /**
+   * Gives the last plan to the engine, which a snapshot, a restored tip or a boundary of the
+   * previous term may have replaced.
+   */
   private void applyRecoveryPlan() {
     RecoveryPlan plan = recoveryPlan;
-    if (plan == null || isRestoringTip || plan.engine().epoch() != getEpoch().getNumber()) {
+    if (plan == null
+        || isRestoringTip
+        || plan.engine().epoch() > getEpoch().getNumber()
+        || plan.term() <= getEpoch().getTerm().number()) {
       return;
     }
     Engine engine = runtime.getTopLayer().getEngine();
@@ -374,6 +398,7 @@ public final class Replica {
     int passCount = 0;
     do {
       clock.beginPoll();
+      followLatestTerm();
       if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
         history.poll();
@@ -398,7 +423,7 @@ public final class Replica {
       }
       pollMonitors();
       diskVerifier.poll(runtime.getTopLayer().getEngine().getRecoveryStage());
-      planFence.poll();
+      termExchange.poll();
       runtime.poll();
       entry.poll();
       if (entry.hasPendingBundles()) {
@@ -474,7 +499,7 @@ public final class Replica {
 
   private void restoreTip() {
     diskVerifier.poll(RecoveryStage.WAITING);
-    planFence.poll();
+    termExchange.poll();
     history.poll();
     snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
     backfill.poll();
@@ -539,6 +564,9 @@ public final class Replica {
   }
 
   private void onSyncMessage(int sender, SyncMessage message) {
+    if (discardedLogFilter.isDiscarded(message)) {
+      return;
+    }
     switch (message) {
       case SyncMessage.Request request -> history.serveRequest(sender, request);
       case SyncMessage.SnapshotOffer offer -> snapshotFetcher.onOffer(sender, offer);
@@ -591,7 +619,6 @@ public final class Replica {
       replyCollector.onCommitted(runtime.getEpoch(), block);
       replySigner.onCommitted(block, isCurrent);
       nonceRequester.onCommitted(block);
-      planFence.onCommitted(block);
       if (block.getCheckpoint().isBoundary()) {
         startNextEpoch(Objects.requireNonNull(block.getOrderCertificate()));
       }
@@ -618,6 +645,7 @@ public final class Replica {
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
     entry.startEpoch(epoch, runtime.getLanes(), runtime.getFlowControl());
+    applyRecoveryPlan();
     earlyMessages.takeAll().forEach(this::dispatch);
   }
 
@@ -648,6 +676,7 @@ public final class Replica {
         } else if (epochsAhead < 0) {
           onPastMessage(sender, message);
         } else if (isEpochSupported()
+            && !discardedLogFilter.isDiscarded(message)
             && MessageReader.isValidIn(getEpoch(), message, envelope.bundles())) {
           onCurrentMessage(sender, message, envelope.bundles());
         }
@@ -659,9 +688,8 @@ public final class Replica {
     switch (check) {
       case PeerMessage.DiskQuery query -> diskVerifier.onQuery(sender, query);
       case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
-      case PeerMessage.ResumptionNotice notice -> planFence.onNotice(sender, notice.proof());
-      case PeerMessage.ResumptionConfirmation confirmation ->
-          planFence.onConfirmation(sender, confirmation.planDigest());
+      case PeerMessage.TermNotice notice -> termExchange.onNotice(sender, notice);
+      case PeerMessage.TermQuery query -> termExchange.sendBoundaries(sender, query.epoch());
     }
   }
 

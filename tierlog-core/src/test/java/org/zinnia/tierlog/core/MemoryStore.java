@@ -115,16 +115,6 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   }
 
   @Override
-  public List<Bytes> getResumptions() {
-    return List.of();
-  }
-
-  @Override
-  public void appendResumptions(List<Bytes> resumptions) {
-    position++;
-  }
-
-  @Override
   public long getAppendedPosition() {
     return position;
   }

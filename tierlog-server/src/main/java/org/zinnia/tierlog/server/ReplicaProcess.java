@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -82,11 +83,12 @@ public final class ReplicaProcess {
           logger.log(Level.ERROR, "stopping: " + cause.getMessage());
           return EXIT_INVALID_INPUT;
         }
-        if (!isDamage(e) || repairCount == MAX_REPAIRS) {
+        if (!isRepairedByRestart(e) || repairCount == MAX_REPAIRS) {
           logger.log(Level.ERROR, "stopping: " + e.getMessage(), e);
           return EXIT_FAILED;
         }
-        logger.log(Level.WARNING, "restarting to repair the store: " + e.getMessage());
+        String subject = cause instanceof DiscardedEpochException ? "epoch chain" : "store";
+        logger.log(Level.WARNING, "restarting to repair the " + subject + ": " + e.getMessage());
       }
     }
   }
@@ -123,7 +125,7 @@ public final class ReplicaProcess {
       return EXIT_UPGRADED;
     } catch (RuntimeException e) {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
-      if (isDamage(e)) {
+      if (isRepairedByRestart(e)) {
         server.close();
       }
       throw e;
@@ -138,9 +140,10 @@ public final class ReplicaProcess {
     }
   }
 
-  private static boolean isDamage(RuntimeException failure) {
+  private static boolean isRepairedByRestart(RuntimeException failure) {
     return failure instanceof DamagedStoreException
-        || failure.getCause() instanceof DamagedStoreException;
+        || failure.getCause() instanceof DamagedStoreException
+        || failure.getCause() instanceof DiscardedEpochException;
   }
 
   private void activateStagedBuild(ReplicaServer server) {

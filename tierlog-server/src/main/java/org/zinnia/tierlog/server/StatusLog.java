@@ -28,7 +28,7 @@ final class StatusLog {
               + after.topLayerView()
               + ", led by member "
               + after.topLayerLeader(),
-          Map.of("round", after.topLayerView().round(), "leader", after.topLayerLeader()));
+          Map.of("round", after.topLayerView().getRoundInTerm(), "leader", after.topLayerLeader()));
     }
     if (getLaneLeader(after) != getLaneLeader(before)) {
       logEvent(

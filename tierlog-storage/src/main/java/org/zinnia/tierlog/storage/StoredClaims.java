@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -14,8 +13,8 @@ import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
 /**
- * Keeps the directory's own identity in its safety state, and its peers' claims and the resumptions
- * in a file. A damaged file counts as empty: peers repeat their claims. Thread-safe.
+ * Keeps the directory's own identity in its safety state, and its peers' claims in a file. A
+ * damaged file counts as empty: peers repeat their claims. Thread-safe.
  */
 final class StoredClaims implements ClaimStore {
   private static final String FILE_NAME = "disk-claims";
@@ -25,7 +24,6 @@ final class StoredClaims implements ClaimStore {
   private final Consumer<SafetyState> appender;
   private final Map<Integer, DiskClaim> peerClaims = new ConcurrentSkipListMap<>();
   private final AtomicBoolean isFileStale = new AtomicBoolean();
-  private volatile List<Bytes> resumptions = List.of();
 
   StoredClaims(Disk disk, DerivedState state, Consumer<SafetyState> appender) {
     this.file = new ChunkFile(disk, FILE_NAME);
@@ -33,7 +31,7 @@ final class StoredClaims implements ClaimStore {
     this.appender = appender;
     List<Bytes> chunks = file.readChunks();
     if (!chunks.isEmpty()) {
-      resumptions = chunks.subList(1, chunks.size());
+
       Decoder in = new Decoder(chunks.getFirst());
       while (in.hasRemaining()) {
         peerClaims.put(in.readInt(), DiskClaim.decode(in));
@@ -64,21 +62,7 @@ final class StoredClaims implements ClaimStore {
   @Override
   public void appendPeerClaim(int member, DiskClaim claim) {
     peerClaims.put(member, claim);
-    requestFileWrite();
-  }
 
-  @Override
-  public List<Bytes> getResumptions() {
-    return resumptions;
-  }
-
-  @Override
-  public void appendResumptions(List<Bytes> nextResumptions) {
-    resumptions = List.copyOf(nextResumptions);
-    requestFileWrite();
-  }
-
-  private void requestFileWrite() {
     isFileStale.set(true);
     // The record gives the change a position that a sync can reach.
     appender.accept(state.getSafetyState());
@@ -89,7 +73,7 @@ final class StoredClaims implements ClaimStore {
     if (isFileStale.getAndSet(false)) {
       Encoder out = new Encoder();
       peerClaims.forEach((member, claim) -> out.writeInt(member).write(claim));
-      file.writeDraft(Stream.concat(Stream.of(out.toBytes()), resumptions.stream()).toList());
+      file.writeDraft(List.of(out.toBytes()));
       file.publishDraft();
     }
   }

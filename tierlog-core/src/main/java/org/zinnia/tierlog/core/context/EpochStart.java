@@ -8,6 +8,7 @@ import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -42,6 +43,10 @@ public record EpochStart(
     return lastBlock == null
         ? epoch.getValidators().getGenesisCertificate().getProposal()
         : lastBlock.proposal().getRef();
+  }
+
+  public View getRootView() {
+    return lastBlock == null ? epoch.getTerm().getFirstView() : lastBlock.proposal().getView();
   }
 
   public Checkpoint getCheckpoint() {

@@ -39,7 +39,7 @@ public final class Lane {
   private boolean areCertificatesChanged;
   private @Nullable ProposalRef required;
   private boolean isSuspended;
-  private View view = View.FIRST;
+  private View view;
   private int leader;
   private boolean hasNewViewSinceOrdered;
   private long orderedByteCount;
@@ -58,6 +58,7 @@ public final class Lane {
             new SourceQuotas(context.clock(), start.epoch().getParameters().laneWindowBytes()));
     this.isSuspended = tip.isSuspended();
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
+    this.view = committee.getFirstView();
     this.leader = committee.getLeader(view);
   }
 
@@ -233,6 +234,7 @@ public final class Lane {
   /** Keeps an unverified certificate if it may commit something new or prove a fork. */
   void offerCertificate(int sender, boolean isFromHeader, QuorumCertificate certificate) {
     if (certificate.isCommit()
+        && !committee.isDiscarded(certificate.getView())
         && (certificate.getCommitted().height() > chain.getRoot().height()
             || evidenceFinder.contradictsOrder(certificate.getCommitted()))) {
       certificates.offer(new LaneCertificates.Source(sender, isFromHeader), certificate);

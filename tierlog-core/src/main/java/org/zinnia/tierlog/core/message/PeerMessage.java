@@ -12,7 +12,7 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
-import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -20,12 +20,11 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.DiskClaim;
-import org.zinnia.tierlog.protocol.governance.ResumptionProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -120,16 +119,20 @@ public sealed interface PeerMessage extends Encodable {
     }
 
     /** Returns the rank of the first batch that the roster applies to. */
-    public Rank getRank() {
+    public Rank getRank(Epoch epoch) {
       return new Rank(
-          viewCertificate == null ? View.FIRST : viewCertificate.statement().view(), firstHeight);
+          viewCertificate == null
+              ? epoch.getTerm().getFirstView()
+              : viewCertificate.statement().view(),
+          firstHeight);
     }
 
     /** Returns the bytes that the leader signs. */
-    public Bytes createMessage(Hash clusterId) {
+    public Bytes createMessage(Epoch epoch) {
       return Domain.RELAY_ROSTER.createMessage(
-          clusterId,
-          out -> out.write(engine).write(getRank().view()).writeLong(firstHeight).write(roles));
+          epoch.getClusterId(),
+          out ->
+              out.write(engine).write(getRank(epoch).view()).writeLong(firstHeight).write(roles));
     }
 
     @Override
@@ -384,7 +387,7 @@ public sealed interface PeerMessage extends Encodable {
   /** Answers a {@link ClockQuery}. Nothing proves it. */
   record ClockReply(long querySentAtMs, long wallClockMs) implements PeerMessage {}
 
-  /** A message that decides whether a disk may take part, and so is accepted from any. */
+  /** A message that decides whether a disk may take part. */
   sealed interface DiskCheck extends PeerMessage {}
 
   /** Asks a replica to store the sender's claim, unless it has one of that rank or higher. */
@@ -402,11 +405,27 @@ public sealed interface PeerMessage extends Encodable {
       boolean isDiskTrusted)
       implements DiskCheck {}
 
-  /** Asks a replica to compare its log with the one that a recovery plan has resumed. */
-  record ResumptionNotice(ResumptionProof proof) implements DiskCheck {}
+  /**
+   * Announces the sender's term, after a recovery plan. Only boundaries can prove it.
+   *
+   * @param firstResumedEpoch the first epoch that a plan has ended in the sender's log
+   * @param boundaries consecutive ones that lead towards the term's first epoch, or none
+   */
+  record TermNotice(long term, long firstResumedEpoch, List<OrderCertificate> boundaries)
+      implements DiskCheck {
+    public static final int MAX_BOUNDARIES = 64;
 
-  /** Answers a {@link ResumptionNotice}: the sender's log does not contradict its proof. */
-  record ResumptionConfirmation(Hash planDigest) implements DiskCheck {}
+    public TermNotice {
+      Checks.checkRange("firstResumedEpoch", firstResumedEpoch, 0, Limits.MAX_COUNTER);
+    }
+  }
+
+  /** Asks for a {@link TermNotice} whose boundaries start at {@code epoch}. */
+  record TermQuery(long epoch) implements DiskCheck {
+    public TermQuery {
+      Checks.checkRange("epoch", epoch, 0, Limits.MAX_COUNTER);
+    }
+  }
 
   /** A message of snapshot transfer or of backfill. */
   record Sync(SyncMessage message) implements PeerMessage {

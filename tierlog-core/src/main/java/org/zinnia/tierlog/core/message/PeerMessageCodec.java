@@ -27,11 +27,10 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.DiskClaim;
-import org.zinnia.tierlog.protocol.governance.ResumptionProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
@@ -72,8 +71,8 @@ public final class PeerMessageCodec {
   private static final int CLOCK_REPLY = 30;
   private static final int DISK_QUERY = 31;
   private static final int DISK_ANSWER = 32;
-  private static final int RESUMPTION_NOTICE = 33;
-  private static final int RESUMPTION_CONFIRMATION = 34;
+  private static final int TERM_NOTICE = 33;
+  private static final int TERM_QUERY = 34;
 
   private PeerMessageCodec() {}
 
@@ -164,9 +163,12 @@ public final class PeerMessageCodec {
               .writeOptional(m.senderClaim())
               .writeOptional(m.receiverClaim())
               .writeBoolean(m.isDiskTrusted());
-      case PeerMessage.ResumptionNotice m -> out.writeByte(RESUMPTION_NOTICE).write(m.proof());
-      case PeerMessage.ResumptionConfirmation m ->
-          out.writeByte(RESUMPTION_CONFIRMATION).write(m.planDigest());
+      case PeerMessage.TermNotice m ->
+          out.writeByte(TERM_NOTICE)
+              .writeLong(m.term())
+              .writeLong(m.firstResumedEpoch())
+              .writeList(m.boundaries());
+      case PeerMessage.TermQuery m -> out.writeByte(TERM_QUERY).writeLong(m.epoch());
       case ReplyRequest m -> out.writeByte(REPLY_REQUEST).writeLong(m.height());
       case ReplyDelivery m ->
           out.writeByte(REPLY_DELIVERY).writeLong(m.height()).writeFixedBytes(m.signature());
@@ -232,8 +234,12 @@ public final class PeerMessageCodec {
               in.readOptional(DiskClaim::decode),
               in.readOptional(DiskClaim::decode),
               in.readBoolean());
-      case RESUMPTION_NOTICE -> new PeerMessage.ResumptionNotice(ResumptionProof.decode(in));
-      case RESUMPTION_CONFIRMATION -> new PeerMessage.ResumptionConfirmation(Hash.decode(in));
+      case TERM_NOTICE ->
+          new PeerMessage.TermNotice(
+              in.readLong(),
+              in.readLong(),
+              in.readList(PeerMessage.TermNotice.MAX_BOUNDARIES, OrderCertificate::decode));
+      case TERM_QUERY -> new PeerMessage.TermQuery(in.readLong());
       case REPLY_REQUEST -> new ReplyRequest(in.readLong());
       case REPLY_DELIVERY ->
           new ReplyDelivery(in.readLong(), in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));

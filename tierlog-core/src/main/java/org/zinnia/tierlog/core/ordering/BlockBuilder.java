@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -74,7 +75,7 @@ final class BlockBuilder {
    * Returns the next block, or null if the clock is not trusted, or if the block would be empty and
    * no empty one is due.
    */
-  @Nullable Block createBlock(HeldBlock parent, boolean isRequired) {
+  @Nullable Block createBlock(HeldBlock parent, View view, boolean isRequired) {
     if (!canSelectTimestamp(parent)) {
       return null;
     }
@@ -87,7 +88,7 @@ final class BlockBuilder {
     Block block =
         parent.endsEpoch(epoch)
             ? BlockRules.createBoundaryDescendant(parent)
-            : build(parent, isDue);
+            : build(parent, view, isDue);
     if (block != null) {
       nextEmptyBlock.restart(epoch.getTiming().idleBlockIntervalMs());
     } else if (isAnyLaneBlocked) {
@@ -98,20 +99,20 @@ final class BlockBuilder {
   }
 
   /** Returns a block that repeats its parent's cut, or null if the clock is not trusted. */
-  @Nullable Block createEmptyBlock(HeldBlock parent) {
+  @Nullable Block createEmptyBlock(HeldBlock parent, View view) {
     if (!canSelectTimestamp(parent)) {
       return null;
     }
     return parent.endsEpoch(epoch)
         ? BlockRules.createBoundaryDescendant(parent)
-        : assemble(parent, BlockRules.repeatCut(parent), selectState(parent), null);
+        : assemble(parent, view, BlockRules.repeatCut(parent), selectState(parent), null);
   }
 
   private boolean canSelectTimestamp(HeldBlock parent) {
     return parent.endsEpoch(epoch) || context.clockMonitor().isClockTrusted();
   }
 
-  private @Nullable Block build(HeldBlock parent, boolean isDue) {
+  private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
     LaneEvidence evidence = evidencePool.findUnrecorded(parent.log().cut());
     List<LaneTip> cut = selectCut(rules.skipLanes(parent, evidence));
     if (!isDue && evidence == null && !ordersBundles(parent, cut)) {
@@ -124,7 +125,7 @@ final class BlockBuilder {
       }
       cut = rules.skipLanes(parent, evidence);
     }
-    return assemble(parent, cut, state, evidence);
+    return assemble(parent, view, cut, state, evidence);
   }
 
   /**
@@ -156,6 +157,7 @@ final class BlockBuilder {
 
   private Block assemble(
       HeldBlock parent,
+      View view,
       List<LaneTip> cut,
       Map.Entry<Long, Hash> state,
       @Nullable LaneEvidence evidence) {
@@ -163,7 +165,7 @@ final class BlockBuilder {
     long timestampMs = Math.max(previous.timestampMs(), context.clock().getWallClockMs());
     GovernanceRecord record = governancePool.findRecord(timestampMs);
     Bytes seedSignature =
-        rules.isBoundary(previous, timestampMs, record)
+        rules.isBoundary(previous, view, timestampMs, record)
             ? context
                 .getKeys(epoch)
                 .voteSigner()
@@ -173,7 +175,14 @@ final class BlockBuilder {
     return new Block(
         cut,
         rules.createCheckpoint(
-            parent, log, timestampMs, state.getKey(), state.getValue(), seedSignature, record),
+            parent,
+            view,
+            log,
+            timestampMs,
+            state.getKey(),
+            state.getValue(),
+            seedSignature,
+            record),
         seedSignature,
         evidence);
   }

@@ -42,6 +42,7 @@ final class BlockChain implements Chain {
     this.root =
         new HeldBlock(
             start.getRoot(),
+            start.getRootView(),
             checkpoint,
             new LogState(
                 start.getCut(),
@@ -110,7 +111,9 @@ final class BlockChain implements Chain {
     nodes.put(
         proposal.getRef(),
         new Node(
-            proposal, new HeldBlock(proposal.getRef(), proposal.getBlock().checkpoint(), log)));
+            proposal,
+            new HeldBlock(
+                proposal.getRef(), proposal.getView(), proposal.getBlock().checkpoint(), log)));
   }
 
   /** Commits a held child of the root, and drops every block that does not descend from it. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
@@ -120,6 +121,10 @@ final class BlockInbox {
         commits.remove(commits.lowerKey(commits.lastKey()));
       }
     }
+  }
+
+  void removeCommits(Predicate<QuorumCertificate> filter) {
+    commits.values().removeIf(filter);
   }
 
   /** Returns whether a verified certificate that commits {@code block} is at hand. */

@@ -108,7 +108,8 @@ final class BlockProcessor {
     LogState log = chain.sequence(parent, block.cut());
     Checks.checkState(
         rules.isCutValid(parent, block.cut())
-            && rules.isCheckpointValid(parent, block, log, block.checkpoint().stateDigest()),
+            && rules.isCheckpointValid(
+                parent, proposal.getView(), block, log, block.checkpoint().stateDigest()),
         "this replica computes another log than committed %s",
         proposal);
     chain.add(proposal, log);
@@ -186,7 +187,8 @@ final class BlockProcessor {
         repeatsState ? parent.checkpoint().stateDigest() : executedStates.getDigest(executedHeight);
     LogState log = chain.sequence(parent, block.cut());
     if (!parent.endsEpoch(epoch)
-        && (stateDigest == null || !rules.isCheckpointValid(parent, block, log, stateDigest))) {
+        && (stateDigest == null
+            || !rules.isCheckpointValid(parent, proposal.getView(), block, log, stateDigest))) {
       return "its checkpoint differs from the recomputed one";
     }
     if (entry.source != BlockInbox.Source.STORE) {

@@ -11,10 +11,12 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -101,9 +103,12 @@ final class BlockRules {
         && timestampMs / durationMs > parent.timestampMs() / durationMs;
   }
 
-  /** A governance record ends its epoch at once, whatever the schedule. */
-  boolean isBoundary(Checkpoint parent, long timestampMs, @Nullable GovernanceRecord record) {
-    return record != null || isBoundaryDue(parent, timestampMs);
+  /** A governance record or a view of a new term ends the epoch at once, whatever the schedule. */
+  boolean isBoundary(
+      Checkpoint parent, View view, long timestampMs, @Nullable GovernanceRecord record) {
+    return record != null
+        || view.getTerm() > epoch.getTerm().number()
+        || isBoundaryDue(parent, timestampMs);
   }
 
   SeedStatement getSeedStatement() {
@@ -124,6 +129,7 @@ final class BlockRules {
 
   Checkpoint createCheckpoint(
       HeldBlock parent,
+      View view,
       LogState log,
       long timestampMs,
       long executedHeight,
@@ -138,13 +144,16 @@ final class BlockRules {
         log.accumulator().computeRoot(),
         executedHeight,
         stateDigest,
-        seedSignature == null ? null : createNextEpoch(log.cut(), seedSignature, record));
+        seedSignature == null
+            ? null
+            : createNextEpoch(
+                epoch.getTerm().createNext(parent.view(), view), log.cut(), seedSignature, record));
   }
 
   private static NextEpoch createNextEpoch(
-      List<LaneTip> cut, Bytes seedSignature, @Nullable GovernanceRecord record) {
+      Term term, List<LaneTip> cut, Bytes seedSignature, @Nullable GovernanceRecord record) {
     return new NextEpoch(
-        Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature)),
+        term.createSeed(Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature))),
         cut.stream().flatMap(tip -> tip.doubleSigners().stream()).sorted().toList(),
         record);
   }
@@ -175,7 +184,7 @@ final class BlockRules {
       return "it orders batches while execution lags";
     }
     GovernanceRecord record = checkpoint.getGovernanceRecord();
-    if (isBoundary(previous, checkpoint.timestampMs(), record)
+    if (isBoundary(previous, proposal.getView(), checkpoint.timestampMs(), record)
         ? !isSeedSigned(proposal)
         : block.seedSignature() != null) {
       return "its seed signature is missing, invalid or not due";
@@ -249,11 +258,13 @@ final class BlockRules {
    * Returns whether the block's checkpoint is the one that follows from {@code log} and {@code
    * stateDigest}.
    */
-  boolean isCheckpointValid(HeldBlock parent, Block block, LogState log, Hash stateDigest) {
+  boolean isCheckpointValid(
+      HeldBlock parent, View view, Block block, LogState log, Hash stateDigest) {
     Checkpoint checkpoint = block.checkpoint();
     return checkpoint.equals(
         createCheckpoint(
             parent,
+            view,
             log,
             checkpoint.timestampMs(),
             checkpoint.executedHeight(),

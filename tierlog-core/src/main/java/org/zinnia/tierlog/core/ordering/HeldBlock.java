@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.ordering;
 
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 
@@ -8,7 +9,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  * A valid block with the result of sequencing it, or the root that a {@link BlockChain} starts
  * from.
  */
-record HeldBlock(ProposalRef ref, Checkpoint checkpoint, LogState log) {
+record HeldBlock(ProposalRef ref, View view, Checkpoint checkpoint, LogState log) {
   /**
    * Returns whether this is the boundary of {@code epoch}, or a descendant that repeats its
    * checkpoint.

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.ordering;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
@@ -219,6 +220,11 @@ public final class TopLayer extends TierHost {
     inbox.addCommit(boundary.certificate());
   }
 
+  /** Forgets the commits that {@code filter} accepts, unless they have been applied. */
+  public void removeCommits(Predicate<QuorumCertificate> filter) {
+    inbox.removeCommits(filter);
+  }
+
   /**
    * Appends the next committed block to the log and returns it, or returns null if none is ready.
    */
@@ -269,12 +275,12 @@ public final class TopLayer extends TierHost {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    return builder.createBlock(chain.getBlock(parent), isRequired);
+    return builder.createBlock(chain.getBlock(parent), engine.getView(), isRequired);
   }
 
   @Override
   public @Nullable Payload createEmptyPayload(ProposalRef parent) {
-    return builder.createEmptyBlock(chain.getBlock(parent));
+    return builder.createEmptyBlock(chain.getBlock(parent), engine.getView());
   }
 
   /** The leader validates its own block like any other. */

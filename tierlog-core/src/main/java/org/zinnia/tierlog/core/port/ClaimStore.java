@@ -1,8 +1,6 @@
 package org.zinnia.tierlog.core.port;
 
-import java.util.List;
 import java.util.Map;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
@@ -22,10 +20,4 @@ public interface ClaimStore {
   Map<Integer, DiskClaim> getPeerClaims();
 
   void appendPeerClaim(int member, DiskClaim claim);
-
-  /** Returns what the replica has encoded about each recovery plan that has resumed its log. */
-  List<Bytes> getResumptions();
-
-  /** Replaces the result of {@link #getResumptions}. */
-  void appendResumptions(List<Bytes> resumptions);
 }

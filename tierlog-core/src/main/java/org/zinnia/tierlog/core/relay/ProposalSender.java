@@ -131,8 +131,7 @@ public final class ProposalSender {
               proposal.getHeight(),
               roles,
               Bytes.EMPTY);
-      Bytes signature =
-          context.getKeys(epoch).replySigner().sign(unsigned.createMessage(epoch.getClusterId()));
+      Bytes signature = context.getKeys(epoch).replySigner().sign(unsigned.createMessage(epoch));
       RelayRoster roster = unsigned.withSignature(signature);
       rosters.addRoster(context.getSelf(), roster);
       if (isFirstOfView && roster.viewCertificate() != null) {

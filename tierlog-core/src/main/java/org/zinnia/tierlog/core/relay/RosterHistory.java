@@ -41,7 +41,9 @@ public final class RosterHistory {
     this.context = context;
     this.epoch = epoch;
     this.committee = committee;
-    routes.put(new Rank(View.FIRST, 0), createRoute(null, RelayPlan.createFirst(epoch, committee)));
+    routes.put(
+        new Rank(committee.getFirstView(), 0),
+        createRoute(null, RelayPlan.createFirst(epoch, committee)));
   }
 
   /** Returns the highest view that a roster has proved. */
@@ -73,7 +75,7 @@ public final class RosterHistory {
 
   /** Keeps a roster if it is new and valid. */
   public void addRoster(int sender, RelayRoster roster) {
-    Rank rank = roster.getRank();
+    Rank rank = roster.getRank(epoch);
     if (!rank.isAbove(routes.firstKey()) || routes.containsKey(rank) || faultySenders.get(sender)) {
       return;
     }
@@ -109,9 +111,7 @@ public final class RosterHistory {
             .getCrypto()
             .ed25519()
             .verify(
-                epoch.getMember(leader).replyKey(),
-                roster.createMessage(epoch.getClusterId()),
-                roster.signature())
+                epoch.getMember(leader).replyKey(), roster.createMessage(epoch), roster.signature())
         && isProven(roster.viewCertificate());
   }
 

@@ -51,7 +51,8 @@ final class RosterSelector {
     this.context = context;
     this.parameters = epoch.getParameters();
     this.committee = committee;
-    this.view = viewCertificate == null ? View.FIRST : viewCertificate.statement().view();
+    this.view =
+        viewCertificate == null ? committee.getFirstView() : viewCertificate.statement().view();
     this.viewCertificate = viewCertificate;
     this.weights = new RelayWeights(inheritedWeights, parameters.roundTripMs(), context.getNowMs());
     this.votedHeights = new long[committee.getSize()];

@@ -99,6 +99,13 @@ public final class SnapshotFetcher {
     return overdueCount >= MAX_OVERDUE_ANSWERS;
   }
 
+  /** Forgets the verified boundaries and the download, which may be of a discarded log. */
+  public void cancelTransfer(Epoch currentEpoch) {
+    download = null;
+    boundaries.clear();
+    verifiedEpoch = currentEpoch;
+  }
+
   /** Reports a sign of a later epoch. It proves nothing, and only makes this replica ask. */
   public void onLaterEpoch() {
     laterEpochExpiry.restart(verifiedEpoch.getParameters().blockTimeoutMs());

@@ -176,6 +176,8 @@ class MessageReaderTest {
                   new MerkleRangeProof(
                       new MerkleProof(0, 1, List.of()), new MerkleProof(0, 1, List.of())),
                   6)),
+          new PeerMessage.TermNotice(7, 2, List.of()),
+          new PeerMessage.TermQuery(3),
           new PeerMessage.ClockQuery(1234),
           new PeerMessage.ClockReply(1234, 5678),
           new ReplyRequest(4),

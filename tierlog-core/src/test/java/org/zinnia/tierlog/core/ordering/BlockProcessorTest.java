@@ -35,6 +35,7 @@ class BlockProcessorTest {
     Checkpoint checkpoint =
         rules.createCheckpoint(
             parent,
+            View.FIRST,
             chain.sequence(parent, cut),
             0,
             0,

@@ -290,18 +290,26 @@ class BlockRulesTest {
     Block block = createBlock(chain.sequence(parent, cut));
 
     assertThat(block.checkpoint().logSize()).isOne();
-    assertThat(rules.isCheckpointValid(parent, block, chain.sequence(parent, cut), Hash.ZERO))
-        .isTrue();
-    assertThat(rules.isCheckpointValid(parent, block, parent.log(), Hash.ZERO)).isFalse();
     assertThat(
             rules.isCheckpointValid(
-                parent, block, chain.sequence(parent, cut), SigningCluster.createHash(1)))
+                parent, View.FIRST, block, chain.sequence(parent, cut), Hash.ZERO))
+        .isTrue();
+    assertThat(rules.isCheckpointValid(parent, View.FIRST, block, parent.log(), Hash.ZERO))
+        .isFalse();
+    assertThat(
+            rules.isCheckpointValid(
+                parent,
+                View.FIRST,
+                block,
+                chain.sequence(parent, cut),
+                SigningCluster.createHash(1)))
         .isFalse();
   }
 
   private static HeldBlock createParent(List<LaneTip> parentCut, NextEpoch nextEpoch) {
     return new HeldBlock(
         new ProposalRef(PARENT_HEIGHT, Hash.ZERO),
+        View.FIRST,
         new Checkpoint(
             0,
             PARENT_HEIGHT,
@@ -322,7 +330,7 @@ class BlockRulesTest {
     return new Block(
         cut,
         rules.createCheckpoint(
-            parent, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, record),
+            parent, View.FIRST, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, record),
         seedSignature,
         evidence);
   }

@@ -67,7 +67,7 @@ class RosterHistoryTest {
 
     history.removeBelow(new Rank(View.FIRST, roster.firstHeight() + 1));
     assertThat(history.isSupplier(supplier)).isTrue();
-    history.removeBelow(roster.getRank());
+    history.removeBelow(roster.getRank(epoch));
     assertThat(history.isSupplier(supplier)).isFalse();
   }
 
@@ -98,7 +98,6 @@ class RosterHistoryTest {
             new BitSet(),
             new BitSet());
     RelayRoster roster = new RelayRoster(committee.getEngine(), certificate, 5, roles, Bytes.EMPTY);
-    return roster.withSignature(
-        cluster.getEd25519Signer(signer).sign(roster.createMessage(epoch.getClusterId())));
+    return roster.withSignature(cluster.getEd25519Signer(signer).sign(roster.createMessage(epoch)));
   }
 }

@@ -18,7 +18,6 @@ import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -48,7 +47,7 @@ final class MessageSigner {
     if (random.nextInt(8) == 0) {
       return value;
     }
-    Hash clusterId = context.getEpoch().getClusterId();
+
     Signer replySigner = context.getKeys(context.getSelf()).replySigner();
     return switch (value) {
       case EngineMessage.Vote vote -> signStatement(vote, vote.statement());
@@ -57,7 +56,7 @@ final class MessageSigner {
           signStatement(
               complaint, new ComplaintStatement(complaint.getEngine(), complaint.round()));
       case PeerMessage.RelayRoster roster ->
-          replaceField(roster, replySigner.sign(roster.createMessage(clusterId)));
+          replaceField(roster, replySigner.sign(roster.createMessage(context.getEpoch())));
       case PeerMessage.GroupBroadcast broadcast ->
           new PeerMessage.GroupBroadcast(
               context.getSelf(),

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,7 +79,8 @@ final class SimulatedOperators {
         RecoveryPlan.draft(
             epoch,
             reporters.stream()
-                .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport)));
+                .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport)),
+            Instant.ofEpochMilli(Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs()));
     return new RecoveryCertificate(
         plan, signMessage(epoch, epoch.getValidators().createMessage(plan)));
   }

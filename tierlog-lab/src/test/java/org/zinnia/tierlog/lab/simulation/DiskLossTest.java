@@ -9,13 +9,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.DiscardedLogException;
-import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
-import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -163,34 +160,10 @@ class DiskLossTest {
         .allMatch(machine -> machine.getLog().readBlock(20).proposal().equals(resumed));
   }
 
+  /** Bug 102. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 102: the certificates of a discarded log stay valid",
-      withExceptions = IllegalStateException.class)
   void aFaultyReplicaCannotSpreadALogThatAPlanDiscarded() {
-    ServerHooks confirmingHooks =
-        new ServerHooks() {
-          private Network ownNetwork;
-
-          @Override
-          public Network decorateNetwork(Network network) {
-            ownNetwork = network;
-            return network;
-          }
-
-          @Override
-          public boolean acceptMessage(int sender, InboundMessage message) {
-            if (message.getMessage() instanceof PeerMessage.ResumptionNotice notice) {
-              ownNetwork.multicast(
-                  List.of(sender),
-                  new PeerMessage.ResumptionConfirmation(notice.proof().computePlanDigest()));
-              return false;
-            }
-            return true;
-          }
-        };
-
-    discardLogOfMemberThree(confirmingHooks).run();
+    discardLogOfMemberThree(DiscardedLogTest.createLiarHooks()).run();
 
     waitForHeight(getMachines(0, 1, 2), 120);
   }
@@ -274,10 +247,8 @@ class DiskLossTest {
     waitForHeight(getMachines(0, 1, 2), 200);
   }
 
+  /** Bug 136. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 136: a proof that is not compared yet fences nobody",
-      withExceptions = AssertionError.class)
   void aNewDiskThatIsCatchingUpTakesNoBlockOfADiscardedLog() {
     Runnable healPartition = discardLogOfMemberThree(ServerHooks.NONE);
     Machine replaced = getMachines(0).getFirst();

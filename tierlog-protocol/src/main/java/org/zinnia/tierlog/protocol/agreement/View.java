@@ -14,6 +14,9 @@ public record View(long round, int candidate) implements Encodable, Comparable<V
   /** The only view of round 0. */
   public static final View FIRST = new View(0, 0);
 
+  /** The bits of a round above these are the number of its term. */
+  private static final int ROUND_BITS_PER_TERM = 30;
+
   public View {
     Checks.checkRange("round", round, 0, Limits.MAX_COUNTER);
     Checks.checkRange("candidate", candidate, 0, round == 0 ? 0 : Limits.MAX_MEMBERS - 1);
@@ -21,6 +24,19 @@ public record View(long round, int candidate) implements Encodable, Comparable<V
 
   public static View decode(Decoder decoder) {
     return new View(decoder.readLong(), decoder.readInt());
+  }
+
+  public static View createFirst(long term) {
+    return new View(term << ROUND_BITS_PER_TERM, 0);
+  }
+
+  public long getTerm() {
+    return round >>> ROUND_BITS_PER_TERM;
+  }
+
+  /** Returns the number of rounds that precede this view's in its term. */
+  public long getRoundInTerm() {
+    return round - (getTerm() << ROUND_BITS_PER_TERM);
   }
 
   public boolean isAbove(View other) {
@@ -41,6 +57,7 @@ public record View(long round, int candidate) implements Encodable, Comparable<V
 
   @Override
   public String toString() {
-    return "(" + round + ", " + candidate + ")";
+    String text = "(" + getRoundInTerm() + ", " + candidate + ")";
+    return getTerm() == 0 ? text : text + " of term " + getTerm();
   }
 }

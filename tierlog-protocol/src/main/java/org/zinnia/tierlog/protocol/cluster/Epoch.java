@@ -24,6 +24,7 @@ public final class Epoch {
   private final Crypto crypto;
   private final long number;
   private final Hash seed;
+  private final Term term;
   private final Checkpoint startCheckpoint;
   private final Configuration configuration;
   private final Set<Integer> barredMembers;
@@ -49,6 +50,7 @@ public final class Epoch {
     this.crypto = crypto;
     this.number = transition == null ? 0 : start.epoch() + 1;
     this.seed = transition == null ? genesis.seed() : transition.seed();
+    this.term = transition == null ? Term.FIRST : transition.getTerm();
     this.startCheckpoint = start;
     this.configuration = configuration;
     this.barredMembers = Set.copyOf(barredMembers);
@@ -145,6 +147,10 @@ public final class Epoch {
 
   public Hash getSeed() {
     return seed;
+  }
+
+  public Term getTerm() {
+    return term;
   }
 
   /** Returns the previous epoch's boundary checkpoint, or {@link Checkpoint#GENESIS}. */

@@ -73,7 +73,7 @@ final class LeaderSchedule {
   /** Returns the leader of {@code view}, or -1 if there is no such candidate. */
   int getLeader(View view) {
     if (view.candidate() == 0) {
-      return getFirstCandidate(view.round());
+      return getFirstCandidate(view.getRoundInTerm());
     }
     return view.candidate() < rotation.size()
         ? getCandidates(view.round()).get(view.candidate())
@@ -83,7 +83,7 @@ final class LeaderSchedule {
   List<Integer> getCandidates(long round) {
     Round cached = cachedRound;
     if (cached.number() != round) {
-      cached = new Round(round, orderCandidates(round));
+      cached = new Round(round, orderCandidates(new View(round, 0).getRoundInTerm()));
       cachedRound = cached;
     }
     return cached.candidates();

@@ -25,6 +25,10 @@ public record NextEpoch(Hash seed, List<Integer> doubleSigners, @Nullable Govern
     this(seed, List.of(), null);
   }
 
+  public Term getTerm() {
+    return Term.readSeed(seed);
+  }
+
   static NextEpoch decode(Decoder decoder) {
     return new NextEpoch(
         Hash.decode(decoder),

@@ -53,7 +53,8 @@ public final class ValidatorSet {
         bls.createKeySet(members.stream().map(id -> epoch.getMember(id).voteKey()).toList());
     this.genesisCertificate =
         new QuorumCertificate(
-            new VoteStatement(engine, View.FIRST, genesis, null), AggregateSignature.NONE);
+            new VoteStatement(engine, epoch.getTerm().getFirstView(), genesis, null),
+            AggregateSignature.NONE);
   }
 
   public EngineId getEngine() {
@@ -85,6 +86,15 @@ public final class ValidatorSet {
   /** Returns the unsigned certificate of the proposal that this engine's chain starts from. */
   public QuorumCertificate getGenesisCertificate() {
     return genesisCertificate;
+  }
+
+  public View getFirstView() {
+    return genesisCertificate.getView();
+  }
+
+  /** Returns whether {@code view} is of an earlier term, and so of a log that a plan discarded. */
+  public boolean isDiscarded(View view) {
+    return view.round() < getFirstView().round();
   }
 
   /** Returns the members that may lead {@code round}, in the order of their candidacy. */
@@ -137,6 +147,9 @@ public final class ValidatorSet {
   }
 
   boolean claimsQuorum(Certificate certificate) {
+    if (certificate instanceof QuorumCertificate votes && isDiscarded(votes.getView())) {
+      return false;
+    }
     BitSet signers = certificate.signature().signers();
     return certificate.statement().engine().equals(engine)
         && signers.length() <= getSize()

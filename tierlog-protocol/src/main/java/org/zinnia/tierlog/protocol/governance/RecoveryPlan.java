@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.governance;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -25,12 +27,19 @@ import org.zinnia.tierlog.protocol.crypto.Domain;
  * Lets replicas that have lost their safety state vote again, on the assumption that no block is
  * committed above {@code certificate}. See docs/recovery.md.
  *
+ * @param term the number of the {@link Term} in which the log resumes
  * @param intactMembers those that reported a trusted disk
  * @param lostReplicas those that it lets vote
  */
 public record RecoveryPlan(
-    QuorumCertificate certificate, List<Integer> intactMembers, List<LostReplica> lostReplicas)
+    QuorumCertificate certificate,
+    long term,
+    List<Integer> intactMembers,
+    List<LostReplica> lostReplicas)
     implements Statement {
+  /** How far the proposer's clock may be ahead of a signer's. */
+  private static final long MAX_CLOCK_DIFFERENCE_S = 240;
+
   /** The nonce binds the plan to one process, so that it cannot be used after a later loss. */
   public record LostReplica(int member, Nonce nonce) implements Encodable {
     static LostReplica decode(Decoder decoder) {
@@ -49,6 +58,7 @@ public record RecoveryPlan(
   }
 
   public RecoveryPlan {
+    Checks.checkRange("term", term, certificate.getView().getTerm() + 1, Term.MAX_NUMBER);
     Checks.checkArgument(
         Set.copyOf(intactMembers).size() == intactMembers.size(),
         "the intact members %s repeat a member",
@@ -61,7 +71,8 @@ public record RecoveryPlan(
    *
    * @throws IllegalArgumentException if the cluster needs no plan, or none can succeed
    */
-  public static RecoveryPlan draft(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+  public static RecoveryPlan draft(
+      Epoch epoch, Map<Integer, RecoveryReport> reportsByMember, Instant now) {
     ValidatorSet validators = epoch.getValidators();
     Map<Integer, RecoveryReport> reports = new TreeMap<>(reportsByMember);
     reports.values().removeIf(report -> !validators.verifyCertificate(report.highest()));
@@ -94,12 +105,22 @@ public record RecoveryPlan(
         best.holdsProposal(),
         "no replica that answers holds the certified block at height %d: start the others, or restore a later backup",
         best.highest().getProposal().height());
-    return new RecoveryPlan(best.highest(), List.copyOf(intactMembers), List.copyOf(lostReplicas));
+    return new RecoveryPlan(
+        best.highest(),
+        selectTerm(best.highest(), now),
+        List.copyOf(intactMembers),
+        List.copyOf(lostReplicas));
+  }
+
+  /** Restored disks may have forgotten an earlier plan, so only the time can order the two. */
+  private static long selectTerm(QuorumCertificate certificate, Instant now) {
+    return Math.max(certificate.getView().getTerm() + 1, now.getEpochSecond());
   }
 
   public static RecoveryPlan decode(Decoder decoder) {
     return new RecoveryPlan(
         QuorumCertificate.decode(decoder),
+        decoder.readLong(),
         decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
         decoder.readList(Limits.MAX_MEMBERS, LostReplica::decode));
   }
@@ -140,9 +161,17 @@ public record RecoveryPlan(
         restartedMembers);
   }
 
-  public boolean containsMember(int member) {
-    return intactMembers.contains(member)
-        || lostReplicas.stream().anyMatch(replica -> replica.member() == member);
+  /**
+   * Checks that the plan cannot outrank one that is drafted after {@code now}.
+   *
+   * @throws IllegalArgumentException if its term is in the future
+   */
+  public void checkTerm(Instant now) {
+    Checks.checkArgument(
+        term <= selectTerm(certificate, now.plusSeconds(MAX_CLOCK_DIFFERENCE_S)),
+        "the recovery plan was drafted at %s, but the time is %s: correct the clock, or propose a new plan",
+        Instant.ofEpochSecond(term),
+        now);
   }
 
   public boolean containsNonce(Nonce nonce) {
@@ -161,6 +190,10 @@ public record RecoveryPlan(
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.write(certificate).writeList(intactMembers, Encoder::writeInt).writeList(lostReplicas);
+    encoder
+        .write(certificate)
+        .writeLong(term)
+        .writeList(intactMembers, Encoder::writeInt)
+        .writeList(lostReplicas);
   }
 }

@@ -6,12 +6,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /** The epochs that boundary certificates have led to from the genesis. Thread-safe. */
@@ -34,6 +36,31 @@ public final class EpochChain {
 
   public Epoch getLatestEpoch() {
     return state.epochs().getLast();
+  }
+
+  /** Returns the number of the latest epoch's term. */
+  public long getLatestTerm() {
+    return getLatestEpoch().getTerm().number();
+  }
+
+  /**
+   * Returns whether a block of tier 2 with this epoch number and rank can only be in a log that a
+   * recovery plan has discarded.
+   */
+  public boolean isDiscarded(long number, Rank block) {
+    Epoch latest = getLatestEpoch();
+    long blockTerm = block.view().getTerm();
+    if (latest.getTerm().number() == 0 || number >= latest.getNumber()) {
+      return blockTerm < latest.getTerm().number();
+    }
+    Epoch next = getEpoch(number + 1);
+    Term nextTerm = next.getTerm();
+    long boundaryHeight = next.getStartCheckpoint().height();
+    // Only an epoch's boundary, and its descendants, can be of another term than the epoch.
+    return blockTerm == getEpoch(number).getTerm().number()
+        ? blockTerm < nextTerm.number()
+            && block.isAbove(new Rank(nextTerm.baseView(), boundaryHeight - 1))
+        : blockTerm < nextTerm.number() || block.height() < boundaryHeight;
   }
 
   /** Returns the certificates that lead from the genesis to a known epoch. */

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.governance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,8 @@ import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 class RecoveryPlanTest {
+  private static final Instant NOW = Instant.ofEpochSecond(1_800_000_000);
+
   private final SigningCluster cluster = new SigningCluster(4, 1);
   private final Epoch epoch = cluster.getEpoch();
   private final ValidatorSet validators = epoch.getValidators();
@@ -30,19 +33,18 @@ class RecoveryPlanTest {
     RecoveryReport forged = createReport(9, List.of(3));
 
     RecoveryPlan plan =
-        RecoveryPlan.draft(
-            epoch, Map.of(0, createReport(6, List.of(0, 1, 2)), 1, highest, 2, lost, 3, forged));
+        draftPlan(Map.of(0, createReport(6, List.of(0, 1, 2)), 1, highest, 2, lost, 3, forged));
 
     assertThat(plan.certificate()).isEqualTo(highest.highest());
     assertThat(plan.intactMembers()).containsExactly(0, 1);
-    assertThatThrownBy(() -> RecoveryPlan.draft(epoch, Map.of(1, highest, 2, lost, 3, forged)))
+    assertThatThrownBy(() -> draftPlan(Map.of(1, highest, 2, lost, 3, forged)))
         .hasMessageContaining("2 replicas answer");
   }
 
   @Test
   void reportsExposeAPlanThatOmitsACertificateOrInventsAnIntactMember() {
     RecoveryReport intact = createReport(6, List.of(0, 1, 2));
-    RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, intact, 1, lost, 2, lost));
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, lost, 2, lost));
 
     assertThatThrownBy(
             () -> plan.checkReports(epoch, Map.of(0, intact, 3, createReport(7, List.of(1, 2, 3)))))
@@ -54,8 +56,7 @@ class RecoveryPlanTest {
   /** Bug 8. */
   @Test
   void aReportWithoutACertificateOfTheEpochConfirmsNoIntactDisk() {
-    RecoveryPlan plan =
-        RecoveryPlan.draft(epoch, Map.of(0, createReport(6, List.of(0, 1, 2)), 1, lost, 2, lost));
+    RecoveryPlan plan = draftPlan(Map.of(0, createReport(6, List.of(0, 1, 2)), 1, lost, 2, lost));
 
     assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, createReport(9, List.of(3)))))
         .hasMessageContaining("member 0 does not confirm");
@@ -64,7 +65,7 @@ class RecoveryPlanTest {
   /** Bug 54. */
   @Test
   void aPlanIsRefusedOnceRestartsLeaveItWithoutAQuorum() {
-    RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, lost, 1, lost, 2, lost, 3, lost));
+    RecoveryPlan plan = draftPlan(Map.of(0, lost, 1, lost, 2, lost, 3, lost));
     RecoveryReport restarted = new RecoveryReport(new Nonce(5, 6), false, lost.highest(), true);
 
     plan.checkReports(epoch, Map.of(0, restarted, 1, lost));
@@ -74,7 +75,7 @@ class RecoveryPlanTest {
 
   @Test
   void aPlanNeedsTheSignaturesOfAQuorum() {
-    RecoveryPlan plan = RecoveryPlan.draft(epoch, Map.of(0, lost, 1, lost, 2, lost));
+    RecoveryPlan plan = draftPlan(Map.of(0, lost, 1, lost, 2, lost));
     RecoveryCertificate signed =
         new RecoveryCertificate(plan, cluster.signAll(validators, plan, List.of(0, 1, 2)));
     RecoveryCertificate partial =
@@ -83,6 +84,21 @@ class RecoveryPlanTest {
     assertThat(signed.verify(validators)).isTrue();
     assertThat(partial.verify(validators)).isFalse();
     MutationFuzzer.assertDecoderIsTotal(List.of(signed), RecoveryCertificate::decode);
+  }
+
+  /** Bug 131: a postdated plan would outrank the later ones of members that have forgotten it. */
+  @Test
+  void aPlanFromTheFutureIsRefused() {
+    RecoveryPlan plan = draftPlan(Map.of(0, lost, 1, lost, 2, lost));
+
+    assertThat(plan.term()).isEqualTo(NOW.getEpochSecond());
+    plan.checkTerm(NOW.minusSeconds(240));
+    assertThatThrownBy(() -> plan.checkTerm(NOW.minusSeconds(241)))
+        .hasMessageContaining("was drafted at " + NOW);
+  }
+
+  private RecoveryPlan draftPlan(Map<Integer, RecoveryReport> reportsByMember) {
+    return RecoveryPlan.draft(epoch, reportsByMember, NOW);
   }
 
   private RecoveryReport createReport(long height, List<Integer> signers) {

@@ -198,7 +198,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .setActive(status.isVoting())
             .setDiskSlow(status.isDiskSlow())
             .setLaneActive(status.isLaneActive())
-            .setTopLayerRound(status.topLayerView().round())
+            .setTopLayerRound(status.topLayerView().getRoundInTerm())
             .setTopLayerCandidate(status.topLayerView().candidate())
             .setTopLayerLeader(status.topLayerLeader())
             .addAllLaneLeaders(status.laneLeaders())

@@ -123,7 +123,7 @@ final class ReplicaMetrics {
     addStatusMetric(
         "top_layer_round",
         "Tier 2's round, which counts its view changes in this epoch.",
-        status -> status.topLayerView().round());
+        status -> status.topLayerView().getRoundInTerm());
     addStatusMetric(
         "top_layer_leader", "Member id of tier 2's leader.", ReplicaStatus::topLayerLeader);
     addStatusMetric("committee_lane", "The lane of this replica's committee.", ReplicaStatus::lane);

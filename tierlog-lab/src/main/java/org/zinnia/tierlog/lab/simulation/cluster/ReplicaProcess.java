@@ -9,6 +9,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.execution.LogExecutor;
@@ -374,7 +375,7 @@ final class ReplicaProcess implements ReplicaListener {
     } else if (!isStopped) {
       try {
         event.run();
-      } catch (DamagedStoreException _) {
+      } catch (DamagedStoreException | DiscardedEpochException _) {
         machine.killProcess();
         machine.startProcess();
       } catch (UncheckedIOException e) {

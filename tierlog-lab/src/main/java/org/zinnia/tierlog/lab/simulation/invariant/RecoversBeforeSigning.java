@@ -20,6 +20,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
@@ -131,23 +132,18 @@ public final class RecoversBeforeSigning implements Invariant {
                         && hasWitnessQuorum(machine, entry.getKey(), entry.getValue()));
   }
 
-  /** A plan covers tier 2 above its certificate's round, and the next epoch above round 0. */
+  /** A plan covers the rounds of its own term, or a later one, after the first. */
   private boolean isCoveredByPlan(Machine machine, Statement statement) {
-    EngineId engine = statement.engine();
-    long round = getRound(statement);
-    return getIncarnation(machine).plans().stream()
-        .anyMatch(
-            plan ->
-                engine.equals(plan.engine())
-                    ? round > plan.certificate().getView().round()
-                    : engine.epoch() == plan.engine().epoch() + 1 && round > 0);
+    View view = getView(statement);
+    return view.getRoundInTerm() > 0
+        && getIncarnation(machine).plans().stream().anyMatch(plan -> view.getTerm() >= plan.term());
   }
 
   private boolean mayResumeLane(Machine machine, Statement statement) {
     EngineId engine = statement.engine();
     ValidatorSet committee = cluster.getValidators(engine);
     return !engine.isTopLayer()
-        && getRound(statement) > 0
+        && getView(statement).getRoundInTerm() > 0
         && isDiskTrusted(machine, new EngineId(engine.epoch(), EngineId.TOP_LAYER))
         && committee.getMembers().stream()
                 .map(cluster.getMachines()::get)
@@ -161,10 +157,10 @@ public final class RecoversBeforeSigning implements Invariant {
     return sinceLoss == null || covers(sinceLoss, engine);
   }
 
-  private static long getRound(Statement statement) {
+  private static View getView(Statement statement) {
     return switch (statement) {
-      case VoteStatement vote -> vote.view().round();
-      case ViewStatement answer -> answer.view().round();
+      case VoteStatement vote -> vote.view();
+      case ViewStatement answer -> answer.view();
       default ->
           throw new IllegalArgumentException(
               "statement is " + statement + ", expected a vote or a view answer");

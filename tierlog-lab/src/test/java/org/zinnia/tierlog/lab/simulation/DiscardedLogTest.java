@@ -1,0 +1,236 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.DiscardedLogException;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.server.ServerHooks;
+
+/**
+ * Bugs 102, 132 and 136: member 3 keeps presenting a log that a plan has discarded. The runs have
+ * no invariants, since the plan gives up saved instructions.
+ */
+class DiscardedLogTest {
+  private static final int TIMEOUT_MS = 60_000;
+  private static final int DISCARDED_BLOCKS = 200;
+
+  private Cluster cluster;
+  private SimulatedOperators operators;
+
+  @ParameterizedTest(name = "boundaryCount={0}, usesSnapshots={1}")
+  @CsvSource({"0, false", "0, true", "1, false", "2, true"})
+  void aLiarMisleadsNeitherRestartedReplicasNorANewDisk(int boundaryCount, boolean usesSnapshots) {
+    startCluster(createLiarHooks(), usesSnapshots);
+    discardLog(boundaryCount).run();
+    List<Machine> honest = getHonestMachines();
+    assertInstructionsAreOrdered();
+
+    honest.forEach(Machine::cutPower);
+    honest.forEach(Machine::startProcess);
+    assertInstructionsAreOrdered();
+
+    // The new disk hears of the plan, and for a while gets blocks from the liar alone.
+    Machine replaced = honest.getFirst();
+    Runnable healPartition = Fixtures.partition(cluster, List.of(getSurvivor()));
+    replaced.wipeDisk();
+    cluster.getScheduler().runFor(1000);
+    replaced.startProcess();
+    cluster
+        .getNetwork()
+        .stallConnections(
+            honest, List.of(replaced), TrafficClass.BULK, cluster.getScheduler().getNowMs() + 6000);
+    cluster.getScheduler().runFor(200);
+    healPartition.run();
+    assertInstructionsAreOrdered();
+    assertLogIsComplete(replaced);
+  }
+
+  @ParameterizedTest(name = "boundaryCount={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void aRunningReplicaStopsAtAnyEpochOfTheDiscardedLog(int boundaryCount) {
+    startCluster(ServerHooks.NONE, true);
+    discardLog(boundaryCount).run();
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(5000))
+        .isInstanceOf(DiscardedLogException.class);
+
+    getSurvivor().wipeDisk();
+    getSurvivor().startProcess();
+    assertLogIsComplete(getSurvivor());
+    Fixtures.getMachines(cluster, 0).forEach(Machine::killProcess);
+    waitForInstructions(List.of(getSurvivor()));
+  }
+
+  @Test
+  void aNewDiskThatHasHeardOnlyTheDiscardedLogNeverVotesAndThenStops() {
+    Runnable healPartition = startNewDiskBesideDiscardedLog();
+    Machine replaced = getHonestMachines().getFirst();
+    assertThat(replaced.getStatus().isActive()).isFalse();
+
+    healPartition.run();
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(5000))
+        .isInstanceOf(DiscardedLogException.class);
+    replaced.killProcess();
+    waitForInstructions(getHonestMachines().subList(1, 6));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 136: a new disk that cannot hear of the plan copies the only log that it finds",
+      withExceptions = AssertionError.class)
+  void aNewDiskThatHasHeardOnlyTheDiscardedLogDoesNotCopyIt() {
+    startNewDiskBesideDiscardedLog();
+
+    assertThat(getHonestMachines().getFirst().getLog().getCommittedHeight())
+        .isLessThan(DISCARDED_BLOCKS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 102: until a plan's first commit, a higher certificate takes precedence over it",
+      withExceptions = AssertionError.class)
+  void aLiarThatShowsCertificatesWithoutBlocksDoesNotBlockAPlan() {
+    startCluster(
+        Fixtures.rewriteMessages(
+            message ->
+                message.getTrafficClass() == TrafficClass.BULK
+                    ? new PeerMessage.ReplyRequest(0)
+                    : message),
+        false);
+    Runnable healPartition = restoreBackups(0);
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines());
+    healPartition.run();
+    cluster.getScheduler().runFor(3000);
+
+    submitPlan(plan);
+  }
+
+  private Runnable startNewDiskBesideDiscardedLog() {
+    startCluster(createLiarHooks(), false);
+    Runnable reconnectSurvivor = discardLog(0);
+    Machine replaced = getHonestMachines().getFirst();
+    replaced.wipeDisk();
+    Runnable healPartition = Fixtures.partition(cluster, List.of(replaced, getSurvivor()));
+    reconnectSurvivor.run();
+    cluster.getScheduler().runFor(1000);
+    replaced.startProcess();
+    cluster.getScheduler().runFor(20_000);
+    return healPartition;
+  }
+
+  /** Returns the hooks of a replica that never learns of a plan. */
+  static ServerHooks createLiarHooks() {
+    return new ServerHooks() {
+      @Override
+      public boolean acceptMessage(int sender, InboundMessage message) {
+        return !(message.getMessage() instanceof PeerMessage.TermNotice
+            || message.getMessage() instanceof PeerMessage.BlockResponse
+            || message.getMessage() instanceof PeerMessage.Sync(SyncMessage.SnapshotOffer _)
+            || (message.getMessage() instanceof PeerMessage.Agreement(EngineMessage agreement)
+                && agreement.toString().contains(" of term ")));
+      }
+    };
+  }
+
+  private void startCluster(ServerHooks survivorHooks, boolean usesSnapshots) {
+    ClusterSpec spec =
+        usesSnapshots
+            ? SnapshotCluster.createSpec(7, 1, 1 << 20)
+            : ClusterSpec.create(7, 1, NetworkProfile.LOCAL);
+    cluster =
+        Fixtures.startCluster(
+            spec.withMachine(3, new ClusterSpec.MachineSpec(3, survivorHooks, true)),
+            _ -> List.of(),
+            3);
+    operators = new SimulatedOperators(cluster);
+  }
+
+  /** Resumes the others from backups, and returns the action that reconnects member 3. */
+  private Runnable discardLog(int boundaryCount) {
+    Runnable healPartition = restoreBackups(boundaryCount);
+    submitPlan(operators.signPlan(getHonestMachines()));
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    return healPartition;
+  }
+
+  private void submitPlan(RecoveryCertificate plan) {
+    List<Machine> honest = getHonestMachines();
+    honest.forEach(machine -> machine.submitRecoveryPlan(plan));
+    waitUntil(() -> honest.stream().allMatch(machine -> machine.getStatus().isActive()));
+  }
+
+  private Runnable restoreBackups(int boundaryCount) {
+    List<Machine> honest = getHonestMachines();
+    waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= 20);
+    honest.forEach(Machine::backUpDisk);
+    for (int count = 0; count < boundaryCount; count++) {
+      operators.endEpoch();
+    }
+    waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= DISCARDED_BLOCKS);
+    Runnable healPartition = Fixtures.partition(cluster, List.of(getSurvivor()));
+    honest.forEach(Machine::restoreDataDirectory);
+    cluster.getScheduler().runFor(2000);
+    honest.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(3000);
+
+    return healPartition;
+  }
+
+  private void assertInstructionsAreOrdered() {
+    waitForInstructions(getHonestMachines());
+    assertThat(getHonestMachines())
+        .allMatch(machine -> machine.getStatus().suspendedLanes().isEmpty());
+  }
+
+  private void waitForInstructions(List<Machine> machines) {
+    long logSize = getLogSize(cluster.getMachines().get(1)) + 8;
+    waitUntil(() -> machines.stream().allMatch(machine -> getLogSize(machine) >= logSize));
+  }
+
+  private void assertLogIsComplete(Machine machine) {
+    waitUntil(() -> machine.getStatus().isActive() && machine.getLog().getMissingBlockCount() == 0);
+    LogStore expected = cluster.getMachines().get(1).getLog();
+    long lastHeight =
+        Math.min(expected.getCommittedHeight(), machine.getLog().getCommittedHeight());
+    for (long height = 1; height <= lastHeight; height++) {
+      assertThat(machine.getLog().readBlock(height).proposal())
+          .isEqualTo(expected.readBlock(height).proposal());
+    }
+  }
+
+  private static long getLogSize(Machine machine) {
+    return machine.getStatus().checkpoint().logSize();
+  }
+
+  private Machine getSurvivor() {
+    return cluster.getMachines().get(3);
+  }
+
+  private List<Machine> getHonestMachines() {
+    return Fixtures.getMachines(cluster, 0, 1, 2, 4, 5, 6);
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(cluster.getScheduler().runUntil(condition, TIMEOUT_MS)).isTrue();
+  }
+}
