@@ -1,11 +1,16 @@
-# Bug 160: a resumed lane can repeat a view (open)
+# Bug 160: a resumed lane could repeat a view
 
 **Found by** `simulate --seed 200146 --disk-loss`, as the only safety violation of 4,900 seeds on `2136ec43` (1,200 with `--disk-loss`, 1,200 with `--governance`). Member 0 voted in view (2, 1) of its lane, lost its disk with two others of that committee, and later voted in view (1, 0). Two other seeds, both with liars, resumed late and were not traced: 210639 with `--governance` (7.2 s) and 220035 (6.3 s).
 
-**Cause.** By the trace, the lane [resumed without a proof](../docs/recovery.md#lanes), from members of which none knew of round 2. That can fork the lane, which tier 2 contains; no entry of the log differed up to that point. It was not shown on real processes, or searched for on 0.2.0.
+**Cause.** A lane [resumed](../docs/recovery.md#lanes) once all its members had answered, even if the lost disks were a whole quorum. The fourth member had been down during round 2, so nobody knew of it.
+That can fork the lane, which tier 2 contains, and can name honest members as double signers. It was not shown on real processes.
 
-**Fix.** None attempted yet.
+Reading the rule showed a second case. A trusted member of every quorum has complained about the round before the highest one, but need not have entered that. The resumed member then voted in that highest round again.
 
-**Test.** `SimulateCommandTest.aResumedLaneRepeatsNoView` is an expected failure. A change of the protocol moves the seed, which is no fix.
+**Fix.** A lane resumes only with a trusted member of every quorum, and skips one more round. Otherwise it waits for the next epoch, which a recovery plan now starts by itself.
 
-**Cost.** None.
+Jumping to a fresh round that is derived from the log's time was rejected on paper. It repeats no view, but the lane would still fork from a commit that only other committees hold.
+
+**Tests.** `RecoveryTest.aLaneThatHasLostAWholeQuorumOfDisksSignsInNoRound` and `.aResumedLaneSkipsTheRoundThatItsWitnessesMayHaveAuthorised` failed before the fix. `SimulateCommandTest.aResumedLaneRepeatsNoView` runs the seed, whose plan now ends the epoch.
+
+**Cost.** A lane resumes one round later. One that has lost two thirds of its disks, without a plan, stays stopped until the next epoch, and its streams use the other lanes.

@@ -282,8 +282,14 @@ final class Recovery {
         member -> isStalled || needsEndorsements || !witnesses.hasAnswered(member));
     // Only a lane gets here with tier 2's disk trusted. A wrong assumption cannot fork the log
     // there.
-    if (isStalled && isCaughtUp && host.isTopLayerDiskTrusted() && witnesses.isQuorumLost()) {
+    if (isStalled
+        && isCaughtUp
+        && host.isTopLayerDiskTrusted()
+        && witnesses.canReplaceLostQuorum()
+        && !isCertificateAssumed()) {
       assumeCertificate(highest);
+      // The witnesses' complaints may have opened the next round to an earlier incarnation.
+      firstAssumedRound++;
     }
   }
 

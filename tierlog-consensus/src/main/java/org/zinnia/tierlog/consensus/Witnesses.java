@@ -39,15 +39,14 @@ final class Witnesses {
 
   /**
    * Returns whether the trusted disks, of which this validator's is not one, are fewer than a
-   * quorum, and those that have answered include one of every quorum or are all that remain.
+   * quorum, and those that have answered include one of every quorum.
    */
-  boolean isQuorumLost() {
+  boolean canReplaceLostQuorum() {
     int size = config.validators().getSize();
     int spareCount = size - config.validators().getQuorum();
     int trustedCount = Collections.frequency(diskTrustByMember.values(), true);
     int untrustedCount = diskTrustByMember.size() - trustedCount + 1;
-    return untrustedCount > spareCount
-        && (trustedCount > spareCount || trustedCount + untrustedCount == size);
+    return untrustedCount > spareCount && trustedCount > spareCount;
   }
 
   /**

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
+import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
@@ -170,6 +171,48 @@ class RecoveryTest {
 
     assertThat(fixture.host.isDiskTrusted).isFalse();
     assertThat(fixture.engine.isActive()).isFalse();
+  }
+
+  /** Bug 160: the three lost disks were a quorum, and may have voted in any round. */
+  @Test
+  void aLaneThatHasLostAWholeQuorumOfDisksSignsInNoRound() {
+    stallLane(1);
+
+    assertThat(isViewAnswered(1)).isFalse();
+    assertThat(isViewAnswered(2)).isFalse();
+  }
+
+  /** Bug 160: it may have voted in round 1 although the trusted members are still in round 0. */
+  @Test
+  void aResumedLaneSkipsTheRoundThatItsWitnessesMayHaveAuthorised() {
+    stallLane(2);
+
+    assertThat(isViewAnswered(1)).isFalse();
+    assertThat(isViewAnswered(2)).isTrue();
+  }
+
+  private boolean isViewAnswered(long round) {
+    View view =
+        new View(round, fixture.validators.getLeader(new View(round, 0)) == fixture.self ? 1 : 0);
+    fixture.deliver(
+        fixture.validators.getLeader(view), fixture.createNewView(view, fixture.genesis));
+    // The first candidate claims the round, and answers itself.
+    return !fixture.host.takeSent(ViewAnswer.class).isEmpty()
+        || !fixture.host.takeSent(NewView.class).isEmpty();
+  }
+
+  private void stallLane(int trustedCount) {
+    fixture.host.isDiskTrusted = false;
+    fixture.host.isTopLayerDiskTrusted = true;
+    for (int index = 0; index < fixture.others.size(); index++) {
+      fixture.deliver(
+          fixture.others.get(index),
+          new RecoveryAnswer(
+              ValidatorFixture.NONCE,
+              new Progress(fixture.genesis, null, null),
+              index < trustedCount));
+    }
+    fixture.runFor(2 * STALL_MS);
   }
 
   private QuorumCertificate commitNonce(QuorumCertificate justify, Nonce nonce) {
