@@ -17,14 +17,29 @@ tried only the last recipient with a matching key id, and kept one secret for ea
 **Cost.** Each pacs.008 waits for one more commit, which concurrent requests share. That was within the noise for a single transaction on four idle replicas:
 medians of 0.9 to 1.2 s, against 1.0 to 1.5 s before. During an outage even a malformed file now gets 503 or 504.
 
-## Still open
+## A payment that is already signed
 
-A payment that is handed to the writer before the record, or within those 2 s, and ordered after it, keeps the earlier keys. The payee then needs its
-retired key, as for a payment that was ordered a moment earlier. `IsoEncryptionTest.encryptsForAKeyThatIsReplacedAfterThePaymentIsSigned` shows it, and is expected to fail.
+The fix above left a gap: a signed bundle can be ordered at any later time, so no gateway can keep it from following the record. It then settled,
+and a payee that had lost its earlier key could never read whom to credit.
 
-No gateway can close this gap: a signed bundle can be ordered at any later time, and replicas already hold its ciphertext. Neither alternative was built:
+**Fix.** From protocol version 3 the ledger compares a message's recipients, which are public, with the payee's current client keys. If none matches, the outcome is
+`UNREADABLE_MESSAGE`, no money moves, and the payer gets `RJCT` with the cause. In a rotation by two records, only a payment that is delayed across both is rejected.
 
-| Option | Why not |
+| Other option | Why not |
 |---|---|
 | Give each payment a short expiry | Any outage would reject valid payments, and the gap would only shrink |
-| A transfer that names its configuration, which the ledger rejects under another | It would spare the payee an unreadable payment, but the revoked key would still decrypt the log's copy. Released clients could not decode such transfers |
+| A transfer that names its configuration | Any governance record would reject all payments on their way, and released clients could not decode such transfers |
+| The outcome `UNKNOWN_ACCOUNT`, which released clients know | The payer would tell its customer that a valid account does not exist |
+| The gateway submits the payment again by itself | The log would hold two payments under one key, which every key table and receipt rules out |
+
+**Tests.** `SettlementLedgerTest.settlesAMessageOnlyWhileThePayeeHasOneOfItsKeys` fails without the rule.
+`IsoEncryptionTest.exposesToTheLedgerThatAKeyWasReplacedAfterThePaymentWasSigned` applies the rule to a gateway's own bytes.
+
+**Cost.** A new outcome code, which a client of 0.2.0 cannot decode. The ledger reads the first bytes of each attachment.
+
+## What cannot be fixed
+
+- **A revoked key decrypts the messages that were encrypted for it,** including such a rejected one. Every replica has the ciphertext, and any of them may have copied it
+  before the record. Decryption needs only that copy and the key, so no later step of the log can prevent it. Keys that are erased after use would limit the exposure,
+  but a payee with a new disk, and an auditor, must read old messages from the log and the key alone.
+- **Under protocol versions 1 and 2 such a payment settles.** Their outcomes are those of the released builds, and history must replay.

@@ -15,6 +15,7 @@ const OUTCOME_NAMES = [
   "insufficient_funds",
   "balance_overflow",
   "expired",
+  "unreadable_message",
 ];
 
 export const readOutcomeProof = (decoder: Decoder) => ({

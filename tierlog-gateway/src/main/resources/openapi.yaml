@@ -472,6 +472,7 @@ components:
             - insufficient_funds
             - balance_overflow
             - expired
+            - unreadable_message
     Receipt:
       type: object
       description: The other fields are the proof.

@@ -20,12 +20,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Bug 17: a message is encrypted for the keys that its banks have when it is sent. */
@@ -88,9 +88,10 @@ class IsoEncryptionTest {
     assertOnlyNewKeyDecrypts();
   }
 
+  /** This cluster has no ledger. {@code SettlementLedgerTest} checks the resulting outcome. */
   @Test
-  @ExpectedToFail("Bug 17: a payment that is signed before a key is replaced keeps the earlier key")
-  void encryptsForAKeyThatIsReplacedAfterThePaymentIsSigned() throws Exception {
+  void exposesToTheLedgerThatAKeyWasReplacedAfterThePaymentWasSigned() throws Exception {
+    List<Bytes> earlierKeys = getPayeeKeys();
     fixture.cluster.setRefusingBundles(true);
     int arrivalCount = fixture.cluster.countArrivals();
     var statuses =
@@ -104,22 +105,37 @@ class IsoEncryptionTest {
     fixture.cluster.setRefusingBundles(false);
     statuses.join();
 
-    assertOnlyNewKeyDecrypts();
+    Bytes attachment = Transfer.parse(readInstruction()).attachment();
+    assertThat(MessageRecipients.excludesKeys(attachment, earlierKeys)).isFalse();
+    assertThat(MessageRecipients.excludesKeys(attachment, getPayeeKeys())).isTrue();
+  }
+
+  private List<Bytes> getPayeeKeys() {
+    return fixture
+        .context
+        .getEpochs()
+        .getLatestEpoch()
+        .getConfiguration()
+        .getMember(1)
+        .clientKeys();
   }
 
   private void assertOnlyNewKeyDecrypts() {
+    Transfer transfer = GatewayRecord.parse(readInstruction()).orElseThrow().payment().transfer();
+    assertThat(new AttachmentCipher(List.of(NEW_SECRET)).decryptAttachment(transfer)).isPresent();
+    assertThat(
+            new AttachmentCipher(List.of(FakeCluster.getClientSecret(1)))
+                .decryptAttachment(transfer))
+        .isEmpty();
+  }
+
+  private Bytes readInstruction() {
     long index =
         HttpCaller.parseJson(new HttpCaller(fixture.gateway).sendGet("/v1/payments/key"))
             .required("index")
             .asLong();
     try (TierlogClient client = fixture.connectClient(2)) {
-      Bytes instruction = client.readRange(index, 1).join().entries().getFirst().instruction();
-      Transfer transfer = GatewayRecord.parse(instruction).orElseThrow().payment().transfer();
-      assertThat(new AttachmentCipher(List.of(NEW_SECRET)).decryptAttachment(transfer)).isPresent();
-      assertThat(
-              new AttachmentCipher(List.of(FakeCluster.getClientSecret(1)))
-                  .decryptAttachment(transfer))
-          .isEmpty();
+      return client.readRange(index, 1).join().entries().getFirst().instruction();
     }
   }
 }

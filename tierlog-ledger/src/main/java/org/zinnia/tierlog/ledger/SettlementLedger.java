@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
+import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -41,13 +42,13 @@ public final class SettlementLedger implements StateMachine {
   private AccountLayout layout;
   private byte[][] pages;
   private PageTree tree;
-  private int protocolVersion;
+  private Configuration configuration;
   private long blockTimestampMs;
 
   /** Opens the accounts of the genesis. */
   public SettlementLedger(Genesis genesis) {
-    protocolVersion = genesis.protocolVersion();
-    layout = new AccountLayout(Configuration.createFirst(genesis));
+    configuration = Configuration.createFirst(genesis);
+    layout = new AccountLayout(configuration);
     pages = createOpeningPages(genesis.members(), 0).toArray(byte[][]::new);
     tree = PageTree.create(pages);
   }
@@ -57,7 +58,7 @@ public final class SettlementLedger implements StateMachine {
   public void applyConfiguration(Configuration configuration) {
     List<byte[]> opened = createOpeningPages(configuration.listMembers(), layout.getMemberCount());
     layout = new AccountLayout(configuration);
-    protocolVersion = configuration.version();
+    this.configuration = configuration;
     if (!opened.isEmpty()) {
       pages = Stream.concat(Arrays.stream(pages), opened.stream()).toArray(byte[][]::new);
       tree = PageTree.create(pages);
@@ -88,7 +89,10 @@ public final class SettlementLedger implements StateMachine {
   @Override
   public byte executeInstruction(int member, Bytes source, int offset, int length) {
     source.slice(offset, Math.min(length, header.capacity())).copyTo(header.array(), 0);
-    return (hasKnownFormat(length) ? executeHeader(member) : Outcome.MALFORMED).getCode();
+    return (hasKnownFormat(length)
+            ? executeTransfer(member, source, offset, length)
+            : Outcome.MALFORMED)
+        .getCode();
   }
 
   private boolean hasKnownFormat(int length) {
@@ -96,7 +100,7 @@ public final class SettlementLedger implements StateMachine {
       case Transfer.VERSION -> length >= Transfer.HEADER_BYTES;
       case Transfer.EXPIRING_VERSION ->
           length >= Transfer.EXPIRING_HEADER_BYTES
-              && protocolVersion >= ProtocolVersion.TRANSFER_EXPIRY
+              && configuration.version() >= ProtocolVersion.TRANSFER_EXPIRY
               && Transfer.isValidExpiry(
                   header.getLong(Transfer.EXPIRY_TAG_OFFSET),
                   header.getLong(Transfer.EXPIRY_OFFSET));
@@ -104,7 +108,7 @@ public final class SettlementLedger implements StateMachine {
     };
   }
 
-  private Outcome executeHeader(int signingMember) {
+  private Outcome executeTransfer(int signingMember, Bytes source, int offset, int length) {
     long amount = header.getLong(Transfer.AMOUNT_OFFSET);
     if (amount < 1) {
       return Outcome.MALFORMED;
@@ -123,6 +127,9 @@ public final class SettlementLedger implements StateMachine {
     if (payerPage == AccountLayout.NO_PAGE || payeePage == AccountLayout.NO_PAGE) {
       return Outcome.UNKNOWN_ACCOUNT;
     }
+    if (hasUnreadableMessage(source, offset, length)) {
+      return Outcome.UNREADABLE_MESSAGE;
+    }
     long payerBalance = getBalance(payerPage, payerIndex);
     if (payerBalance < amount) {
       return Outcome.INSUFFICIENT_FUNDS;
@@ -137,6 +144,17 @@ public final class SettlementLedger implements StateMachine {
     setBalance(payerPage, payerIndex, payerBalance - amount);
     setBalance(payeePage, payeeIndex, payeeBalance + amount);
     return Outcome.SETTLED;
+  }
+
+  /** A signed transfer can be ordered after its payee has replaced the keys that decrypt it. */
+  private boolean hasUnreadableMessage(Bytes source, int offset, int length) {
+    int headerBytes =
+        header.get(0) == Transfer.VERSION ? Transfer.HEADER_BYTES : Transfer.EXPIRING_HEADER_BYTES;
+    return configuration.version() >= ProtocolVersion.MESSAGE_RECIPIENTS
+        && MessageRecipients.hasMessagePrefix(source, offset + headerBytes, length - headerBytes)
+        && MessageRecipients.excludesKeys(
+            source.slice(offset + headerBytes, length - headerBytes),
+            configuration.getMember(header.getInt(Transfer.PAYEE_MEMBER_OFFSET)).clientKeys());
   }
 
   private long getBalance(int page, int index) {
@@ -180,7 +198,7 @@ public final class SettlementLedger implements StateMachine {
         "the snapshot's balances have digest %s, expected %s",
         restoredTree.getRoot(),
         expectedDigest);
-    protocolVersion = configuration.version();
+    this.configuration = configuration;
     layout = restoredLayout;
     pages = restoredPages;
     tree = restoredTree;

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.ledger.LedgerCluster.encodeTransfer;
 import static org.zinnia.tierlog.ledger.LedgerCluster.readProvenBalance;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -220,6 +222,77 @@ class SettlementLedgerTest {
     ledger = new SettlementLedger(released);
     ledger.restoreSnapshot(stored.toChunks(), stored.getDigest(), upgraded);
     assertThat(executeInstruction(0, encodeExpiringTransfer(1))).isEqualTo(Outcome.SETTLED);
+  }
+
+  /** Returns a payment from 0:0 to 1:0 whose message is encrypted for these members' first keys. */
+  private static Bytes encodeMessageTransfer(long expiresAtMs, int... recipients) {
+    Encoder attachment =
+        new Encoder().writeFixedBytes(Bytes.encodeUtf8("TLG1M")).writeLong(0).writeString("key");
+    attachment.writeByte(1).writeByte(recipients.length);
+    for (int member : recipients) {
+      attachment.writeFixedBytes(LedgerCluster.getClientKey(member).getPublicKey().slice(0, 4));
+      attachment.writeFixedBytes(Bytes.wrap(new byte[64]));
+    }
+    return new Transfer(
+            new AccountId(0, 0), new AccountId(1, 0), 1, attachment.toBytes(), expiresAtMs)
+        .toBytes();
+  }
+
+  /** Gives member 1 the first client keys of {@code keyOwners}. */
+  private static Configuration replacePayeeKeys(int protocolVersion, int... keyOwners) {
+    Configuration first = createConfiguration(130, 100);
+    List<Bytes> clientKeys =
+        IntStream.of(keyOwners)
+            .mapToObj(id -> LedgerCluster.getClientKey(id).getPublicKey())
+            .toList();
+    MemberChange changed = new MemberChange(1, first.getMember(1).withClientKeys(clientKeys));
+    return new Configuration(0, protocolVersion, 1, first.parameters(), first.memberships())
+        .applyProposal(
+            new GovernanceProposal(1, 0, List.of(changed), List.of(), 1, first.parameters()));
+  }
+
+  /** Bug 17: a payment settled although only a revoked key decrypted its message. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, Transfer.NO_EXPIRY})
+  void settlesAMessageOnlyWhileThePayeeHasOneOfItsKeys(long expiresAtMs) {
+    Bytes instruction = encodeMessageTransfer(expiresAtMs, 0, 1);
+    assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.SETTLED);
+    ledger.applyConfiguration(replacePayeeKeys(ProtocolVersion.LATEST, 2, 1));
+    assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.SETTLED);
+
+    Configuration revoked = replacePayeeKeys(ProtocolVersion.LATEST, 2);
+    ledger.applyConfiguration(revoked);
+    assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.UNREADABLE_MESSAGE);
+
+    Snapshot stored = ledger.createSnapshot();
+    assertThat(readProvenBalance(stored, "1:0")).isEqualTo(102);
+    ledger = createLedger(130, 100);
+    ledger.restoreSnapshot(stored.toChunks(), stored.getDigest(), revoked);
+    assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.UNREADABLE_MESSAGE);
+    assertThat(executeInstruction(0, encodeMessageTransfer(expiresAtMs, 0, 2)))
+        .isEqualTo(Outcome.SETTLED);
+  }
+
+  @Test
+  void ignoresTheRecipientsOfAMessageUnderReleasedVersions() {
+    ledger.applyConfiguration(replacePayeeKeys(ProtocolVersion.MESSAGE_RECIPIENTS - 1, 2));
+
+    assertThat(executeInstruction(0, encodeMessageTransfer(1, 0, 1))).isEqualTo(Outcome.SETTLED);
+  }
+
+  @Test
+  void ignoresAnAttachmentWithoutAWholeListOfRecipients() {
+    ledger = createLedger(130, 1000);
+    Bytes instruction = encodeMessageTransfer(Transfer.NO_EXPIRY, 0);
+
+    for (int length = Transfer.HEADER_BYTES; length < instruction.getLength(); length++) {
+      assertThat(executeInstruction(0, instruction.slice(0, length))).isEqualTo(Outcome.SETTLED);
+    }
+    for (int keyLength : List.of(Integer.MIN_VALUE, -1, 72, Integer.MAX_VALUE)) {
+      byte[] changed = instruction.toArray();
+      ByteBuffer.wrap(changed).putInt(Transfer.HEADER_BYTES + 13, keyLength);
+      assertThat(executeInstruction(0, Bytes.wrap(changed))).isEqualTo(Outcome.SETTLED);
+    }
   }
 
   @Test

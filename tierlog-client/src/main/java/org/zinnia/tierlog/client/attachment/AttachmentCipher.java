@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
+import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -33,9 +34,9 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * between the same keys, so that few attachments need public-key operations. Thread-safe.
  */
 public final class AttachmentCipher {
-  private static final int VERSION = 1;
-  private static final int KEY_ID_BYTES = 4;
-  private static final int RECIPIENT_BYTES = KEY_ID_BYTES + KeyWrapping.WRAPPED_KEY_BYTES;
+  private static final int VERSION = MessageRecipients.ENCRYPTION_VERSION;
+  private static final int KEY_ID_BYTES = MessageRecipients.KEY_ID_BYTES;
+  private static final int RECIPIENT_BYTES = MessageRecipients.RECIPIENT_BYTES;
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
   private static final int MAX_CACHED_KEYS = 4096;

@@ -151,7 +151,11 @@ public final class StatusReport {
           case EXPIRED -> Reason.EXPIRED;
           default -> Reason.NARRATIVE;
         };
-    addReason(status, reason.code, "the outcome is " + outcome.formatName());
+    String advice =
+        outcome == Outcome.UNREADABLE_MESSAGE
+            ? ": the payee has replaced its keys; send it with a new UETR or TxId"
+            : "";
+    addReason(status, reason.code, "the outcome is " + outcome.formatName() + advice);
   }
 
   private static void addReason(PaymentTransaction110 status, String reasonCode, String message) {

@@ -17,6 +17,9 @@ public final class ProtocolVersion {
    */
   public static final int TRANSFER_EXPIRY = 2;
 
+  /** The first version in which an encrypted message must name a client key of its payee. */
+  public static final int MESSAGE_RECIPIENTS = 3;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 3;
 

@@ -20,7 +20,12 @@ public enum Outcome {
   /** The payee's balance would exceed {@link Long#MAX_VALUE}. */
   BALANCE_OVERFLOW(5),
   /** The timestamp of its block is after its expiry. It precedes {@link #UNKNOWN_ACCOUNT}. */
-  EXPIRED(6);
+  EXPIRED(6),
+  /**
+   * Its attachment is a gateway's message that is encrypted for none of the payee's current client
+   * keys. It precedes {@link #INSUFFICIENT_FUNDS}.
+   */
+  UNREADABLE_MESSAGE(7);
 
   private static final List<Outcome> BY_CODE = List.of(values());
 

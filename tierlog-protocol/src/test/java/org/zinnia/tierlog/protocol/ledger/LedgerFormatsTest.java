@@ -56,17 +56,19 @@ class LedgerFormatsTest {
 
   @Test
   void outcomeCodesAreStable() {
-    assertThat(IntStream.range(0, 6).mapToObj(code -> Outcome.fromCode((byte) code).name()))
+    assertThat(IntStream.range(0, 8).mapToObj(code -> Outcome.fromCode((byte) code).name()))
         .containsExactly(
             "SETTLED",
             "MALFORMED",
             "NOT_PAYER_MEMBER",
             "UNKNOWN_ACCOUNT",
             "INSUFFICIENT_FUNDS",
-            "BALANCE_OVERFLOW");
+            "BALANCE_OVERFLOW",
+            "EXPIRED",
+            "UNREADABLE_MESSAGE");
     assertThat(Outcome.values())
         .allSatisfy(outcome -> assertThat(Outcome.fromCode(outcome.getCode())).isEqualTo(outcome));
-    assertThatThrownBy(() -> Outcome.fromCode((byte) 7)).hasMessageContaining("outcome code is 7");
+    assertThatThrownBy(() -> Outcome.fromCode((byte) 8)).hasMessageContaining("outcome code is 8");
   }
 
   @Test

@@ -1,0 +1,68 @@
+package org.zinnia.tierlog.protocol.ledger;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * Reads the recipients of a gateway's encrypted message, which docs/formats.md specifies:
+ *
+ * <pre>
+ * "TLG1M" | timestamp (8) | key length (4) | idempotency key | version (1) | recipient count (1) |
+ * recipients, each with a key id first | nonce and ciphertext
+ * </pre>
+ */
+public final class MessageRecipients {
+  public static final int ENCRYPTION_VERSION = 1;
+
+  /** A key id is a prefix of a client key. */
+  public static final int KEY_ID_BYTES = 4;
+
+  public static final int RECIPIENT_BYTES = KEY_ID_BYTES + 64;
+
+  private static final Bytes PREFIX = Bytes.encodeUtf8("TLG1M");
+  private static final int KEY_LENGTH_OFFSET = 13;
+  private static final int KEY_OFFSET = KEY_LENGTH_OFFSET + Integer.BYTES;
+
+  private MessageRecipients() {}
+
+  /** Returns whether a range of {@code source} starts like a message. It allocates nothing. */
+  public static boolean hasMessagePrefix(Bytes source, int offset, int length) {
+    for (int i = 0; i < PREFIX.getLength(); i++) {
+      if (i == length || source.getByte(offset + i) != PREFIX.getByte(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether {@code attachment} is a message with a whole list of recipients, none of which
+   * has the id of one of {@code clientKeys}.
+   */
+  public static boolean excludesKeys(Bytes attachment, List<Bytes> clientKeys) {
+    int length = attachment.getLength();
+    if (length < KEY_OFFSET || !hasMessagePrefix(attachment, 0, length)) {
+      return false;
+    }
+    int keyLength = attachment.slice(KEY_LENGTH_OFFSET, Integer.BYTES).asByteBuffer().getInt();
+    if (keyLength < 0 || keyLength > length - KEY_OFFSET - 2) {
+      return false;
+    }
+    int versionOffset = KEY_OFFSET + keyLength;
+    int recipientCount = Byte.toUnsignedInt(attachment.getByte(versionOffset + 1));
+    int firstOffset = versionOffset + 2;
+    int endOffset = firstOffset + recipientCount * RECIPIENT_BYTES;
+    if (attachment.getByte(versionOffset) != ENCRYPTION_VERSION || endOffset > length) {
+      return false;
+    }
+    for (int offset = firstOffset; offset < endOffset; offset += RECIPIENT_BYTES) {
+      Bytes keyId = attachment.slice(offset, KEY_ID_BYTES);
+      for (Bytes clientKey : clientKeys) {
+        if (keyId.equals(clientKey.slice(0, KEY_ID_BYTES))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}
