@@ -2,13 +2,26 @@
 
 **Found by** an independent model tester. A request waited at a paused gateway of 0.2.0, and its retry got `RJCT` from an upgraded one. The first resumed, and both transactions settled.
 
-**Cause.** 0.2.0 accepts transactions that this version rejects, and knows no rejection records. The new writer took its messages unchecked.
+**Cause.** 0.2.0 accepts transactions that this version rejects, and knows no rejection records. The new writer took its messages unchecked, and
+after any failed ping it could become the writer itself.
 
-**Fix.** The writer refuses ISO 20022 messages from a standby of 0.2.0, whose callers get 504.
+**The first fix** made the writer refuse messages from a standby of 0.2.0. That left the takeover.
 
-**Open.** A gateway of 0.2.0 can still become the writer, after any failed ping. It holds the member's key, and its code cannot be changed, so nothing that a new gateway
-writes stops it. The old gateways must be stopped before a new one gets a pacs.008.
+**Fix.** A gateway of 0.2.0 wins a term only after it has read the last announcement, and it exits if that has an invalid host ([bug 44](bug-44-underscore-host.md)).
+A gateway with `--participants` therefore announces its host behind the text "upgrade this gateway", and answers requests only in such a term. Later announcements inherit the text.
+This works under every protocol version.
 
-**Tests.** `PeerListenerTest.refusesAMessageWithoutARejectionId`. `IsoRetryTest.keepsARejectionThatAWriterOfThePreviousVersionIgnores` is expected to fail.
+**Open.** A gateway of 0.2.0 that has won a term, and is paused or cut off before its first claim is ordered, reads no announcement before it writes. If it resumes after an upgraded one has
+started and rejected a transaction, it can settle a waiting attempt before it exits. A successor cannot tell it from a killed one, so waiting for it is no option.
 
-**Cost.** During an upgrade, only upgraded gateways take pacs.008 files.
+| Option | Why not |
+|---|---|
+| A new format of announcements | 0.2.0 takes it for a record of 0.1.0, fences the stream and takes over |
+| A record on the payment streams that stops its recovery of keys | 0.2.0 skips every record that it cannot parse or decrypt |
+| Write each rejection as an unsettled payment under its key, which 0.2.0 honours | Its table keeps the first row of a key. It would then answer `RJCT` for a corrected transaction that has settled, and every reader would see two payments under one key |
+| From version 3, the ledger rejects messages in the format of 0.2.0 | Gateways are upgraded under version 2, so the rule would start after the risk has ended |
+
+**Tests.** `PeerListenerTest.refusesAMessageWithoutARejectionId`; `WriterElectionTest.stopsGatewaysOfThePreviousVersionOnceAnyGatewayAcceptsMessages`.
+`IsoRetryTest.keepsARejectionThatAWriterOfThePreviousVersionIgnores` is expected to fail.
+
+**Cost.** When a member's first upgraded gateway with `--participants` starts, its other gateways exit until they are upgraded, and it cannot return to 0.2.0.

@@ -90,7 +90,13 @@ public final class Gateway implements AutoCloseable {
               log, settings.member(), table, cipher, settings.retention().plus(RETENTION_MARGIN));
       WriterElection election =
           new WriterElection(
-              log, probe, identity, keys, settings.peerAddress(), settings.instance());
+              log,
+              probe,
+              identity,
+              keys,
+              settings.peerAddress(),
+              settings.instance(),
+              settings.participants() != null);
       closeSteps.push(
           () -> {
             election.resignWriter();

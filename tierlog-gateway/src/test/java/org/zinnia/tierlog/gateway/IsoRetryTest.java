@@ -219,7 +219,9 @@ class IsoRetryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 121: a gateway of 0.2.0 that becomes the writer ignores rejections")
+  @ExpectedToFail(
+      value = "Bug 121: a gateway of 0.2.0 that was paused during its takeover ignores rejections",
+      withExceptions = AssertionError.class)
   void keepsARejectionThatAWriterOfThePreviousVersionIgnores() throws Exception {
     String file =
         createFile("run", createKeyedTransaction("key", "").replace("BBBBFRPP", "CCCCFRPP"));

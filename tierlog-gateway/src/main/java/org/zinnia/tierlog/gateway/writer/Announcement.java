@@ -16,9 +16,18 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *
  * @param instance the gateway's name in logs
  * @param certificateHash of the certificate at {@code address}, which is new in each process
+ * @param requiresUpgrade whether it stops the member's gateways of 0.2.0, which would settle
+ *     rejected pacs.008 transactions
  */
-record Announcement(int instance, Address address, Hash certificateHash) implements Encodable {
+record Announcement(int instance, Address address, Hash certificateHash, boolean requiresUpgrade)
+    implements Encodable {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLW1");
+
+  /**
+   * Precedes the host if {@link #requiresUpgrade}. A gateway of 0.2.0 replaces an announcement of
+   * an unknown format, but it exits, and prints the host, if that is invalid in a URI.
+   */
+  private static final String UPGRADE_PREFIX = "upgrade this gateway; the writer is at ";
 
   /** Returns empty for any other instruction. */
   static Optional<Announcement> parse(Bytes instruction) {
@@ -32,12 +41,23 @@ record Announcement(int instance, Address address, Hash certificateHash) impleme
   private static Announcement decode(Decoder decoder) {
     Bytes magic = decoder.readFixedBytes(MAGIC.getLength());
     Checks.checkArgument(magic.equals(MAGIC), "magic is %s, expected %s", magic, MAGIC);
-    return new Announcement(decoder.readInt(), Address.decode(decoder), Hash.decode(decoder));
+    int instance = decoder.readInt();
+    Address encoded = Address.decode(decoder);
+    boolean requiresUpgrade = encoded.host().startsWith(UPGRADE_PREFIX);
+    String host = encoded.host().substring(requiresUpgrade ? UPGRADE_PREFIX.length() : 0);
+    return new Announcement(
+        instance, new Address(host, encoded.port()), Hash.decode(decoder), requiresUpgrade);
+  }
+
+  Announcement withRequiredUpgrade() {
+    return new Announcement(instance, address, certificateHash, true);
   }
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.writeFixedBytes(MAGIC).writeInt(instance).write(address).write(certificateHash);
+    Address encoded =
+        requiresUpgrade ? new Address(UPGRADE_PREFIX + address.host(), address.port()) : address;
+    encoder.writeFixedBytes(MAGIC).writeInt(instance).write(encoded).write(certificateHash);
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private final PeerService peerService;
   private final PeerListener peerListener;
   private final Announcement ownAnnouncement;
+  private final boolean acceptsMessages;
   private final Thread thread =
       Thread.ofPlatform().name("gateway-election").unstarted(this::runTerms);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -72,18 +73,21 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private long nextTableUpdateNs = System.nanoTime();
   private long earliestCandidacyNs = System.nanoTime();
 
+  /** If it {@code acceptsMessages}, it serves only in terms that stop gateways of 0.2.0. */
   public WriterElection(
       LogAccess log,
       LogProbe probe,
       MemberIdentity identity,
       KeyIndex keys,
       InetSocketAddress peerAddress,
-      int instance)
+      int instance,
+      boolean acceptsMessages)
       throws IOException {
     this.log = log;
     this.probe = probe;
     this.identity = identity;
     this.keys = keys;
+    this.acceptsMessages = acceptsMessages;
     this.peerService = new PeerService(this::findFailure, keys.getRetention());
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
@@ -146,7 +150,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
                 .flatMap(Announcement::parse);
     boolean hasReachedWriter = false;
     if (writer.isPresent()
-        && !writer.get().equals(ownAnnouncement)
+        && !writer.get().certificateHash().equals(ownAnnouncement.certificateHash())
         && writer.get().address().hasUriHost()) {
       hasReachedWriter = runStandby(termCount - 1, writer.get());
     }
@@ -169,7 +173,11 @@ public final class WriterElection implements TermSource, AutoCloseable {
     // Other gateways can serve while this one rebuilds its table.
     keys.prepareTable(tableUpdate);
     if (!termination.isDone() && fetchTermCount().join() == termCount) {
-      runCandidate(termCount);
+      // Rejections outlive their term, so each announcement inherits the requirement.
+      boolean requiresUpgrade =
+          acceptsMessages || writer.map(Announcement::requiresUpgrade).orElse(termCount > 0);
+      runCandidate(
+          termCount, requiresUpgrade ? ownAnnouncement.withRequiredUpgrade() : ownAnnouncement);
     }
   }
 
@@ -192,13 +200,16 @@ public final class WriterElection implements TermSource, AutoCloseable {
         }
         if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {
           firstAnswer.join();
-          if (remote.fetchRetention().join().compareTo(keys.getRetention()) >= 0) {
+          if ((writer.requiresUpgrade() || !acceptsMessages)
+              && remote.fetchRetention().join().compareTo(keys.getRetention()) >= 0) {
             LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
             currentTerm.complete(new Term(termNumber, remote));
           } else if (keys.isUpToDate()) {
             LOGGER.log(
                 Logger.Level.WARNING,
-                "the writer, " + writer + ", has a shorter retention or an earlier version");
+                "the writer, "
+                    + writer
+                    + ", has a shorter retention, no --participants or an earlier version");
             break;
           }
         }
@@ -240,11 +251,11 @@ public final class WriterElection implements TermSource, AutoCloseable {
   }
 
   /** Returns at once if another gateway wins the term, and otherwise when the term ends. */
-  private void runCandidate(long termNumber) {
+  private void runCandidate(long termNumber, Announcement candidate) {
     CompletableFuture<PaymentStore> store = new CompletableFuture<>();
     peerService.setWriter(store);
     try {
-      Bytes announcement = ownAnnouncement.toBytes();
+      Bytes announcement = candidate.toBytes();
       LogEntry winner =
           log.submitBundle(createId(termNumber), List.of(announcement)).join().getFirst();
       if (winner.instruction().equals(announcement)) {

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,6 +33,7 @@ import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -167,6 +170,30 @@ class WriterElectionTest {
     assertThat(shorter.election.isWriter()).isFalse();
   }
 
+  /**
+   * Bug 121: a gateway of 0.2.0 replaced an upgraded writer, and settled what that had rejected.
+   */
+  @Test
+  void stopsGatewaysOfThePreviousVersionOnceAnyGatewayAcceptsMessages() throws Exception {
+    ModelGateway plain = new ModelGateway();
+    plain.waitForTerm(0);
+    connectAsPreviousVersion(0);
+
+    ModelGateway iso =
+        new ModelGateway(Duration.ofHours(1), InetAddress.getLoopbackAddress(), true);
+    assertThat(iso.election.getTerm().get().number()).isEqualTo(1);
+    plain.waitForTerm(1);
+    assertThat(plain.election.isWriter()).isFalse();
+    iso.stopGateway();
+    plain.waitForTerm(2);
+
+    for (int termNumber : List.of(1, 2)) {
+      assertThatThrownBy(() -> connectAsPreviousVersion(termNumber))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("upgrade this gateway");
+    }
+  }
+
   /** Bug 44: gRPC throws on a host name with an underscore. */
   @Test
   void reachesAWriterWhoseHostNameHasAnUnderscore() throws Exception {
@@ -238,6 +265,20 @@ class WriterElectionTest {
         CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(ModelLog.MEMBER)));
   }
 
+  /** Version 0.2.0 does this before each candidacy, and exits on an IllegalArgumentException. */
+  private void connectAsPreviousVersion(int termNumber) {
+    synchronized (log) {
+      Decoder decoder =
+          new Decoder(log.getStream(StreamSet.ELECTION_STREAM).get(termNumber).instruction());
+      assertThat(decoder.readFixedBytes(4)).isEqualTo(Bytes.encodeUtf8("TLW1"));
+      decoder.readInt();
+      Address address = Address.decode(decoder);
+      var _ = Hash.decode(decoder);
+      assertThat(decoder.hasRemaining()).isFalse();
+      var _ = NettyChannelBuilder.forAddress(address.host(), address.port());
+    }
+  }
+
   private int getTermCount() {
     synchronized (log) {
       return log.getStream(StreamSet.ELECTION_STREAM).size();
@@ -274,6 +315,11 @@ class WriterElectionTest {
     }
 
     ModelGateway(Duration retention, InetAddress peerHost) throws IOException {
+      this(retention, peerHost, false);
+    }
+
+    ModelGateway(Duration retention, InetAddress peerHost, boolean acceptsMessages)
+        throws IOException {
       LogAccess access = createLogAccess(table);
       int member = ModelLog.MEMBER;
       election =
@@ -283,7 +329,8 @@ class WriterElectionTest {
               createIdentity(),
               new KeyIndex(access, member, table, Payments.CIPHER, retention),
               new InetSocketAddress(peerHost, 0),
-              runningGateways.size());
+              runningGateways.size(),
+              acceptsMessages);
       runningGateways.add(this);
     }
 

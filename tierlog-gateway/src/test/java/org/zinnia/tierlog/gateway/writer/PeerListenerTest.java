@@ -53,7 +53,7 @@ class PeerListenerTest {
         assertThatThrownBy(() -> sendPing(writer, createIdentity(context, 1)))
             .hasMessageContaining("not signed by a client key of member 0");
         assertThatThrownBy(
-                () -> sendPing(new Announcement(0, writer.address(), Hash.ZERO), identity))
+                () -> sendPing(new Announcement(0, writer.address(), Hash.ZERO, false), identity))
             .hasRootCauseInstanceOf(CertificateException.class);
         isLogReachable.set(false);
         assertThatThrownBy(() -> sendPing(writer, identity))
