@@ -7,8 +7,13 @@ The gateway repeated "cannot verify the key table" and answered 503.
 
 **Fix.** It asks for a block at each second from 0 to 5, and then for the last block that the table saw.
 
-**Still open.** If all of those are lost, the gateway waits until one is restored or the record has expired. A later block is no evidence:
-by then a recovery plan may have dropped the record, and the log may have grown past its index. Trusting that table could pay a key twice.
+**What cannot be fixed.** If all of those are lost, the gateway keeps its table, and waits until one is restored or the record has expired. Two histories then give the same answer to every read:
+
+1. The lost range holds the table's payment under key A.
+2. Within the lost range, a recovery plan dropped that payment, and another gateway paid key B under the same identifier.
+
+A plan leaves no record that a client can verify. In the second history, trusting the table confirms the unpaid A and pays B twice; in the first, discarding it pays A twice. So only waiting is safe
+in general. Earlier records could decide some cases, such as a takeover that is still served and is the member's last; the gateway does not use them.
 
 **Tests.** In `KeyIndexTest`: `keepsItsTableWhenALaterBlockIsLostToo`, `keepsATableThatHasSeenABlockAfterALongLostRange`,
 and the expected failure `keepsATableThatHasSeenNoBlockAfterALongLostRange`.

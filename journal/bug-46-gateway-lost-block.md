@@ -18,10 +18,15 @@ let it expire first. That stream is now read only if an instance of 0.1.0 can ha
 **A second script failed** on the check of [bug 14](bug-14-key-table-ahead.md). In place of a lost last record it first accepted only a later block that the table
 had seen, and a gateway that was killed right after a payment had seen none.
 
+**The fix of bug 16 destroyed such keys.** It discarded the table at an upgrade or a changed retention. The table is now kept as a RocksDB checkpoint until the rebuild is
+complete and synced. The rebuild copies from it only around records that no replica serves, after verifying it against the log. Keeping the whole table instead would bring back bug 16, and
+the rows that 0.2.0 kept after a recovery plan. A table of 0.2.0 does not state its retention, so a lost key that it had already forgotten stays forgotten.
+With one lost payment, an upgrade and two changes of the retention took 77 to 82 s each, of which 60 s were the timeout of one page.
+
 **What cannot be fixed.** If a lost block within the retention holds a record of the member that the table lacks, that record may be
-a payment under any key. Serving would risk paying it twice, so the gateway does not become the writer until the block is restored or has expired.
+a payment under any key. Only its hash remains, which covers the accounts, the amount and a timestamp, so it cannot show that a key is unused. Serving would risk paying it twice, so the gateway does not become the writer until the block is restored or has expired.
 Another gateway that has the record serves meanwhile.
 
-**Tests.** `KeyIndexTest`; `WriterElectionTest.replacesAnAnnouncementThatItCannotUse`.
+**Tests.** `KeyIndexTest`; `PreviousTableTest`; `WriterElectionTest.replacesAnAnnouncementThatItCannotUse`.
 
 **Cost.** About 9 s for each entry that is not served. A start took 26 s after its last payment was lost, and 20 s after a release was (one run each).

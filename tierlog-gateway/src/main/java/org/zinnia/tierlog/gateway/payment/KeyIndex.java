@@ -61,7 +61,7 @@ public final class KeyIndex {
   /** Reads the keys that other processes have saved. No writer may be using the table. */
   public void updateTable() {
     StreamSet streams = StreamSet.createReserved(member);
-    Map<Integer, Long> nextSequences = fetchNextSequences(streams);
+    Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);
     if (nextSequences.getOrDefault(StreamSet.ELECTION_STREAM - 1, 0L) == 0) {
       // Only an instance that also claimed the stream below can have saved keys on this one.
       nextSequences.remove(StreamSet.ELECTION_STREAM);
@@ -78,8 +78,8 @@ public final class KeyIndex {
         isUpToDate = false;
         table.clearTable();
       }
-      new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences))
-          .recoverKeys(clock.fetchCutoffMs());
+      new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences)).recoverKeys(clock);
+      table.findPreviousTable().ifPresent(PreviousTable::deleteTable);
       isUpToDate = true;
     } catch (RuntimeException e) {
       isUpToDate = false;
@@ -106,7 +106,7 @@ public final class KeyIndex {
   public void retireStreams(long termCount) {
     isUpToDate = false;
     StreamSet streams = StreamSet.createReserved(member);
-    Map<Integer, Long> nextSequences = fetchNextSequences(streams);
+    Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);
     StreamSet.createWritable(member).getStreams().forEach(nextSequences::remove);
     nextSequences.put(StreamSet.ELECTION_STREAM, termCount);
     nextSequences.values().removeIf(sequence -> sequence == 0);
@@ -122,14 +122,5 @@ public final class KeyIndex {
       isUpToDate = false;
       throw e;
     }
-  }
-
-  private Map<Integer, Long> fetchNextSequences(StreamSet streams) {
-    List<Long> sequences = log.getNextSequences(streams.getStreams()).join();
-    Map<Integer, Long> nextSequences = new TreeMap<>();
-    for (int i = 0; i < sequences.size(); i++) {
-      nextSequences.put(streams.firstStream() + i, sequences.get(i));
-    }
-    return nextSequences;
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.lang.System.Logger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,12 +28,13 @@ final class KeyRecovery {
   private final LogAccess log;
   private final StreamSet streams;
   private final KeyTable table;
+  private final Optional<PreviousTable> previousTable;
   private final MessageCipher cipher;
   private final Map<Integer, Long> endSequences;
   private final Map<Integer, Long> nextSequences = new HashMap<>();
 
   /** The last look-up of each stream, which stays valid until the stream advances. */
-  private final Map<InstructionId, CompletableFuture<LogEntry>> lookUps = new HashMap<>();
+  private final Map<InstructionId, CompletableFuture<Optional<LogEntry>>> lookUps = new HashMap<>();
 
   private long lastProgressNs = System.nanoTime();
 
@@ -46,12 +48,14 @@ final class KeyRecovery {
     this.log = log;
     this.streams = streams;
     this.table = table;
+    this.previousTable = table.findPreviousTable();
     this.cipher = cipher;
     this.endSequences = endSequences;
   }
 
-  /** Blocks until the table holds every payment that was ordered at or after {@code cutoffMs}. */
-  void recoverKeys(long cutoffMs) {
+  /** Blocks until the table holds every payment that was ordered within the retention. */
+  void recoverKeys(RetentionClock clock) {
+    long cutoffMs = clock.fetchCutoffMs();
     // This records the cutoff before any record is skipped by it.
     table.removeExpiredRows(cutoffMs);
     endSequences
@@ -60,30 +64,51 @@ final class KeyRecovery {
     if (countMissingRecords() > 0
         && table.getAnchor().filter(anchor -> anchor.timestampMs() >= cutoffMs).isEmpty()) {
       nextSequences.putAll(
-          new ExpirySearch(log, streams, cutoffMs).skipExpired(nextSequences, endSequences));
+          new ExpirySearch(log, streams, cutoffMs, previousTable.isPresent())
+              .skipExpired(nextSequences, endSequences));
       if (countMissingRecords() == 0) {
         table.addRows(List.of(), nextSequences);
       }
     }
     while (countMissingRecords() > 0) {
-      readRecordsFrom(findNextRecord());
+      readNextRecords(clock);
     }
     table.removeExpiredRows(cutoffMs);
   }
 
-  /** Returns the first missing record, which skips the other members' traffic. */
-  private LogEntry findNextRecord() {
+  /** Continues at the first missing record, which skips the other members' traffic. */
+  private void readNextRecords(RetentionClock clock) {
     List<InstructionId> ids =
         streams.getStreams().stream()
             .filter(this::isIncomplete)
             .map(stream -> streams.createId(stream, getNextSequence(stream)))
             .toList();
     lookUps.keySet().retainAll(ids);
-    ids.forEach(id -> lookUps.computeIfAbsent(id, log::readEntry));
-    return lookUps.values().stream()
-        .map(CompletableFuture::join)
-        .min(Comparator.comparingLong(LogEntry::index))
-        .orElseThrow();
+    ids.forEach(id -> lookUps.computeIfAbsent(id, this::lookUpRecord));
+    List<LogEntry> records = new ArrayList<>();
+    for (var lookUp : lookUps.entrySet()) {
+      Optional<LogEntry> entry = lookUp.getValue().join();
+      if (entry.isEmpty()) {
+        copyLostRecords(lookUp.getKey(), clock);
+        return;
+      }
+      records.add(entry.get());
+    }
+    readRecordsFrom(Collections.min(records, Comparator.comparingLong(LogEntry::index)));
+  }
+
+  private CompletableFuture<Optional<LogEntry>> lookUpRecord(InstructionId id) {
+    return previousTable.isPresent()
+        ? log.findEntry(id)
+        : log.readEntry(id).thenApply(Optional::of);
+  }
+
+  private void copyLostRecords(InstructionId firstId, RetentionClock clock) {
+    PreviousTable.RecordRange range =
+        previousTable.orElseThrow().readLostRecords(log, firstId, clock);
+    nextSequences.put(firstId.stream(), range.endSequence());
+    table.raiseAnchor(range.anchor());
+    table.addRows(range.rows(), nextSequences);
   }
 
   /** Reads pages of the log until one has no missing record, each while it stores the last. */
@@ -106,7 +131,12 @@ final class KeyRecovery {
   }
 
   private void storeRecords(List<LogEntry> records) {
-    long minTimeMs = table.getAnchor().map(TableAnchor::timestampMs).orElse(0L);
+    long minTimeMs =
+        table
+            .getAnchor()
+            .filter(anchor -> anchor.index() < records.getFirst().index())
+            .map(TableAnchor::timestampMs)
+            .orElse(0L);
     List<Long> times = new BlockTimes(log, table).fetchTimes(records, minTimeMs).join();
     IntStream positions = IntStream.range(0, records.size());
     table.raiseAnchor(TableAnchor.fromEntry(records.getLast(), times.getLast()));

@@ -41,4 +41,7 @@ public interface KeyTable {
 
   /** Makes the table equal to a new one. */
   void clearTable();
+
+  /** Returns the table that this one replaces, until that is deleted. */
+  Optional<PreviousTable> findPreviousTable();
 }

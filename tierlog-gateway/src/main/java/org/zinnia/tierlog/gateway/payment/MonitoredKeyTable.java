@@ -78,6 +78,11 @@ final class MonitoredKeyTable implements KeyTable {
     runTimed(table::clearTable);
   }
 
+  @Override
+  public Optional<PreviousTable> findPreviousTable() {
+    return callTimed(table::findPreviousTable);
+  }
+
   private void runTimed(Runnable operation) {
     callTimed(
         () -> {

@@ -122,7 +122,7 @@ public final class PaymentWriter {
         TableCheck.matchesLog(
             log, table, Maps.transformValues(firstSequences, first -> first - 1), clock),
         "the key table is of another log");
-    new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(clock.fetchCutoffMs());
+    new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(clock);
     firstSequences.forEach(
         (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
     return writer;

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.payment;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.nio.ByteBuffer;
@@ -19,12 +20,15 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.zinnia.tierlog.client.InstructionId;
@@ -49,6 +53,9 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
 
   /** Created when a read or write finds corruption, so that the next start rebuilds the table. */
   private static final String DAMAGE_MARKER = "DAMAGED";
+
+  /** The subdirectory of the {@link PreviousTable}. */
+  private static final String PREVIOUS_DIRECTORY = "previous";
 
   private static final int ROW_HEADER_BYTES = Short.BYTES + 2 * Long.BYTES;
 
@@ -89,7 +96,8 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   }
 
   /**
-   * Opens the table in {@code directory}, or an empty one unless that table is verified complete.
+   * Opens the table in {@code directory}, or an empty one unless that table is verified complete. A
+   * table of another version or retention becomes the {@link PreviousTable} of an empty one.
    *
    * @throws IllegalArgumentException if the table is of another cluster or member
    * @throws IOException if another process has it open, or the disk fails
@@ -98,6 +106,25 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
       throws IOException {
     Files.createDirectories(directory);
     String owner = "cluster %s, member %d".formatted(clusterId.toHex(), member);
+    RocksKeyTable table = openUnlessDamaged(directory, member, owner, retention);
+    try {
+      if (table.summary.retentionMs() != retention.toMillis()) {
+        LOGGER.log(
+            Logger.Level.WARNING,
+            "rebuilding the key table in "
+                + directory
+                + " from the log: it is of an earlier version, or of another --retention-h");
+        table.resetTable(retention);
+      }
+      return table;
+    } catch (KeyTableException e) {
+      table.close();
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static RocksKeyTable openUnlessDamaged(
+      Path directory, int member, String owner, Duration retention) throws IOException {
     try {
       return new RocksKeyTable(directory, member, owner, retention).verifyOrClose();
     } catch (RocksDBException damage) {
@@ -200,8 +227,14 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
 
   @Override
   public void clearTable() {
-    summary = TableSummary.createEmpty(summary.owner(), summary.retentionMs());
-    dropGenerations(Long.MAX_VALUE);
+    resetTable(getRetention());
+  }
+
+  @Override
+  public Optional<PreviousTable> findPreviousTable() {
+    return Files.exists(directory.resolve(PREVIOUS_DIRECTORY))
+        ? Optional.of(new PreviousTable(this))
+        : Optional.empty();
   }
 
   @Override
@@ -213,6 +246,58 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     } finally {
       handleLock.writeLock().unlock();
     }
+  }
+
+  /** Returns zero for a table of 0.2.0. */
+  Duration getRetention() {
+    return Duration.ofMillis(summary.retentionMs());
+  }
+
+  /** The caller only reads it. */
+  RocksKeyTable openPreviousTable() {
+    try {
+      return new RocksKeyTable(
+              directory.resolve(PREVIOUS_DIRECTORY), member, summary.owner(), getRetention())
+          .verifyOrClose();
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("cannot open the previous key table: " + e.getMessage(), e);
+    }
+  }
+
+  void deletePreviousTable() {
+    try {
+      database.syncWal();
+      MoreFiles.deleteRecursively(directory.resolve(PREVIOUS_DIRECTORY));
+    } catch (RocksDBException | IOException e) {
+      throw new KeyTableException("cannot delete the previous key table in " + directory, e);
+    }
+  }
+
+  /** Passes every row's key and payment to {@code consumer}, in no useful order. */
+  void scanRows(BiConsumer<String, SavedPayment> consumer) {
+    for (ColumnFamilyHandle generation : generations.values()) {
+      try (RocksIterator rows = database.newIterator(generation)) {
+        for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+          consumer.accept(new String(rows.key(), US_ASCII), decodeRow(rows.value()));
+        }
+        rows.status();
+      } catch (RocksDBException e) {
+        throw reportFailure(e);
+      }
+    }
+  }
+
+  /** An existing previous table shows that this one is incomplete, and so is not replaced. */
+  private void resetTable(Duration retention) {
+    if (findPreviousTable().isEmpty()) {
+      try (Checkpoint checkpoint = Checkpoint.create(database)) {
+        checkpoint.createCheckpoint(directory.resolve(PREVIOUS_DIRECTORY).toString());
+      } catch (RocksDBException e) {
+        throw reportFailure(e);
+      }
+    }
+    summary = TableSummary.createEmpty(summary.owner(), retention.toMillis());
+    dropGenerations(Long.MAX_VALUE);
   }
 
   private void putRow(WriteBatch batch, long endMs, byte[] key, SavedPayment saved)
@@ -291,9 +376,6 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
           directory,
           stored.owner(),
           summary.owner());
-      if (stored.retentionMs() != summary.retentionMs()) {
-        throw new RocksDBException("it is of an earlier version, or of another --retention-h");
-      }
       summary = stored;
     } else {
       database.put(SUMMARY_KEY, summary.toBytes().toArray());

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
 
@@ -38,6 +40,16 @@ public record StreamSet(int member, int firstStream, int streamCount, int window
 
   List<Integer> getStreams() {
     return IntStream.range(firstStream, firstStream + streamCount).boxed().toList();
+  }
+
+  /** Returns {@link LogAccess#getNextSequences} by stream. It blocks. */
+  Map<Integer, Long> fetchNextSequences(LogAccess log) {
+    List<Long> sequences = log.getNextSequences(getStreams()).join();
+    Map<Integer, Long> nextSequences = new TreeMap<>();
+    for (int i = 0; i < sequences.size(); i++) {
+      nextSequences.put(firstStream + i, sequences.get(i));
+    }
+    return nextSequences;
   }
 
   InstructionId createId(int stream, long sequence) {

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,9 +27,19 @@ final class TableCheck {
   static boolean matchesLog(
       LogAccess log, KeyTable table, Map<Integer, Long> nextSequences, RetentionClock clock) {
     long cutoffMs = clock.fetchCutoffMs();
-    if (table.getCutoffMs() > cutoffMs
-        || nextSequences.entrySet().stream()
-            .anyMatch(next -> table.getNextSequence(next.getKey()) > next.getValue())) {
+    return table.getCutoffMs() <= cutoffMs
+        && matchesRecords(log, table, nextSequences, clock.getRetention(), cutoffMs);
+  }
+
+  /** Like {@link #matchesLog}, but {@code table} may have removed rows after {@code cutoffMs}. */
+  static boolean matchesRecords(
+      LogAccess log,
+      KeyTable table,
+      Map<Integer, Long> nextSequences,
+      Duration tableRetention,
+      long cutoffMs) {
+    if (nextSequences.entrySet().stream()
+        .anyMatch(next -> table.getNextSequence(next.getKey()) > next.getValue())) {
       return false;
     }
     TableAnchor anchor = table.getAnchor().orElse(null);
@@ -47,7 +58,7 @@ final class TableCheck {
     if (laterBlock.isPresent()) {
       return laterBlock.get().firstIndex() > anchor.index();
     }
-    if (hasBlockAfter(log, anchor, table.getCutoffMs() + clock.getRetention().toMillis())) {
+    if (hasBlockAfter(log, anchor, table.getCutoffMs() + tableRetention.toMillis())) {
       return true;
     }
     // The table may be the only copy of a lost block's keys, so it stays until they have expired.

@@ -41,7 +41,13 @@ record TableSummary(
           Map<Long, Long> nextSequences = decodeMap(decoder);
           Map<Long, Long> rowCounts = decodeMap(decoder);
           return decoder.getOffset() == value.getLength()
-              ? createEmpty(normalizeDigits(owner), 0)
+              ? new TableSummary(
+                  normalizeDigits(owner),
+                  nextSequences,
+                  rowCounts,
+                  0,
+                  Long.MIN_VALUE,
+                  Optional.empty())
               : new TableSummary(
                   owner,
                   nextSequences,

@@ -101,6 +101,11 @@ final class MemoryKeyTable implements KeyTable {
         });
   }
 
+  @Override
+  public Optional<PreviousTable> findPreviousTable() {
+    return Optional.empty();
+  }
+
   private void applyUpdate(Consumer<MemoryKeyTable> update) {
     onUpdate.run();
     updates.add(update);
