@@ -251,8 +251,7 @@ class DamageTest {
           assertThat(repaired.getSnapshotHeight(0)).isEqualTo(repaired.getCommittedHeight());
           assertThat(repaired.getOutcomeTransfer().countBlocksWithoutOutcomes())
               .isEqualTo(name.equals("outcomes.data") ? 1 : 0);
-          model.restoreLostOutcomes(repaired);
-          new StoreChecker(model).checkOpenedStore(repaired);
+          new StoreChecker(model).checkOpenedStore(repaired, name.equals("outcomes.data") ? 1 : 0);
         } else {
           checkSalvage(damaged, position, position + 1);
         }
@@ -282,8 +281,8 @@ class DamageTest {
 
       assertThat(store.getRecoveredState().marker()).as(name).isEqualTo(RecoveryMarker.NONE);
       assertThat(store.lacksOutcomes(0, Long.MAX_VALUE)).isEqualTo(name.equals("outcomes.data"));
-      model.restoreLostOutcomes(store);
-      new StoreChecker(model).checkOpenedStore(store);
+      long leafCount = store.readAccumulator(store.getCommittedHeight()).leafCount();
+      new StoreChecker(model).checkOpenedStore(store, name.equals("outcomes.data") ? leafCount : 0);
       model.executeBlocks(store);
       new StoreChecker(model).checkOutcomes(store, store.getCommittedHeight());
     }
@@ -527,7 +526,9 @@ class DamageTest {
 
   /** Bug 57: no index file can be repaired by itself. */
   @Test
-  @ExpectedToFail("Bug 57: one damaged index file costs a replay of the whole log")
+  @ExpectedToFail(
+      value = "Bug 57: one damaged index file costs a replay of the whole log",
+      withExceptions = AssertionError.class)
   void repairsATruncatedIndexWithoutReplayingTheWholeLog() {
     MemoryDisk disk = createClosedStore();
     disk.openFile("heights.index").truncate(disk.getSize("heights.index") - 1);

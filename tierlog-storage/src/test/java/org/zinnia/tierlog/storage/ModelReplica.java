@@ -189,10 +189,14 @@ final class ModelReplica {
     }
   }
 
-  /** Executes the blocks above the snapshot, as the executor does after a restart. */
+  /**
+   * Executes the blocks above the snapshot, or all if outcomes are lost, as the executor does after
+   * a restart.
+   */
   void executeBlocks(SegmentStore store) {
     List<CommittedBlock> blocks = getBlocks();
-    for (CommittedBlock block : blocks.subList((int) readSnapshotHeight(store), blocks.size())) {
+    long baseHeight = store.lacksOutcomes(0, Long.MAX_VALUE) ? 0 : readSnapshotHeight(store);
+    for (CommittedBlock block : blocks.subList((int) baseHeight, blocks.size())) {
       if (!block.runs().isEmpty()) {
         Bytes outcomes = computeOutcomes(block);
         store.writeOutcomes(block.getHeight(), outcomes, computeOutcomeLeaf(block));

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -37,11 +38,16 @@ record StoreChecker(ModelReplica model) {
   }
 
   void checkOpenedStore(SegmentStore store) {
+    checkOpenedStore(store, 0);
+  }
+
+  /** Exactly {@code lostOutcomesCount} blocks must lack their outcomes, and none its proofs. */
+  void checkOpenedStore(SegmentStore store, long lostOutcomesCount) {
     checkRecoveredState(store.getRecoveredState());
     checkLog(store);
     long snapshotHeight = ModelReplica.readSnapshotHeight(store);
     assertThat(store.readSnapshot(0)).isIn(List.of(), ModelReplica.computeSnapshot(snapshotHeight));
-    checkOutcomes(store, snapshotHeight);
+    checkOutcomes(store, snapshotHeight, lostOutcomesCount);
   }
 
   void checkLog(LogStore store) {
@@ -80,10 +86,20 @@ record StoreChecker(ModelReplica model) {
   }
 
   void checkOutcomes(ExecutionStore store, long executedHeight) {
+    checkOutcomes(store, executedHeight, 0);
+  }
+
+  private void checkOutcomes(ExecutionStore store, long executedHeight, long expectedLostCount) {
+    long lostCount = 0;
     for (CommittedBlock block : model.getBlocks().subList(0, (int) executedHeight)) {
-      assertThat(store.readOutcomes(block.getHeight()))
-          .isEqualTo(block.runs().isEmpty() ? Bytes.EMPTY : ModelReplica.computeOutcomes(block));
+      try {
+        assertThat(store.readOutcomes(block.getHeight()))
+            .isEqualTo(block.runs().isEmpty() ? Bytes.EMPTY : ModelReplica.computeOutcomes(block));
+      } catch (HistoryUnavailableException _) {
+        lostCount++;
+      }
     }
+    assertThat(lostCount).isEqualTo(expectedLostCount);
     checkProofs(
         executedHeight,
         ModelReplica::computeOutcomeLeaf,

@@ -127,29 +127,36 @@ class DamagedDisksTest {
     checkRecovery(run);
   }
 
-  @Test
-  void keepsTheLaterLogWhenEveryReplicaLosesTheSameSegment() {
+  @ParameterizedTest(name = "keepsLastCommitRecord={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsTheLaterLogWhenEveryReplicaLosesTheSameSegment(boolean keepsLastCommitRecord) {
     SnapshotCluster run = createCluster(0);
     List<Machine> machines = run.cluster.getMachines();
     run.waitUntil(
         () -> machines.stream().allMatch(machine -> getStore(machine).getSnapshotHeight(0) > 0),
         "execution has stored a snapshot");
+    int segment = keepsLastCommitRecord ? findSegmentThatSplitsABlock(machines) : 1;
     long lostHeight =
         machines.stream()
-            .mapToLong(machine -> findLastHeightInSegment(machine, 1))
+            .mapToLong(machine -> findLastHeightInSegment(machine, segment))
             .max()
             .orElseThrow();
     run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
     Map<Machine, List<Proposal>> intactBlocks = new HashMap<>();
     machines.forEach(
-        machine -> intactBlocks.put(machine, listBlocksOutsideSegment(machine, 1, lostHeight)));
+        machine ->
+            intactBlocks.put(machine, listBlocksOutsideSegment(machine, segment, lostHeight)));
+    if (keepsLastCommitRecord) {
+      assertThat(intactBlocks.values())
+          .allMatch(blocks -> blocks.getLast().getHeight() == lostHeight);
+    }
     long lostLogSize = machines.getFirst().getLog().readBlock(lostHeight).getCheckpoint().logSize();
     for (Machine machine : machines) {
       machine.damageDisk(
           disk -> {
-            disk.deleteFile("00000001.log");
+            disk.deleteFile("%08x.log".formatted(segment));
             // Peers can supply this one, which the lower range must not hold up.
-            disk.deleteFile("%08x.log".formatted(5 + 2 * machine.getMember()));
+            disk.deleteFile("%08x.log".formatted(segment + 4 + 2 * machine.getMember()));
           });
     }
 
@@ -339,6 +346,26 @@ class DamagedDisksTest {
         .filter(height -> commits.get((int) height - 1).position() >>> 32 != segment)
         .mapToObj(height -> machine.getLog().readBlock(height).proposal())
         .toList();
+  }
+
+  /**
+   * Returns the first segment whose last block has its commit record in a later one on every
+   * machine.
+   */
+  private int findSegmentThatSplitsABlock(List<Machine> machines) {
+    for (int candidate = 1; ; candidate++) {
+      int segment = candidate;
+      if (machines.stream()
+          .allMatch(
+              machine ->
+                  filterKind(listRecords(disksByMember.get(machine.getMember())), COMMIT_KIND)
+                              .get((int) findLastHeightInSegment(machine, segment) - 1)
+                              .position()
+                          >>> 32
+                      > segment)) {
+        return segment;
+      }
+    }
   }
 
   /** Returns the last height that has its commit record or a batch in the segment. */

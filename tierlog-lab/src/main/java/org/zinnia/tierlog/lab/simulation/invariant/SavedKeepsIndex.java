@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -9,8 +8,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.DamagedStoreException;
-import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -22,15 +19,12 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
-import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
  * What a client is told is saved comes with valid evidence, and every replica that has reached its
  * index has it there: at each commit, after each restart, and at the end.
  */
 public final class SavedKeepsIndex implements Invariant {
-  private final Set<Machine> damagedMachines = new HashSet<>();
-  private final Set<Machine> everDamagedMachines = new HashSet<>();
   private final Cluster cluster;
   private final NavigableMap<Long, Run> savedRunsByIndex = new TreeMap<>();
 
@@ -64,29 +58,7 @@ public final class SavedKeepsIndex implements Invariant {
    */
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
-    if (store instanceof SegmentStore opened
-        && opened.getRepairReport().orElse("").contains("the whole log")) {
-      damagedMachines.remove(machine);
-    }
-    try {
-      lookUpLastRun(machine, store);
-    } catch (DamagedStoreException e) {
-      // Only injected damage that no rebuild has followed may be undiscovered.
-      if (!damagedMachines.contains(machine)) {
-        throw e;
-      }
-    } catch (HistoryUnavailableException e) {
-      // The store must still count a block as lost to injected damage.
-      if (!everDamagedMachines.contains(machine) || store.getSalvage().listLostRanges().isEmpty()) {
-        throw e;
-      }
-    }
-  }
-
-  @Override
-  public void onDiskDamaged(Machine machine) {
-    damagedMachines.add(machine);
-    everDamagedMachines.add(machine);
+    lookUpLastRun(machine, store);
   }
 
   @Override
