@@ -19,13 +19,32 @@ have nothing more.
 **Rejected on paper.** Deriving the counters downward from the snapshot cannot cross a second hole. Starting the span below the first intact block
 would trust the source on whether that block is empty, since its parent's log root is lost.
 
-**Still open.** Three cases, listed in [catch-up.md](../docs/catch-up.md#blocks-that-no-peer-has), are not copied. In each the holder stays on the
-list, so the documented procedure keeps its disk. For blocks whose only certificate is lost, nothing proves one source's timestamp, on which outcomes depend.
-If a hash on a Merkle path is lost everywhere, no proof over that path exists (`LostBlockTest.keepsOtherEntriesAfterALostBlocksRootIsLostEverywhere`,
-expected to fail); copying the entries whose paths avoid it was not attempted. Nor was splitting one block's outcomes over several messages.
-
 **Tests.** `LostBlockTest.eachNewDiskGetsEveryItemFromThePreviousOneAlone`, `newDiskGetsEveryItemAlthoughAllSourcesButOneLie` and
 `listsAMemberAsASourceUntilItHasEveryItemOfThatMember`, and `RandomRepairTest`.
 
 **Cost.** New peer messages, log record kind 9, and `gap-nodes-N.index`. A replica with a missing block keeps asking one peer per block timeout.
 The signatures in a damaged block's batches are verified on the protocol thread. Speed was not measured.
+
+## Three cases that the first fix left
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A block's only certificate was in the hole, and at most `f` members have the block | Nothing proves one source's proposal, and the store kept entries only under a proposal | The certified log root proves the runs without it. They are stored by leaf index (`BlockRuns`), and reads address them by an alias height | `LostBlockTest.copiesBlocksWhoseCertificateIsLostFromOneSource` |
+| A lost block's root is lost everywhere too | An index file had the only copy. Without it, no run above verifies | The root is appended to the log when the block is found lost. If both go at once, `BatchChainCopy` copies the batches above by certificate and hash chain, and a span starts from proven peaks wherever the source has them | `keepsOtherEntriesAfterALostBlocksRootIsLostEverywhere`, `copiesTheBlocksAboveRootsThatWereLostWithTheirBlocks` |
+| The outcomes of a block above 4 Mi instructions | One message for each block | They travel in parts, bounded by the verified runs and checked against the proven leaf | `TransferLimitsTest.sendsTheOutcomesOfALargerBlock` |
+
+A source also sent no outcomes at all if only the last ones of a range were unprovable; it now sends a provable prefix.
+
+**Rejected on paper.** Storing the source's proposal as unverified would let a liar choose the height under which the runs are indexed.
+A certificate in every commit record would not help the history that exists.
+
+**No fix is possible** for data whose every link to a certificate is lost on all replicas: a true copy and a forged one are then indistinguishable, also
+to clients. [catch-up.md](../docs/catch-up.md#blocks-that-no-peer-has) lists it. Its holder stays on the list of sources.
+
+**A lead that was not real: forged outcomes.** An outcome leaf's hash is computed from its codes when it is decoded, and is then proven against the
+certified accumulator. `newDiskGetsEveryItemAlthoughAllSourcesButOneLie` now forges codes and their log indexes too. `BlockCopyTest` offers false peaks,
+leaves, counters and state digests.
+
+**Cost.** Log record kind 10, three peer messages, and one `gap-nodes-N.index` for each damaged range. A sweep asks for each non-empty missing block twice.
+Above a lost root it takes several round trips for each block and peer, and 80 bytes of heap for each block.
+These cases were shown in the simulator, not on real processes.

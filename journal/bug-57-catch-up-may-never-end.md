@@ -19,5 +19,3 @@ weak evidence at that failure rate. `LogExecutorTest` shows that the first ledge
 | A replica without near peers gains nothing at full load | Several outstanding requests for each lane | None |
 
 None of these was attempted. That replay no longer discards the ledger, so it is not followed by an execution of the whole log ([bug 30](bug-30-repair-deleted-state.md)).
-
-Backfill also still reads archived records on the protocol thread. By the code, an archive that hangs then pauses the replica for one read timeout, 10 s.

@@ -580,6 +580,7 @@ public final class Replica {
           SyncMessage.HashedBatch _,
           SyncMessage.BatchesEnd _,
           SyncMessage.Runs _,
+          SyncMessage.Codes _,
           SyncMessage.Leaves _ ->
           backfill.onAnswer(sender, message);
       case SyncMessage.OrderedBatch _ ->

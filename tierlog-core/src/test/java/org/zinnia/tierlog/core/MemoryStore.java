@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -173,6 +174,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
       }
 
       @Override
+      public BlockRuns findNextRuns(long leafIndex) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
       public LogLeaves findLeaves(Span gap) {
         throw new UnsupportedOperationException();
       }
@@ -265,6 +271,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   }
 
   @Override
+  public void appendRuns(BlockRuns runs) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void appendLeaves(LogLeaves leaves) {
     throw new UnsupportedOperationException();
   }
@@ -289,6 +300,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
 
       @Override
       public List<OutcomeLeaf> readLeaves(long firstIndex, long endIndex, int maxBytes) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public Bytes findCodes(long leafIndex) {
         throw new UnsupportedOperationException();
       }
 

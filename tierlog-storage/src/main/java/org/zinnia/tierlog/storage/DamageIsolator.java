@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -95,7 +96,17 @@ final class DamageIsolator {
   }
 
   /** Records the hole at {@code start} unless it is known, and returns its end. */
-  private synchronized long isolateDamage(long start) {
+  private long isolateDamage(long start) {
+    long knownEnd = state.queryDamage(damage -> damage.skipHole(start));
+    if (knownEnd > start) {
+      return knownEnd;
+    }
+    // The search holds its lock while it reads the archive.
+    FastReads.checkSlowReadAllowed();
+    return searchHole(start);
+  }
+
+  private synchronized long searchHole(long start) {
     long knownEnd = state.queryDamage(damage -> damage.skipHole(start));
     if (knownEnd > start) {
       return knownEnd;

@@ -26,6 +26,9 @@ final class DamageMap implements Encodable {
   /** The position of each detached block's commit record, by height. */
   private final NavigableMap<Long, Long> detachedBlocks = new TreeMap<>();
 
+  /** The position of each {@link BlockRuns} record, by leaf index. */
+  private final NavigableMap<Long, Long> runsRecords = new TreeMap<>();
+
   /** The proposals that were uncommitted at a hole, which may have held their commit. */
   private final Map<ProposalRef, StoredProposal> orphans = new LinkedHashMap<>();
 
@@ -56,6 +59,18 @@ final class DamageMap implements Encodable {
     hasDetachedAnyBlock = in.readBoolean();
   }
 
+  void decodeRunsRecords(Decoder in) {
+    decodePairs(in, runsRecords);
+  }
+
+  void encodeRunsRecords(Encoder out) {
+    encodePairs(out, runsRecords);
+  }
+
+  NavigableMap<Long, Long> getRunsRecords() {
+    return runsRecords;
+  }
+
   void encodeLostBlocks(Encoder out) {
     out.write(lostBlocks).writeBoolean(hasDetachedAnyBlock);
   }
@@ -72,6 +87,7 @@ final class DamageMap implements Encodable {
     long mergedEnd = skipHole(end);
     holes.subMap(start, mergedEnd).clear();
     holes.put(start, mergedEnd);
+    runsRecords.values().removeIf(position -> start <= position && position < end);
     addOrphans(uncommitted);
   }
 

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogLeaves;
@@ -69,6 +70,7 @@ final class DerivedState implements Encodable {
     if (in.hasRemaining()) {
       index.decodeGapNodes(in);
       damage.getIncompleteBlocks().decodeRanges(in);
+      damage.decodeRunsRecords(in);
     }
   }
 
@@ -78,6 +80,7 @@ final class DerivedState implements Encodable {
     damage.encodeLostBlocks(out);
     index.encodeGapNodes(out);
     out.write(damage.getIncompleteBlocks());
+    damage.encodeRunsRecords(out);
   }
 
   LogIndex getIndex() {
@@ -101,6 +104,8 @@ final class DerivedState implements Encodable {
       case SafetyEntry(SafetyState state) -> safety = state;
       case CommitEntry(CommittedBlock block) -> applyCommit(position, block);
       case SpanStartEntry(SpanStart start) -> index.insertSpan(position, start);
+      case LogRecord.RunsEntry(BlockRuns runs) ->
+          damage.getRunsRecords().put(runs.leafIndex(), position);
       case LeavesEntry(LogLeaves leaves) -> index.addLeaves(leaves);
       case SnapshotEntry(CertifiedSnapshot snapshot) -> applySnapshot(position, snapshot);
     }
@@ -234,8 +239,15 @@ final class DerivedState implements Encodable {
     long height = block.getHeight();
     long nextHeight = index.getSpanAt(height).getEndHeight() + 1;
     boolean isComplete = damage.hasAllBatches(block);
+    // A block is copied without its runs if the log root below it is unknown.
+    boolean lacksRuns =
+        block.runs().isEmpty()
+            && block.getCheckpoint().logSize() > index.getSpanAt(height).getLastEntry().logSize();
     boolean isIndexable =
-        isComplete || (height <= index.getHeight() && block.batches().contains(StoredBatch.ABSENT));
+        isComplete
+            || (height <= index.getHeight()
+                && block.batches().contains(StoredBatch.ABSENT)
+                && !lacksRuns);
     if (height > nextHeight || (height == nextHeight && !isIndexable)) {
       damage.addDetachedBlock(height, position, isComplete);
     } else if (height == nextHeight

@@ -31,6 +31,10 @@ final class LeafSalvage {
             span ->
                 leafCountsByHeight.put(
                     span.getBase().height(), span.getNodes().getBase().leafCount()));
+    for (AccumulatorFile nodes : index.getGapNodes()) {
+      files.add(
+          new NodeFile(nodes.getFile(), AccumulatorFile.countNodes(nodes.getBase().leafCount())));
+    }
     for (long height : SpanBase.listBaseHeights(disk, SpanIndex.NODES_FILE)) {
       String name = SpanBase.getFileName(height, SpanIndex.NODES_FILE);
       Long leafCount = leafCountsByHeight.get(height);

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -85,6 +86,10 @@ final class LogIndex implements Encodable {
     }
   }
 
+  List<AccumulatorFile> getGapNodes() {
+    return gapNodes;
+  }
+
   void addLeaves(LogLeaves added) {
     AccumulatorFile nodes =
         createGapNodes(added.previousAccumulator(), added.previousAccumulator());
@@ -133,7 +138,32 @@ final class LogIndex implements Encodable {
 
   /** Returns the leaf index of the non-empty block at {@code height}. */
   long getLeafIndex(long height) {
+    if (BlockRuns.isAliasHeight(height)) {
+      return BlockRuns.toLeafIndex(height);
+    }
     return isGapEnd(height) ? readLeafCount(height) - 1 : getSpanAt(height).getLeafIndex(height);
+  }
+
+  /** Like {@link #getLeafIndex(long)}, for a block that must not be above {@code maxHeight}. */
+  long getLeafIndex(long height, long maxHeight) {
+    if (!BlockRuns.isAliasHeight(height)) {
+      Checks.checkRange("height", height, 1, maxHeight);
+    }
+    return getLeafIndex(height);
+  }
+
+  /**
+   * Returns the first height in a span, or at its base, whose accumulator has the leaf {@code
+   * leafIndex}.
+   */
+  OptionalLong findHeightByLeaf(long leafIndex) {
+    return spans.stream()
+        .filter(span -> span.getLastEntry().leafCount() > leafIndex)
+        .mapToLong(
+            span ->
+                new Span(span.getBase().height() - 1, span.getEndHeight())
+                    .findFirstHeight(height -> span.readEntry(height).leafCount() > leafIndex))
+        .findFirst();
   }
 
   /** Returns the log size after {@code leafCount} non-empty blocks, unless that is inside a gap. */
@@ -282,9 +312,9 @@ final class LogIndex implements Encodable {
   }
 
   MerkleProof proveBlock(long height, long checkpointHeight) {
-    Checks.checkRange("height", height, 1, checkpointHeight);
+
     long leafCount = readLeafCount(checkpointHeight);
-    return joinNodes().proveLeaf(getLeafIndex(height), leafCount);
+    return joinNodes().proveLeaf(getLeafIndex(height, checkpointHeight), leafCount);
   }
 
   OptionalLong findHeightByIndex(long index) {

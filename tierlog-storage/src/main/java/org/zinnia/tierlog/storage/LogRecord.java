@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogLeaves;
@@ -32,6 +33,8 @@ sealed interface LogRecord {
   record SpanStartEntry(SpanStart start) implements LogRecord {}
 
   record LeavesEntry(LogLeaves leaves) implements LogRecord {}
+
+  record RunsEntry(BlockRuns runs) implements LogRecord {}
 
   record SafetyEntry(SafetyState state) implements LogRecord {}
 }

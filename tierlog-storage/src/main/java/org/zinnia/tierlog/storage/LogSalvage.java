@@ -8,14 +8,15 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredBatch;
-import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -170,22 +171,106 @@ record LogSalvage(Disk disk, DerivedState state, CommittedLog log, SnapshotStore
     return state.getIndex().isGapEnd(height) ? findBlock(height) : null;
   }
 
+  @Override
+  public @Nullable BlockRuns findNextRuns(long leafIndex) {
+    Map.Entry<Long, Long> copy =
+        state.queryDamage(damage -> damage.getRunsRecords().ceilingEntry(leafIndex));
+    BlockRuns committed = findNextCommittedRuns(leafIndex);
+    return copy == null || (committed != null && committed.leafIndex() < copy.getKey())
+        ? committed
+        : readRuns(copy.getValue());
+  }
+
+  /** Skips the commit records whose leaf index is unknown. */
+  private @Nullable BlockRuns findNextCommittedRuns(long firstLeafIndex) {
+    LogIndex index = state.getIndex();
+    for (long leafIndex = firstLeafIndex; ; ) {
+      OptionalLong height = index.findHeightByLeaf(leafIndex);
+      CommittedBlock block = height.isEmpty() ? null : findNextCommit(height.getAsLong());
+      if (block == null) {
+        return null;
+      }
+      long leafCount = index.readLeafCount(height.getAsLong());
+      if (block.getHeight() == height.getAsLong() && !block.runs().isEmpty()) {
+        return new BlockRuns(leafCount - 1, block.batches(), block.runs());
+      }
+      SpanIndex span = index.getSpanAt(block.getHeight());
+      leafIndex =
+          Math.max(
+              leafCount,
+              span.readEntry(Math.min(block.getHeight() - 1, span.getEndHeight())).leafCount());
+    }
+  }
+
+  /** Reads the {@link BlockRuns} record of an alias height. */
+  CommittedBlock readAliasBlock(long aliasHeight) {
+    long leafIndex = BlockRuns.toLeafIndex(aliasHeight);
+    Long position = state.queryDamage(damage -> damage.getRunsRecords().get(leafIndex));
+    if (position == null) {
+      throw new HistoryUnavailableException("the block of leaf " + leafIndex);
+    }
+    return readRuns(position).toAliasBlock();
+  }
+
+  private BlockRuns readRuns(long position) {
+    return log.readRecord(position, LogRecord.RunsEntry.class).runs();
+  }
+
   /**
-   * Runs {@code search}. If it ends in a gap, looks for a matching run in the gaps' last blocks.
+   * Runs {@code search}. If it ends in a gap or at a lost block, looks for a matching run in the
+   * {@link BlockRuns} records and in the gaps' last blocks too.
    */
   OptionalLong findHeight(Supplier<OptionalLong> search, Predicate<Run> isMatch) {
+    OptionalLong height;
     try {
-      return search.get();
+      height = search.get();
     } catch (HistoryUnavailableException e) {
-      return OptionalLong.of(
-          log.listGaps().stream()
-              .map(gap -> findGapEnd(gap.endHeight()))
-              .filter(Objects::nonNull)
-              .filter(block -> block.runs().stream().map(StoredRun::run).anyMatch(isMatch))
-              .findFirst()
-              .orElseThrow(() -> e)
-              .getHeight());
+      Stream<CommittedBlock> candidates = log.listGaps().stream().flatMap(this::streamCopies);
+      return OptionalLong.of(selectHeight(candidates, isMatch).orElseThrow(() -> e));
     }
+    if (height.isEmpty()
+        || !isLost(height.getAsLong())
+        || state.queryDamage(damage -> damage.getRunsRecords().isEmpty())) {
+      return height;
+    }
+    long lostHeight = height.getAsLong();
+    return OptionalLong.of(
+        selectHeight(streamCopies(new Span(lostHeight - 1, lostHeight)), isMatch)
+            .orElse(lostHeight));
+  }
+
+  /**
+   * Returns the last block of a missing range, if its record is intact, and the range's alias
+   * blocks.
+   */
+  private Stream<CommittedBlock> streamCopies(Span range) {
+    long firstLeafIndex = state.getIndex().readLeafCount(range.baseHeight());
+    long leafCount = state.getIndex().readLeafCount(range.endHeight());
+    List<Long> positions =
+        state.queryDamage(
+            damage ->
+                List.copyOf(damage.getRunsRecords().subMap(firstLeafIndex, leafCount).values()));
+    return Stream.concat(
+        Stream.ofNullable(findBlock(range.endHeight())),
+        positions.stream().map(position -> readRuns(position).toAliasBlock()));
+  }
+
+  /** Among the blocks with a matching run, prefers one that has the run's batch. */
+  private OptionalLong selectHeight(Stream<CommittedBlock> candidates, Predicate<Run> isMatch) {
+    return candidates
+        .flatMap(
+            block ->
+                block.runs().stream()
+                    .filter(run -> isMatch.test(run.run()))
+                    .map(
+                        run ->
+                            Map.entry(
+                                block.getHeight(),
+                                isIntact(block.batches().get(run.batchIndex())))))
+        .max(Map.Entry.comparingByValue())
+        .stream()
+        .mapToLong(Map.Entry::getKey)
+        .findAny();
   }
 
   private boolean isLost(long height) {

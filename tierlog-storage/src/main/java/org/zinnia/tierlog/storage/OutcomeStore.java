@@ -149,17 +149,18 @@ final class OutcomeStore implements OutcomeTransfer {
     return codes;
   }
 
-  private @Nullable Bytes findCodes(long leafIndex) {
+  @Override
+  public @Nullable Bytes findCodes(long leafIndex) {
     SpanOutcomes holder = findOutcomes(outcomes -> outcomes.hasOutcomes(leafIndex));
     return holder == null ? null : holder.readOutcomes(leafIndex);
   }
 
   /** See {@link ExecutionStore#proveOutcomes}. */
   MerkleProof proveOutcomes(long height, long certifiedHeight) {
-    Checks.checkRange("height", height, 1, certifiedHeight);
+
     long leafCount = index.readLeafCount(certifiedHeight);
     checkRecorded(certifiedHeight, leafCount);
-    return getNodes().proveLeaf(index.getLeafIndex(height), leafCount);
+    return getNodes().proveLeaf(index.getLeafIndex(height, certifiedHeight), leafCount);
   }
 
   /** Refuses a height that execution of the last span has not reached. */

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogLeaves;
@@ -46,6 +47,7 @@ final class RecordCodec {
   private static final int SNAPSHOT = 7;
   private static final int SPAN_START = 8;
   private static final int LEAVES = 9;
+  private static final int RUNS = 10;
 
   private RecordCodec() {}
 
@@ -65,6 +67,11 @@ final class RecordCodec {
       }
       case SpanStartEntry(SpanStart start) -> out.writeByte(SPAN_START).write(start);
       case LeavesEntry(LogLeaves leaves) -> out.writeByte(LEAVES).write(leaves);
+      case LogRecord.RunsEntry(BlockRuns runs) ->
+          out.writeByte(RUNS)
+              .writeLong(runs.leafIndex())
+              .writeList(runs.batches(), RecordCodec::encodeBatch)
+              .writeList(runs.runs(), RecordCodec::encodeRun);
       case BlockEntry(Proposal proposal) -> out.writeByte(BLOCK).write(proposal);
       case CommitEntry(CommittedBlock block) -> encodeCommit(out.writeByte(COMMIT), block);
       case SafetyEntry(SafetyState state) -> out.writeByte(SAFETY_STATE).write(state);
@@ -85,8 +92,14 @@ final class RecordCodec {
       case SAFETY_STATE -> new SafetyEntry(SafetyState.decode(in));
       case SNAPSHOT -> new SnapshotEntry(decodeSnapshot(in));
       case LEAVES -> new LeavesEntry(LogLeaves.decode(in));
+      case RUNS ->
+          new LogRecord.RunsEntry(
+              new BlockRuns(
+                  in.readLong(),
+                  in.readList(Integer.MAX_VALUE, RecordCodec::decodeBatch),
+                  in.readList(Integer.MAX_VALUE, RecordCodec::decodeRun)));
       case SPAN_START -> new SpanStartEntry(SpanStart.decode(in));
-      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + LEAVES);
+      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + RUNS);
     };
   }
 

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -270,7 +271,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     long nextHeight = state.getIndex().getSpanAt(block.getHeight()).getEndHeight() + 1;
     Checks.checkArgument(
         block.getHeight() == nextHeight
-            || state.getIndex().isGapEnd(block.getHeight())
+            || listGaps().stream().anyMatch(gap -> gap.containsHeight(block.getHeight()))
             || state.queryDamage(
                 damage -> damage.getLostBlocks().containsHeight(block.getHeight())),
         "committed height is %d, expected %d",
@@ -306,6 +307,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public void appendSpanStart(SpanStart start) {
     appendRecord(new SpanStartEntry(start));
+  }
+
+  @Override
+  public void appendRuns(BlockRuns runs) {
+    appendRecord(new LogRecord.RunsEntry(runs));
   }
 
   @Override
@@ -365,6 +371,9 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public CommittedBlock readBlock(long height) {
+    if (BlockRuns.isAliasHeight(height)) {
+      return salvage.readAliasBlock(height);
+    }
     CommittedBlock gapEnd = salvage.findGapEnd(height);
     return gapEnd == null ? isolator.readBlock(height) : gapEnd;
   }
@@ -442,6 +451,9 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public Bytes readOutcomes(long height) {
+    if (BlockRuns.isAliasHeight(height)) {
+      return outcomes.readOutcomes(height, BlockRuns.toLeafIndex(height));
+    }
     Checks.checkRange("height", height, 0, getCommittedHeight());
     CommittedBlock gapEnd = salvage.findGapEnd(height);
     boolean isEmpty =

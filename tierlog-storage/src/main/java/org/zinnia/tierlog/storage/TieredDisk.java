@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -249,6 +250,7 @@ public final class TieredDisk extends ForwardingDisk {
         return result;
       }
     }
+    FastReads.checkSlowReadAllowed();
     // An archive that fails is not damage: the replica keeps voting, and readers ask elsewhere.
     try {
       T result = archiveReads.runRead(() -> read.apply(Objects.requireNonNull(archive)));

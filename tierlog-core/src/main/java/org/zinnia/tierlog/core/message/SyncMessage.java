@@ -132,6 +132,7 @@ public sealed interface SyncMessage extends Encodable {
    * @param height that of the block, or 0 if the sender has none
    * @param leafCount the number of non-empty blocks up to it, or 0 if the sender does not know that
    * @param runCount the number of runs in the whole block
+   * @param batches those of the block that the sender has
    */
   record Runs(
       RunsRequest request,
@@ -139,10 +140,12 @@ public sealed interface SyncMessage extends Encodable {
       long leafCount,
       boolean hasAllBatches,
       int runCount,
-      List<OfferedRun> runs)
+      List<OfferedRun> runs,
+      List<ProposalRef> batches)
       implements SyncMessage {
     public static final int MAX_RUNS = 1 << 11;
     public static final int MAX_BLOCK_RUNS = 1 << 20;
+    public static final int MAX_BATCHES = 1 << 16;
 
     public Runs {
       Checks.checkRange("height", height, height == 0 ? 0 : request.height(), Limits.MAX_COUNTER);
@@ -157,6 +160,29 @@ public sealed interface SyncMessage extends Encodable {
       Checks.checkRange("height", height, 1, Limits.MAX_COUNTER);
       Checks.checkRange("runIndex", runIndex, 0, Runs.MAX_BLOCK_RUNS - 1);
     }
+  }
+
+  /** Asks for one of the batches that {@link Runs} has listed for the block at {@code height}. */
+  record ListedBatchRequest(long height, ProposalRef batch) implements Request {
+    public ListedBatchRequest {
+      Checks.checkRange("height", height, 1, Limits.MAX_COUNTER);
+    }
+  }
+
+  /**
+   * Asks for the outcome codes, from {@code offset} on, of a leaf that is too large for {@link
+   * Leaves}.
+   */
+  record CodesRequest(long leafIndex, int offset) implements Request {
+    public CodesRequest {
+      Checks.checkRange("leafIndex", leafIndex, 0, Limits.MAX_COUNTER);
+      Checks.checkRange("offset", offset, 0, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Answers {@code request} with as many codes as a message holds. */
+  record Codes(CodesRequest request, Bytes codes) implements SyncMessage {
+    public static final int MAX_LENGTH = Limits.MAX_BATCH_BYTES;
   }
 
   /** A run, and whether the sender has the batch with its bundle. */
@@ -189,7 +215,8 @@ public sealed interface SyncMessage extends Encodable {
    *
    * @param proof absent if there is no leaf
    * @param nextOutcomesIndex the first leaf after these whose outcomes the sender has, or {@link
-   *     Long#MAX_VALUE}
+   *     Long#MAX_VALUE}. It is the requested leaf if that comes without its outcomes because they
+   *     need {@link Codes}.
    */
   record Leaves(
       LeavesRequest request,

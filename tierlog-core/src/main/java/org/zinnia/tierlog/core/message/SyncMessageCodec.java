@@ -43,6 +43,9 @@ final class SyncMessageCodec {
   private static final int LEAVES_REQUEST = 12;
   private static final int LEAVES = 13;
   private static final int RUN_BATCH_REQUEST = 14;
+  private static final int LISTED_BATCH_REQUEST = 15;
+  private static final int CODES_REQUEST = 16;
+  private static final int CODES = 17;
 
   private SyncMessageCodec() {}
 
@@ -71,8 +74,13 @@ final class SyncMessageCodec {
               .writeBoolean(m.hasAllBatches())
               .writeInt(m.runCount())
               .writeList(
-                  m.runs(),
-                  (encoder, run) -> encoder.write(run.run()).writeBoolean(run.hasBatch()));
+                  m.runs(), (encoder, run) -> encoder.write(run.run()).writeBoolean(run.hasBatch()))
+              .writeList(m.batches());
+      case SyncMessage.ListedBatchRequest m ->
+          out.writeByte(LISTED_BATCH_REQUEST).writeLong(m.height()).write(m.batch());
+      case SyncMessage.CodesRequest m -> writeFields(out.writeByte(CODES_REQUEST), m);
+      case SyncMessage.Codes m ->
+          writeFields(out.writeByte(CODES), m.request()).writeBytes(m.codes());
       case RunBatchRequest m ->
           out.writeByte(RUN_BATCH_REQUEST).writeLong(m.height()).writeInt(m.runIndex());
       case LeavesRequest m -> writeFields(out.writeByte(LEAVES_REQUEST), m);
@@ -115,8 +123,13 @@ final class SyncMessageCodec {
               in.readLong(),
               in.readBoolean(),
               in.readInt(),
-              in.readList(
-                  Runs.MAX_RUNS, run -> new OfferedRun(Run.decode(run), run.readBoolean())));
+              in.readList(Runs.MAX_RUNS, run -> new OfferedRun(Run.decode(run), run.readBoolean())),
+              in.readList(Runs.MAX_BATCHES, ProposalRef::decode));
+      case LISTED_BATCH_REQUEST ->
+          new SyncMessage.ListedBatchRequest(in.readLong(), ProposalRef.decode(in));
+      case CODES_REQUEST -> readCodesRequest(in);
+      case CODES ->
+          new SyncMessage.Codes(readCodesRequest(in), in.readBytes(SyncMessage.Codes.MAX_LENGTH));
       case RUN_BATCH_REQUEST -> new RunBatchRequest(in.readLong(), in.readInt());
       case LEAVES_REQUEST -> readLeavesRequest(in);
       case LEAVES ->
@@ -127,6 +140,14 @@ final class SyncMessageCodec {
               in.readLong());
       default -> throw new DecodeException("unknown sync message type " + type);
     };
+  }
+
+  private static SyncMessage.CodesRequest readCodesRequest(Decoder in) {
+    return new SyncMessage.CodesRequest(in.readLong(), in.readInt());
+  }
+
+  private static Encoder writeFields(Encoder out, SyncMessage.CodesRequest request) {
+    return out.writeLong(request.leafIndex()).writeInt(request.offset());
   }
 
   private static RunsRequest readRunsRequest(Decoder in) {

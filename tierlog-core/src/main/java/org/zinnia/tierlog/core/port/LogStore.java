@@ -69,10 +69,13 @@ public interface LogStore {
   /** Returns the accumulator whose root is the log root at {@code height}. */
   MerkleAccumulator readAccumulator(long height);
 
-  /** Returns the height of the block that ordered the log index {@code index}. */
+  /**
+   * Returns the height of the block that ordered the log index {@code index}. It may be a {@link
+   * BlockRuns} alias, which serves only for further reads of that block.
+   */
   OptionalLong findHeightByIndex(long index);
 
-  /** Returns the height of the block that ordered an instruction. */
+  /** Like {@link #findHeightByIndex}, for the block that ordered an instruction. */
   OptionalLong findHeightBySequence(StreamId stream, long sequence);
 
   /** Returns how many of the stream's instructions are in the committed log. */

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 
@@ -34,6 +36,9 @@ public interface OutcomeTransfer {
    * before the outcomes exceed {@code maxBytes}.
    */
   List<OutcomeLeaf> readLeaves(long firstIndex, long endIndex, int maxBytes);
+
+  /** Returns the outcome codes of one leaf, or null. */
+  @Nullable Bytes findCodes(long leafIndex);
 
   /** Returns the accumulator's nodes. An unknown one throws {@link HistoryUnavailableException}. */
   MerkleNodes getNodes();

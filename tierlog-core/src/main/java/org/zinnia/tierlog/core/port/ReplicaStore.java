@@ -30,9 +30,9 @@ public interface ReplicaStore extends LogStore {
   void appendBlock(Proposal proposal);
 
   /**
-   * Appends the block that follows a span, the last block of a gap, or a {@link
-   * Salvage#listLostRanges lost} one. Below the committed height it may have {@link
-   * StoredBatch#ABSENT} batches, and then still counts as missing.
+   * Appends the block that follows a span, a block in a gap, or a {@link Salvage#listLostRanges
+   * lost} one. Below the committed height it may have {@link StoredBatch#ABSENT} batches, and then
+   * still counts as missing.
    */
   void appendCommit(CommittedBlock block);
 
@@ -49,6 +49,9 @@ public interface ReplicaStore extends LogStore {
 
   /** Appends verified leaves of blocks in a gap. */
   void appendLeaves(LogLeaves leaves);
+
+  /** Appends verified runs of a missing block. They replace earlier ones of the same leaf. */
+  void appendRuns(BlockRuns runs);
 
   void appendEngineState(EngineState state);
 

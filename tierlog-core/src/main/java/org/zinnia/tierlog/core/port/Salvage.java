@@ -57,6 +57,12 @@ public interface Salvage {
    */
   @Nullable CommittedBlock findNextBlock(long height);
 
+  /**
+   * Returns the runs of the first leaf from {@code leafIndex} on for which the store has them, or
+   * null.
+   */
+  @Nullable BlockRuns findNextRuns(long leafIndex);
+
   /** Returns false if {@code batch} is absent or known to be damaged. */
   boolean isIntact(StoredBatch batch);
 

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -14,12 +15,14 @@ import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.BlocksRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.HashedBatch;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
+import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 
 /**
  * Restores missing blocks: first those that damage has cut off the end of the log, then the store's
@@ -52,6 +55,7 @@ public final class Backfill {
   private final Map<Long, SpanExtender> stalledExtenders = new HashMap<>();
 
   private final CommitVerifier verifier;
+  private final DeferredReads reads;
   private final PeerSweep sweep;
 
   /** Whether the result of the sweep's last round has yet to be used. */
@@ -82,8 +86,9 @@ public final class Backfill {
     this.pacer =
         new BackfillPacer(options.backfillBytesPerSecond(), context.listener().createCpuMeter());
 
-    this.verifier = new CommitVerifier(context);
-    this.sweep = new PeerSweep(context, verifier, pacer);
+    this.verifier = new CommitVerifier(context.epochs());
+    this.reads = new DeferredReads(context.listener(), context.clock());
+    this.sweep = new PeerSweep(context, verifier, pacer, reads);
     this.retryDeadline = context.createDeadline();
   }
 
@@ -128,7 +133,10 @@ public final class Backfill {
         } else if (extender != null) {
           extendRange(extender);
         }
+        reads.discardResults();
       }
+    } catch (FastReads.SlowReadException _) {
+      // A later poll repeats the step.
     } catch (HistoryUnavailableException _) {
       abandonRange();
     }
@@ -140,6 +148,7 @@ public final class Backfill {
       sweep.abandonTurn();
     }
     extender = null;
+    reads.discardResults();
     retryDeadline.restart(getTimeoutMs());
   }
 
@@ -178,6 +187,8 @@ public final class Backfill {
       } else if (answer instanceof BatchesEnd end) {
         onBatchesEnd(sender, end);
       }
+    } catch (FastReads.SlowReadException _) {
+      // The sweep applies the answer at a later poll.
     } catch (HistoryUnavailableException _) {
       abandonRange();
     }
@@ -252,7 +263,7 @@ public final class Backfill {
     isExtendingTip = tipLag > 0;
     if (isExtendingTip) {
       long height = store.getCommittedHeight();
-      extender = new SpanExtender(context, verifier, new Span(height, height + tipLag));
+      extender = new SpanExtender(context, verifier, reads, new Span(height, height + tipLag));
       return;
     }
     List<Span> ranges = listMissingRanges(store);
@@ -269,6 +280,7 @@ public final class Backfill {
       nextSearchMs = context.getNowMs() + getTimeoutMs();
       return;
     }
+    appendLostLeaves();
     for (Span range : ranges) {
       if (range.endHeight() > stalledHeight
           && tryExtend(new Span(Math.max(stalledHeight, range.baseHeight()), range.endHeight()))) {
@@ -284,6 +296,35 @@ public final class Backfill {
     }
   }
 
+  /**
+   * Appends the roots of lost blocks to the log, a bounded number for each call. Other blocks'
+   * proofs need them, and an index file may have the last copy.
+   */
+  private void appendLostLeaves() {
+    ReplicaStore store = context.store();
+    Salvage salvage = store.getSalvage();
+    MerkleNodes nodes = salvage.getLogNodes();
+    long remainingCount = SyncMessage.LeavesRequest.MAX_LEAVES;
+    for (Span range : salvage.listLostRanges()) {
+      // After a rebuild, a span starts at the block above the range.
+      long lastHeight =
+          Math.min(range.endHeight() + 1, store.getContiguousHeight(range.baseHeight()));
+      long firstIndex =
+          salvage.findMissingLeaf(store.readAccumulator(range.baseHeight()).leafCount());
+      long endIndex =
+          Math.min(firstIndex + remainingCount, store.readAccumulator(lastHeight).leafCount());
+      if (firstIndex < endIndex) {
+        store.appendLeaves(
+            new LogLeaves(
+                nodes.getAccumulator(firstIndex),
+                LongStream.range(firstIndex, endIndex)
+                    .mapToObj(index -> nodes.getNode(0, index))
+                    .toList()));
+        remainingCount -= endIndex - firstIndex;
+      }
+    }
+  }
+
   /** Returns false if the block before {@code range} cannot be read. */
   private boolean tryExtend(Span range) {
     SpanExtender stalled = stalledExtenders.remove(range.baseHeight());
@@ -291,7 +332,7 @@ public final class Backfill {
       extender =
           stalled != null && stalled.getTargetHeight() == range.endHeight()
               ? stalled
-              : new SpanExtender(context, verifier, range);
+              : new SpanExtender(context, verifier, reads, range);
       return true;
     } catch (HistoryUnavailableException _) {
       return false;
@@ -311,7 +352,7 @@ public final class Backfill {
    */
   private boolean trySalvageSpan(Span gap) {
     Salvage salvage = context.store().getSalvage();
-    LogLeaves leaves = salvage.findLeaves(gap);
+    LogLeaves leaves = reads.runSearch(() -> salvage.findLeaves(gap), "leaves", gap);
     if (leaves == null) {
       return false;
     }
@@ -320,7 +361,8 @@ public final class Backfill {
     if (salvage.findMissingLeaf(firstIndex) < leafCount) {
       context.store().appendLeaves(leaves);
     }
-    CommittedBlock base = salvage.findNextBlock(gap.baseHeight() + 1);
+    CommittedBlock base =
+        reads.runSearch(() -> salvage.findNextBlock(gap.baseHeight() + 1), "next block", gap);
     if (base == null || base.getHeight() >= gap.endHeight() || leafCount == 0) {
       return false;
     }

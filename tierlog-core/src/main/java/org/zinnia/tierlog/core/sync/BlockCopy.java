@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
@@ -19,8 +18,11 @@ import org.zinnia.tierlog.core.message.SyncMessage.OfferedRun;
 import org.zinnia.tierlog.core.message.SyncMessage.RunBatchRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Runs;
 import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogLeaves;
+import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
@@ -37,6 +39,7 @@ import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Copies what one peer has of its first block at or above a missing height. It needs neither the
@@ -50,15 +53,22 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * </ol>
  *
  * <p>The block is stored with {@link StoredBatch#ABSENT}; only a {@link SpanExtender} completes it.
+ * If the leaves below it are lost, a {@link BatchChainCopy} replaces the last two steps. At an
+ * alias height, it copies {@link BlockRuns}, which need no proposal: the runs must give the block's
+ * leaf.
  */
 final class BlockCopy {
-  private final ReplicaContext context;
+  private final EpochChain epochs;
+  private final DeferredReads reads;
   private final ReplicaStore store;
   private final Salvage salvage;
   private final CommitVerifier verifier;
   private final long missingHeight;
 
-  /** The gap that contains {@link #missingHeight}; null for a lost block. */
+  /** The heights, real or alias, of the range that contains {@link #missingHeight}. */
+  private final Span missingRange;
+
+  /** The real heights of that range if it is a gap; null for lost blocks. */
   private final @Nullable Span gap;
 
   private final List<OfferedRun> offeredRuns = new ArrayList<>();
@@ -77,19 +87,47 @@ final class BlockCopy {
   private boolean hasProgressed;
   private boolean hasFailed;
 
-  BlockCopy(ReplicaContext context, CommitVerifier verifier, long missingHeight) {
-    this.context = context;
-    this.store = context.store();
+  /** What the store has of the offered block. */
+  private @Nullable CommittedBlock ownBlock;
+
+  private @Nullable BatchChainCopy chainCopy;
+
+  /**
+   * Whether the store has the proposal before the offered block, which a {@link SpanExtender}
+   * needs.
+   */
+  private boolean hasParent;
+
+  /** Starts at {@code missingHeight}, a real or alias height of {@code range}. */
+  BlockCopy(
+      ReplicaStore store,
+      EpochChain epochs,
+      CommitVerifier verifier,
+      DeferredReads reads,
+      Span range,
+      long missingHeight) {
+    this.epochs = epochs;
+    this.reads = reads;
+    this.store = store;
     this.salvage = store.getSalvage();
     this.verifier = verifier;
     this.missingHeight = missingHeight;
-    this.gap =
-        store.listGaps().stream()
-            .filter(range -> range.containsHeight(missingHeight))
-            .findAny()
-            .orElse(null);
-    this.offer = new Runs(new RunsRequest(missingHeight, 0), 0, 0, false, 0, List.of());
+    this.missingRange =
+        BlockRuns.isAliasHeight(missingHeight) ? readAliasRange(store, range) : range;
+    this.gap = store.listGaps().contains(range) ? range : null;
+    this.offer = new Runs(new RunsRequest(missingHeight, 0), 0, 0, false, 0, List.of(), List.of());
     this.request = offer.request();
+  }
+
+  /** Returns the alias heights of the non-empty blocks of a missing range. */
+  static Span readAliasRange(LogStore store, Span range) {
+    return new Span(
+        BlockRuns.toAliasHeight(store.readAccumulator(range.baseHeight()).leafCount() - 1),
+        BlockRuns.toAliasHeight(store.readAccumulator(range.endHeight()).leafCount() - 1));
+  }
+
+  boolean isAlias() {
+    return BlockRuns.isAliasHeight(missingHeight);
   }
 
   /** Returns the next request, or null once the copy has ended. */
@@ -107,9 +145,9 @@ final class BlockCopy {
     return hasFailed;
   }
 
-  /** Returns whether the block is stored, and the peer claims all its batches. */
+  /** Returns whether the block and its parent are stored, and the peer claims all its batches. */
   boolean isCompletable() {
-    return block != null && offer.hasAllBatches();
+    return block != null && offer.hasAllBatches() && hasParent;
   }
 
   /** Returns the lowest height that the peer has yet to be asked for. */
@@ -118,12 +156,14 @@ final class BlockCopy {
       return offer.height() + 1;
     }
     return gap != null
-        ? gap.endHeight() + 1
+        ? missingRange.endHeight() + 1
         : offer.height() == 0 ? Long.MAX_VALUE : offer.height();
   }
 
   private boolean isOfferInRange() {
-    return gap == null ? offer.height() == missingHeight : gap.containsHeight(offer.height());
+    return gap == null
+        ? offer.height() == missingHeight
+        : missingRange.containsHeight(offer.height());
   }
 
   void onRuns(Runs answer) {
@@ -133,6 +173,9 @@ final class BlockCopy {
       return;
     }
     offer = answer;
+    if (isOfferInRange()) {
+      readOwnBlock(offer.height());
+    }
     offeredRuns.addAll(answer.runs());
     if (!isOfferInRange() || offeredRuns.size() >= answer.runCount()) {
       requestLeaves();
@@ -143,13 +186,50 @@ final class BlockCopy {
     }
   }
 
+  /** It precedes every change that a repeated answer would apply twice. */
+  private void readOwnBlock(long height) {
+    if (isAlias()) {
+      long leafIndex = BlockRuns.toLeafIndex(height);
+      BlockRuns own = reads.runSearch(() -> salvage.findNextRuns(leafIndex), "runs", leafIndex);
+      ownBlock = own == null || own.leafIndex() != leafIndex ? null : own.toAliasBlock();
+    } else {
+      ownBlock = reads.runSearch(() -> salvage.findBlock(height), "block", height);
+      hasParent = offer.hasAllBatches() && canReadTip(height - 1);
+    }
+  }
+
+  private boolean canReadTip(long height) {
+    try {
+      reads.runRead(() -> store.readTip(height), "tip", height);
+      return true;
+    } catch (HistoryUnavailableException _) {
+      return false;
+    }
+  }
+
+  /** Returns the number of leaves up to the offered block, which only an alias height proves. */
+  private long getOfferedLeafCount() {
+    return isAlias() ? BlockRuns.toLeafIndex(offer.height()) + 1 : offer.leafCount();
+  }
+
+  /**
+   * Returns whether the store has the first {@code leafCount} leaves, of which there is at least
+   * one.
+   */
+  private boolean hasLeaves(long leafCount) {
+    return leafCount > 0
+        && (gap == null
+            || salvage.findMissingLeaf(store.readAccumulator(gap.baseHeight()).leafCount())
+                >= leafCount);
+  }
+
   /** Asks for the gap's leaves up to the offered block, or goes on to its proposal. */
   private void requestLeaves() {
     if (gap != null && offer.height() != gap.baseHeight() + 1) {
       long leafCount = store.readAccumulator(gap.endHeight()).leafCount();
       long firstIndex =
           salvage.findMissingLeaf(store.readAccumulator(gap.baseHeight()).leafCount());
-      long endIndex = isOfferInRange() ? Math.min(offer.leafCount(), leafCount) : leafCount;
+      long endIndex = isOfferInRange() ? Math.min(getOfferedLeafCount(), leafCount) : leafCount;
       if (firstIndex < endIndex) {
         request =
             new LeavesRequest(
@@ -165,7 +245,7 @@ final class BlockCopy {
 
   void onLeaves(Leaves answer) {
     if (answer.leaves().isEmpty()) {
-      requestProposal();
+      requestPeaks(answer.request().firstIndex() + 1);
     } else if (answer.isProvenBy(store.readAccumulator(Objects.requireNonNull(gap).endHeight()))) {
       store.appendLeaves(
           new LogLeaves(
@@ -175,10 +255,35 @@ final class BlockCopy {
       if (answer.leaves().size() == LeavesRequest.MAX_LEAVES) {
         requestLeaves();
       } else {
-        requestProposal();
+        requestPeaks(answer.request().firstIndex() + answer.leaves().size());
       }
     } else {
       failCopy();
+    }
+  }
+
+  /**
+   * If earlier leaves are lost, asks for the offered block's leaf, or else the next one, from
+   * {@code minIndex} on. The path of a leaf has the peaks below it.
+   */
+  private void requestPeaks(long minIndex) {
+    long leafCount = store.readAccumulator(Objects.requireNonNull(gap).endHeight()).leafCount();
+    for (long index = Math.max(minIndex, getOfferedLeafCount() - 1);
+        index <= Math.min(getOfferedLeafCount(), leafCount - 1);
+        index++) {
+      if (findAccumulator(index) == null || findAccumulator(getOfferedLeafCount()) == null) {
+        request = new LeavesRequest(SyncMessage.LeafType.LOG, index, index + 1, leafCount);
+        return;
+      }
+    }
+    requestProposal();
+  }
+
+  private @Nullable MerkleAccumulator findAccumulator(long leafCount) {
+    try {
+      return salvage.getLogNodes().getAccumulator(leafCount);
+    } catch (HistoryUnavailableException _) {
+      return null;
     }
   }
 
@@ -187,19 +292,44 @@ final class BlockCopy {
     if (!isOfferInRange()) {
       return;
     }
-    CommittedBlock own = salvage.findBlock(offer.height());
-    if (own == null) {
+    if (isAlias()) {
+      verifyAliasRuns();
+    } else if (ownBlock == null) {
       request = new BlocksRequest(offer.height() - 1);
     } else {
-      verifyRuns(own);
+      verifyRuns(ownBlock);
+    }
+  }
+
+  /** Without the leaf, the block has been copied or has failed at its real height. */
+  private void verifyAliasRuns() {
+    long leafIndex = BlockRuns.toLeafIndex(offer.height());
+    MerkleAccumulator previous = findAccumulator(leafIndex);
+    MerkleAccumulator expected = findAccumulator(leafIndex + 1);
+    if (previous == null || expected == null) {
+      return;
+    }
+    List<Run> offered = offeredRuns.stream().map(OfferedRun::run).toList();
+    if (previous.appendLeaf(Run.computeBlockRoot(offered)).equals(expected)) {
+      CommittedBlock known =
+          Objects.requireNonNullElse(
+              ownBlock, new BlockRuns(leafIndex, List.of(), List.of()).toAliasBlock());
+      acceptRuns(known, createCopy(known));
+    } else {
+      failCopy();
     }
   }
 
   void onBlocks(int sender, Blocks answer) {
-    Epoch epoch = context.epochs().getEpochAfter(answer.height());
+    Epoch epoch = epochs.getEpochAfter(answer.height());
     List<Proposal> blocks = verifier.verifyBlocks(sender, answer, epoch);
     if (blocks.isEmpty()) {
-      failCopy();
+      request = null;
+      // With its leaf, a block that has no certificate is copied at its alias height.
+      hasFailed =
+          answer.blocks().isEmpty()
+              || answer.certificate() != null
+              || !(offer.batches().isEmpty() || hasLeaves(offer.leafCount()));
       return;
     }
     Proposal proposal = blocks.getFirst();
@@ -225,19 +355,50 @@ final class BlockCopy {
    * Takes the proposal and the certificate from {@code known}, and any intact batches that it has.
    */
   private void verifyRuns(CommittedBlock known) {
-    offeredRuns.forEach(offered -> runs.add(new StoredRun(offered.run(), 0, 0, 0)));
-    CommittedBlock copy =
-        new CommittedBlock(
-            known.proposal(), known.certificate(), known.descendants(), batches, runs);
-    boolean followsIndexedBlock = gap == null || copy.getHeight() == gap.baseHeight() + 1;
-    boolean isValid =
-        followsIndexedBlock
-            ? hasLogRoot(copy, copy.extendAccumulator(store.readAccumulator(copy.getHeight() - 1)))
-            : startSpanAt(copy, Objects.requireNonNull(gap));
-    if (!isValid) {
-      failCopy();
-      return;
+    CommittedBlock copy = createCopy(known);
+    MerkleAccumulator previous;
+    if (gap == null || copy.getHeight() == gap.baseHeight() + 1) {
+      previous = store.readAccumulator(copy.getHeight() - 1);
+      isAppendDue |= gap != null;
+    } else {
+      long leafCount =
+          copy.getHeight() == gap.endHeight()
+              ? store.readAccumulator(copy.getHeight()).leafCount()
+              : offer.leafCount();
+      MerkleAccumulator accumulator = leafCount == 0 ? null : findAccumulator(leafCount);
+      if (accumulator != null && !startSpanAt(copy, accumulator)) {
+        failCopy();
+        return;
+      }
+      // A source that lacks earlier leaves may have copied the block without its runs.
+      previous =
+          accumulator == null || (runs.isEmpty() && !hasLeaves(leafCount))
+              ? null
+              : findAccumulator(runs.isEmpty() ? leafCount : leafCount - 1);
     }
+    if (previous == null) {
+      chainCopy = new BatchChainCopy(store, known, offer.batches());
+      continueChain(chainCopy);
+    } else if (hasLogRoot(copy, copy.extendAccumulator(previous))) {
+      acceptRuns(known, copy);
+    } else {
+      failCopy();
+    }
+  }
+
+  private void continueChain(BatchChainCopy chain) {
+    request = chain.getRequest();
+    hasFailed = request == null && !chain.isComplete();
+    isAppendDue |= chain.hasAddedBatches();
+  }
+
+  private CommittedBlock createCopy(CommittedBlock known) {
+    offeredRuns.forEach(offered -> runs.add(new StoredRun(offered.run(), 0, 0, 0)));
+    return new CommittedBlock(
+        known.proposal(), known.certificate(), known.descendants(), batches, runs);
+  }
+
+  private void acceptRuns(CommittedBlock known, CommittedBlock copy) {
     block = copy;
     if (listRuns(known).equals(listRuns(copy))) {
       known.batches().stream().filter(salvage::isIntact).forEach(batches::add);
@@ -248,36 +409,21 @@ final class BlockCopy {
       }
     } else {
       // Nothing proves that the last block of a gap is empty, so that claim replaces no runs.
-      isAppendDue |= followsIndexedBlock || !runs.isEmpty();
+      isAppendDue |= !runs.isEmpty();
     }
-    isAppendDue |= gap != null && followsIndexedBlock;
     requestBatch();
   }
 
-  /**
-   * Makes the block the last one of its gap, and returns whether its runs give that gap's last
-   * leaf.
-   */
-  private boolean startSpanAt(CommittedBlock base, Span range) {
-    boolean isStarted = base.getHeight() == range.endHeight();
-    long leafCount =
-        isStarted ? store.readAccumulator(base.getHeight()).leafCount() : offer.leafCount();
-    long firstIndex = store.readAccumulator(range.baseHeight()).leafCount();
-    if (leafCount == 0 || salvage.findMissingLeaf(firstIndex) < leafCount) {
-      return false;
-    }
-    MerkleAccumulator accumulator = salvage.getLogNodes().getAccumulator(leafCount);
+  /** Makes the block the last one of its gap, if {@code accumulator} has its log root. */
+  private boolean startSpanAt(CommittedBlock base, MerkleAccumulator accumulator) {
     if (!hasLogRoot(base, accumulator)) {
       return false;
     }
-    if (!isStarted) {
+    if (base.getHeight() < missingRange.endHeight()) {
       store.appendSpanStart(SpanStart.create(base.proposal(), accumulator));
       hasProgressed = true;
     }
-    return runs.isEmpty()
-        || (leafCount > firstIndex
-            && hasLogRoot(
-                base, base.extendAccumulator(salvage.getLogNodes().getAccumulator(leafCount - 1))));
+    return true;
   }
 
   private static boolean hasLogRoot(CommittedBlock block, MerkleAccumulator accumulator) {
@@ -299,10 +445,15 @@ final class BlockCopy {
 
   /** Stores a batch if it has the requested run, and returns whether it has. */
   boolean addBatch(HashedBatch hashed) {
+    if (chainCopy != null) {
+      boolean isRequested = chainCopy.addBatch(hashed.batch());
+      continueChain(chainCopy);
+      return isRequested;
+    }
     Proposal proposal = hashed.batch().proposal();
     if (block == null
         || !(request instanceof RunBatchRequest requested)
-        || !isWithinCut(proposal, block)) {
+        || !(isAlias() ? isOrdered(proposal) : isWithinCut(proposal, block))) {
       return false;
     }
     Map<BundleHeader, HeldBatch.Slot> slots = new HashMap<>();
@@ -312,8 +463,7 @@ final class BlockCopy {
     }
     try {
       // No trusted hash may name this batch, and a run does not cover its bundle's signature.
-      BatchBody.verify(
-          hashed.batch().body(), context.epochs().getEpoch(proposal.getEngine().epoch()));
+      BatchBody.verify(hashed.batch().body(), epochs.getEpoch(proposal.getEngine().epoch()));
     } catch (InvalidBundleException _) {
       return false;
     }
@@ -329,6 +479,13 @@ final class BlockCopy {
     isAppendDue = true;
     requestBatch();
     return true;
+  }
+
+  private boolean isOrdered(Proposal batch) {
+    CommittedBlock last =
+        Objects.requireNonNull(
+            reads.runRead(() -> store.readTip(store.getCommittedHeight()), "last tip").lastBlock());
+    return batch.getEngine().epoch() < last.getCheckpoint().epoch() || isWithinCut(batch, last);
   }
 
   /** A batch above the cut would count as an uncommitted one after a restart. */
@@ -347,8 +504,16 @@ final class BlockCopy {
 
   /** Appends the block if it adds anything to the store. */
   void storeBlock() {
-    if (block != null && isAppendDue) {
-      store.appendCommit(block.retainBatches(salvage::isIntact));
+    CommittedBlock copied = chainCopy == null ? block : chainCopy.getBlock();
+    if (copied != null && isAppendDue) {
+      CommittedBlock intact = copied.retainBatches(salvage::isIntact);
+      if (isAlias()) {
+        store.appendRuns(
+            new BlockRuns(
+                BlockRuns.toLeafIndex(intact.getHeight()), intact.batches(), intact.runs()));
+      } else {
+        store.appendCommit(intact);
+      }
       hasProgressed = true;
     }
   }

@@ -5,13 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Decides which blocks of an answer are committed. A certificate proves that. If the blocks that
@@ -19,12 +19,12 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * because the faulty members of two epochs may be more than f together.
  */
 final class CommitVerifier {
-  private final ReplicaContext context;
+  private final EpochChain epochs;
   private final Map<Long, Map<Integer, ProposalRef>> claimsByHeight = new HashMap<>();
   private long epochNumber;
 
-  CommitVerifier(ReplicaContext context) {
-    this.context = context;
+  CommitVerifier(EpochChain epochs) {
+    this.epochs = epochs;
   }
 
   /** Returns the prefix of the answer's blocks that is known to be committed in {@code epoch}. */
@@ -50,7 +50,7 @@ final class CommitVerifier {
   }
 
   private boolean addClaim(int sender, Proposal block) {
-    Epoch epoch = context.getLatestEpoch();
+    Epoch epoch = epochs.getLatestEpoch();
     if (epoch.getNumber() != epochNumber) {
       epochNumber = epoch.getNumber();
       claimsByHeight.clear();

@@ -215,10 +215,12 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     int answerCount = 0;
     long byteCount = 0;
     QuorumCertificate certificate = null;
-    long lastHeight = store.getContiguousHeight(baseHeight);
+
     for (long height = baseHeight + 1; ; height++) {
       CommittedBlock block =
-          height <= lastHeight ? findIntactBlock(height) : store.getSalvage().findBlock(height);
+          height <= store.getContiguousHeight(height - 1)
+              ? findIntactBlock(height)
+              : store.getSalvage().findBlock(height);
       if (block == null) {
         break;
       }

@@ -134,6 +134,9 @@ public final class HistoryServer {
               () -> reader.sendBackfillBlocks(peer, height);
           case SyncMessage.RunsRequest runs -> () -> sweepReader.sendRuns(peer, runs);
           case SyncMessage.RunBatchRequest batch -> () -> sweepReader.sendBatch(peer, batch);
+          case SyncMessage.ListedBatchRequest batch ->
+              () -> sweepReader.sendListedBatch(peer, batch);
+          case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
           case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
           case SyncMessage.BatchesRequest batches ->
               () -> reader.sendBackfillBatches(peer, batches);

@@ -18,9 +18,11 @@ import org.zinnia.tierlog.core.message.SyncMessage.Leaves;
 import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Runs;
 import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
-import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.BlockRuns;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
@@ -41,6 +43,11 @@ final class PeerSweep {
   /** How far one peer has been asked. A pass over all missing data may take several turns. */
   private static final class Cursor {
     long height = 1;
+    long aliasHeight = BlockRuns.toAliasHeight(0);
+
+    /** The real height up to which {@link #aliasHeight} is known to have passed. */
+    long aliasedHeight;
+
     long leafIndex;
     boolean hasOfferedData;
 
@@ -51,7 +58,10 @@ final class PeerSweep {
     int timeoutCount;
   }
 
+  private record Answer(int sender, SyncMessage message) {}
+
   private final ReplicaContext context;
+  private final DeferredReads reads;
   private final CommitVerifier verifier;
   private final BackfillPacer pacer;
   private final SourceRotation sources;
@@ -63,12 +73,19 @@ final class PeerSweep {
   private int remainingTurns;
   private long turnEndMs;
   private @Nullable BlockCopy copy;
+  private @Nullable CodesDownload download;
+
+  /** An answer that waits for one of {@link #reads}. */
+  private @Nullable Answer deferredAnswer;
+
   private MerkleAccumulator outcomeAccumulator = MerkleAccumulator.EMPTY;
   private volatile boolean isWriting;
   private boolean hasStoredBlocks;
   private long completableHeight;
 
-  PeerSweep(ReplicaContext context, CommitVerifier verifier, BackfillPacer pacer) {
+  PeerSweep(
+      ReplicaContext context, CommitVerifier verifier, BackfillPacer pacer, DeferredReads reads) {
+    this.reads = reads;
     this.context = context;
     this.verifier = verifier;
     this.pacer = pacer;
@@ -123,6 +140,11 @@ final class PeerSweep {
     if (damageCount != context.store().getSalvage().getDamageCount()) {
       resetAnswers();
     }
+    Answer answer = deferredAnswer;
+    if (answer != null) {
+      deferredAnswer = null;
+      onAnswer(answer.sender(), answer.message());
+    }
     if (sources.replaceIfOverdue()) {
       cursor.timeoutCount++;
       failTurn();
@@ -135,6 +157,8 @@ final class PeerSweep {
         && context.clock().isDue(pacer.getAvailableAtMs())) {
       if (copy != null) {
         sendRequest(Objects.requireNonNull(copy.getRequest()));
+      } else if (download != null) {
+        sendRequest(download.createRequest());
       } else if (context.getNowMs() >= turnEndMs || !requestNextItem()) {
         sources.skipSource();
         endTurn();
@@ -149,11 +173,22 @@ final class PeerSweep {
     if (cursor.hasOfferedData) {
       exhaustedPeers.remove(peer);
     }
-    for (Span range : Backfill.listMissingRanges(context.store())) {
+    List<Span> ranges = Backfill.listMissingRanges(context.store());
+    for (Span range : ranges) {
       if (range.endHeight() >= cursor.height) {
-        copy = new BlockCopy(context, verifier, Math.max(cursor.height, range.baseHeight() + 1));
-        sendRequest(Objects.requireNonNull(copy.getRequest()));
+        startCopy(range, Math.max(cursor.height, range.baseHeight() + 1));
         return true;
+      }
+    }
+    for (Span range : ranges) {
+      if (range.endHeight() > cursor.aliasedHeight) {
+        Span aliases = BlockCopy.readAliasRange(context.store(), range);
+        long height = Math.max(cursor.aliasHeight, aliases.baseHeight() + 1);
+        if (aliases.containsHeight(height)) {
+          startCopy(range, height);
+          return true;
+        }
+        cursor.aliasedHeight = range.endHeight();
       }
     }
     for (OutcomeTransfer.MissingOutcomes range :
@@ -178,6 +213,11 @@ final class PeerSweep {
     return false;
   }
 
+  private void startCopy(Span range, long height) {
+    copy = new BlockCopy(context.store(), context.epochs(), verifier, reads, range, height);
+    sendRequest(Objects.requireNonNull(copy.getRequest()));
+  }
+
   /**
    * Each peer has its own back-off: the only one with data may be behind a slow link. The first
    * request for a block has none, so that a peer that is down costs little.
@@ -190,11 +230,24 @@ final class PeerSweep {
 
   /** Ignores a message that does not answer the outstanding request. */
   void onAnswer(int sender, SyncMessage answer) {
+    try {
+      applyAnswer(sender, answer);
+    } catch (FastReads.SlowReadException e) {
+      deferredAnswer = new Answer(sender, answer);
+      throw e;
+    }
+  }
+
+  private void applyAnswer(int sender, SyncMessage answer) {
     SyncMessage.Request request = sources.getRequestTo(sender);
     BlockCopy current = copy;
     if (current == null) {
       if (answer instanceof Leaves leaves && leaves.request().equals(request)) {
         addOutcomes(leaves);
+      } else if (download != null
+          && answer instanceof SyncMessage.Codes part
+          && part.request().equals(request)) {
+        addCodes(download, part);
       }
       return;
     }
@@ -215,8 +268,12 @@ final class PeerSweep {
     acceptAnswer(answer);
     if (current.getRequest() == null) {
       endCopy(current);
-      cursor.height = current.getNextHeight();
-      if (current.isCompletable() && canExtendTo(cursor.height - 1)) {
+      if (current.isAlias()) {
+        cursor.aliasHeight = current.getNextHeight();
+      } else {
+        cursor.height = current.getNextHeight();
+      }
+      if (current.isCompletable()) {
         cursor.hasOfferedData = true;
         completableHeight = cursor.height - 1;
         remainingTurns = 0;
@@ -225,29 +282,20 @@ final class PeerSweep {
     }
   }
 
-  /** A {@link SpanExtender} needs the proposal of the block before {@code height}. */
-  private boolean canExtendTo(long height) {
-    try {
-      context.store().readTip(height - 1);
-      return true;
-    } catch (HistoryUnavailableException _) {
-      return false;
-    }
-  }
-
   private void addOutcomes(Leaves answer) {
     long firstIndex = answer.request().firstIndex();
     List<OutcomeLeaf> leaves = answer.leaves();
     if (!leaves.isEmpty() && !answer.isProvenBy(outcomeAccumulator)) {
-      sources.rejectSource("the outcomes from leaf " + firstIndex + " are not the certified ones");
-      endTurn();
+      rejectOutcomes(firstIndex);
       return;
+    }
+    if (leaves.size() == 1 && answer.nextOutcomesIndex() == firstIndex) {
+      startDownload(answer);
     }
     acceptAnswer(answer);
     cursor.hasOfferedData |=
-        leaves.isEmpty()
-            ? answer.nextOutcomesIndex() <= firstIndex
-            : leaves.stream().anyMatch(leaf -> leaf.outcomes() != null);
+        answer.nextOutcomesIndex() <= firstIndex
+            || leaves.stream().anyMatch(leaf -> leaf.outcomes() != null);
     cursor.leafIndex =
         leaves.isEmpty()
             ? Math.max(firstIndex + 1, answer.nextOutcomesIndex())
@@ -258,20 +306,57 @@ final class PeerSweep {
       cursor.leafIndex = Long.MAX_VALUE;
       cursor.hasOfferedData = true;
     }
-    OutcomeTransfer outcomes = context.store().getOutcomeTransfer();
     if (!leaves.isEmpty()) {
       cursor.receivedIndex = cursor.leafIndex;
-      isWriting = true;
-      Runnable write =
-          () -> {
-            outcomes.writeLeaves(
-                Objects.requireNonNull(answer.proof()).first().getPreviousAccumulator(), leaves);
-            isWriting = false;
-          };
-      if (!context.listener().submitRead(write)) {
-        isWriting = false;
-        cursor.leafIndex = firstIndex;
-      }
+      writeLeaves(Objects.requireNonNull(answer.proof()).first().getPreviousAccumulator(), leaves);
+    }
+  }
+
+  /** Starts on the outcomes of the only leaf of {@code answer}, if the store has its runs. */
+  private void startDownload(Leaves answer) {
+    long leafIndex = answer.request().firstIndex();
+    BlockRuns own =
+        reads.runSearch(
+            () -> context.store().getSalvage().findNextRuns(leafIndex), "runs", leafIndex);
+    if (own != null && own.leafIndex() == leafIndex) {
+      download =
+          new CodesDownload(
+              Objects.requireNonNull(answer.proof()).first().getPreviousAccumulator(),
+              answer.leaves().getFirst().hash(),
+              own.runs(),
+              new Encoder());
+    }
+  }
+
+  private void addCodes(CodesDownload current, SyncMessage.Codes part) {
+    acceptAnswer(part);
+    if (current.appendPart(part.codes())) {
+      return;
+    }
+    download = null;
+    OutcomeLeaf leaf = current.verifyCodes();
+    if (leaf == null) {
+      rejectOutcomes(part.request().leafIndex());
+    } else {
+      writeLeaves(current.previous(), List.of(leaf));
+    }
+  }
+
+  private void rejectOutcomes(long leafIndex) {
+    sources.rejectSource("the outcomes from leaf " + leafIndex + " are not the certified ones");
+    endTurn();
+  }
+
+  private void writeLeaves(MerkleAccumulator previous, List<OutcomeLeaf> leaves) {
+    isWriting = true;
+    Runnable write =
+        () -> {
+          context.store().getOutcomeTransfer().writeLeaves(previous, leaves);
+          isWriting = false;
+        };
+    if (!context.listener().submitRead(write)) {
+      isWriting = false;
+      cursor.leafIndex = previous.leafCount();
     }
   }
 
@@ -296,6 +381,11 @@ final class PeerSweep {
 
   /** Keeps what has arrived. The peer's next turn starts at the same item. */
   private void failTurn() {
+    if (download != null) {
+      cursor.leafIndex = download.previous().leafCount();
+      download = null;
+    }
+    deferredAnswer = null;
     if (copy != null) {
       endCopy(copy);
     }

@@ -27,6 +27,7 @@ import org.zinnia.tierlog.core.ordering.LogState;
 import org.zinnia.tierlog.core.ordering.Sequencer;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
@@ -65,6 +66,10 @@ final class SpanExtender {
   private final long targetHeight;
 
   private final CommitVerifier verifier;
+  private final DeferredReads reads;
+
+  /** The runs that the store has of the next block; null until they have been searched for. */
+  private @Nullable List<StoredRun> storedRuns;
 
   /** Above a {@link SpanStart}, it lacks the streams that have had no run since. */
   private final StreamCounters counters;
@@ -90,13 +95,14 @@ final class SpanExtender {
   private boolean isSalvageDue = true;
 
   /** Starts on the blocks of {@code range}. */
-  SpanExtender(ReplicaContext context, CommitVerifier verifier, Span range) {
+  SpanExtender(ReplicaContext context, CommitVerifier verifier, DeferredReads reads, Span range) {
+    this.reads = reads;
     this.context = context;
     this.verifier = verifier;
     this.store = context.store();
     this.targetHeight = range.endHeight();
     context.epochs().addVerifiedBoundaries(store.getBoundaries());
-    LogTip tip = store.readTip(range.baseHeight());
+    LogTip tip = reads.runRead(() -> store.readTip(range.baseHeight()), "tip", range.baseHeight());
     counters = new StreamCounters(tip.nextSequences());
     end =
         EpochStart.createAtTip(context.epochs().getEpochAfter(range.baseHeight()), tip, List.of());
@@ -144,8 +150,20 @@ final class SpanExtender {
   /** Takes what the store still has of the next block, and returns roughly the bytes read. */
   long salvageNextBlock() {
     isSalvageDue = false;
+    try {
+      long byteCount = salvageBlock(getHeight() + 1);
+      reads.discardResults();
+      return byteCount;
+    } catch (FastReads.SlowReadException e) {
+      isSalvageDue = true;
+      throw e;
+    }
+  }
+
+  private long salvageBlock(long height) {
     Salvage salvage = store.getSalvage();
-    CommittedBlock detached = salvage.findBlock(getHeight() + 1);
+    CommittedBlock detached = reads.runSearch(() -> salvage.findBlock(height), "block", height);
+    storedRuns = detached == null ? List.of() : detached.runs();
     if (detached != null && (salvage.hasAllBatches(detached) || canIndexAsLost(detached))) {
       pendingBlocks.pollFirst();
       appendBlock(
@@ -156,7 +174,7 @@ final class SpanExtender {
     if (pendingBlocks.isEmpty() && detached != null) {
       pendingBlocks.add(detached);
     } else if (pendingBlocks.isEmpty()) {
-      salvage.findAncestors(getHeight() + 1).stream()
+      reads.runRead(() -> salvage.findAncestors(height), "ancestors", height).stream()
           .filter(block -> block.getHeight() <= targetHeight)
           .map(CommittedBlock::createFromProposal)
           .forEach(pendingBlocks::add);
@@ -234,11 +252,14 @@ final class SpanExtender {
   private long salvageBatches(int lane) {
     long byteCount = 0;
     for (ProposalRef ref = findMissingBatch(lane); ref != null; ref = findMissingBatch(lane)) {
-      StoredBatch stored = store.getSalvage().findBatch(getHeight() + 1, ref);
+      long height = getHeight() + 1;
+      ProposalRef missing = ref;
+      StoredBatch stored =
+          reads.runSearch(() -> store.getSalvage().findBatch(height, missing), "position", missing);
       if (stored == null) {
         break;
       }
-      BatchRecord batch = store.readBatch(stored.position());
+      BatchRecord batch = reads.runRead(() -> store.readBatch(stored.position()), "batch", stored);
       holdBatch(
           context.getSelf(),
           MessageReader.hashBatch(new OrderedBatch(batch.proposal(), batch.body())),
@@ -295,6 +316,11 @@ final class SpanExtender {
             .or(() -> sequenceBlock(pending, deriveCountersFromBundles()))
             .or(() -> sequenceBlock(pending, deriveCountersFromStoredRuns()))
             .orElse(null);
+    if (log == null && storedRuns == null) {
+      // The salvage is due, and supplies the block again with its stored runs.
+      pendingBlocks.clear();
+      return;
+    }
     if (log == null) {
       Checks.checkState(
           pending.getHeight() <= store.getCommittedHeight(),
@@ -359,8 +385,8 @@ final class SpanExtender {
   /** A stream without a stored run gets -1, which accepts no bundle. */
   private ToLongFunction<StreamId> deriveCountersFromStoredRuns() {
     Map<StreamId, Long> firstSequences =
-        Stream.ofNullable(store.getSalvage().findBlock(getHeight() + 1))
-            .flatMap(block -> block.runs().stream())
+        Stream.ofNullable(storedRuns)
+            .flatMap(List::stream)
             .map(StoredRun::run)
             .collect(
                 Collectors.toMap(run -> run.bundle().stream(), Run::getFirstSequence, Math::min));
@@ -377,6 +403,7 @@ final class SpanExtender {
     Epoch epoch = checkpoint.isBoundary() ? end.epoch().createNext(checkpoint) : end.epoch();
     end = EpochStart.createAtTip(epoch, new LogTip(block, Map.of(), accumulator), List.of());
     batchesByLane.clear();
+    storedRuns = null;
     isSalvageDue = true;
     context.listener().requestExecution();
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -14,13 +15,15 @@ import org.zinnia.tierlog.core.message.SyncMessage.RunBatchRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Runs;
 import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
-import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 
@@ -35,9 +38,9 @@ record SweepReader(ReplicaStore store, Network network) {
 
   long sendRuns(int peer, RunsRequest request) {
     Salvage salvage = store.getSalvage();
-    CommittedBlock block = salvage.findNextBlock(request.height());
+    CommittedBlock block = findNextBlock(request.height());
     if (block == null) {
-      return sendAnswer(peer, new Runs(request, 0, 0, false, 0, List.of()));
+      return sendAnswer(peer, new Runs(request, 0, 0, false, 0, List.of(), List.of()));
     }
     List<OfferedRun> runs =
         block.runs().stream()
@@ -56,17 +59,59 @@ record SweepReader(ReplicaStore store, Network network) {
     return sendAnswer(
         peer,
         new Runs(
-            request, height, leafCount, salvage.hasAllBatches(block), block.runs().size(), runs));
+            request,
+            height,
+            leafCount,
+            salvage.hasAllBatches(block),
+            block.runs().size(),
+            runs,
+            block.batches().stream()
+                .filter(salvage::isIntact)
+                .map(StoredBatch::ref)
+                .limit(Runs.MAX_BATCHES)
+                .toList()));
+  }
+
+  private @Nullable CommittedBlock findNextBlock(long height) {
+    if (!BlockRuns.isAliasHeight(height)) {
+      return store.getSalvage().findNextBlock(height);
+    }
+    BlockRuns runs = store.getSalvage().findNextRuns(BlockRuns.toLeafIndex(height));
+    return runs == null ? null : runs.toAliasBlock();
+  }
+
+  long sendListedBatch(int peer, SyncMessage.ListedBatchRequest request) {
+    return Stream.ofNullable(findNextBlock(request.height()))
+        .flatMap(block -> block.batches().stream())
+        .filter(batch -> batch.ref().equals(request.batch()))
+        .findAny()
+        .map(batch -> sendStoredBatch(peer, batch))
+        .orElse((long) HistoryReader.RECORD_COST_BYTES);
+  }
+
+  long sendCodes(int peer, SyncMessage.CodesRequest request) {
+    Bytes codes = store.getOutcomeTransfer().findCodes(request.leafIndex());
+    if (codes == null) {
+      return HistoryReader.RECORD_COST_BYTES;
+    }
+    int offset = Math.min(request.offset(), codes.getLength());
+    int length = Math.min(SyncMessage.Codes.MAX_LENGTH, codes.getLength() - offset);
+    return Math.max(
+        codes.getLength(),
+        sendAnswer(peer, new SyncMessage.Codes(request, codes.slice(offset, length))));
   }
 
   long sendBatch(int peer, RunBatchRequest request) {
-    CommittedBlock block = store.getSalvage().findNextBlock(request.height());
+    CommittedBlock block = findNextBlock(request.height());
     if (block == null || request.runIndex() >= block.runs().size()) {
       return HistoryReader.RECORD_COST_BYTES;
     }
-    BatchRecord batch =
-        store.readBatch(
-            block.batches().get(block.runs().get(request.runIndex()).batchIndex()).position());
+    return sendStoredBatch(
+        peer, block.batches().get(block.runs().get(request.runIndex()).batchIndex()));
+  }
+
+  private long sendStoredBatch(int peer, StoredBatch stored) {
+    BatchRecord batch = store.readBatch(stored.position());
     return sendAnswer(peer, new OrderedBatch(batch.proposal(), batch.body()));
   }
 
@@ -74,10 +119,18 @@ record SweepReader(ReplicaStore store, Network network) {
     boolean isLog = request.type() == SyncMessage.LeafType.LOG;
     OutcomeTransfer outcomes = store.getOutcomeTransfer();
     MerkleNodes nodes = isLog ? store.getSalvage().getLogNodes() : outcomes.getNodes();
-    List<OutcomeLeaf> leaves = isLog ? readHashes(nodes, request) : readOutcomes(request);
-    MerkleRangeProof proof = leaves.isEmpty() ? null : proveLeaves(nodes, request, leaves.size());
-    List<OutcomeLeaf> proven = proof == null ? List.of() : leaves;
-    long nextIndex = outcomes.findNextOutcomes(request.firstIndex() + proven.size());
+    List<OutcomeLeaf> leaves =
+        isLog ? readHashes(nodes, request.firstIndex(), request.endIndex()) : readOutcomes(request);
+    MerkleRangeProof proof = null;
+    // A lost hash above the leaves may be on the paths of only the last ones.
+    for (int count = leaves.size(); proof == null && count > 0; count /= 2) {
+      proof = proveLeaves(nodes, request, count);
+    }
+    List<OutcomeLeaf> proven =
+        proof == null ? List.of() : leaves.subList(0, (int) proof.getLength());
+    boolean isHashOnly = proven.size() == 1 && proven.getFirst().outcomes() == null;
+    long nextIndex =
+        outcomes.findNextOutcomes(request.firstIndex() + (isHashOnly ? 0 : proven.size()));
     return sendAnswer(peer, new Leaves(request, proven, proof, nextIndex))
         + (long) LEAF_COST_BYTES * leaves.size();
   }
@@ -86,17 +139,18 @@ record SweepReader(ReplicaStore store, Network network) {
     OutcomeTransfer outcomes = store.getOutcomeTransfer();
     List<OutcomeLeaf> leaves =
         outcomes.readLeaves(request.firstIndex(), request.endIndex(), OUTCOME_ANSWER_BYTES);
-    // A large block gets a message of its own.
-    return leaves.isEmpty()
-        ? outcomes.readLeaves(
-            request.firstIndex(), request.firstIndex() + 1, Limits.MAX_BATCH_BYTES)
-        : leaves;
+    long firstIndex = request.firstIndex();
+    if (leaves.isEmpty()) {
+      // A large block gets a message of its own.
+      leaves = outcomes.readLeaves(firstIndex, firstIndex + 1, SyncMessage.Codes.MAX_LENGTH);
+    }
+    return leaves.isEmpty() ? readHashes(outcomes.getNodes(), firstIndex, firstIndex + 1) : leaves;
   }
 
-  private static List<OutcomeLeaf> readHashes(MerkleNodes nodes, LeavesRequest request) {
+  private static List<OutcomeLeaf> readHashes(MerkleNodes nodes, long firstIndex, long endIndex) {
     List<OutcomeLeaf> leaves = new ArrayList<>();
     try {
-      for (long index = request.firstIndex(); index < request.endIndex(); index++) {
+      for (long index = firstIndex; index < endIndex; index++) {
         leaves.add(new OutcomeLeaf(nodes.getNode(0, index), null));
       }
     } catch (HistoryUnavailableException _) {

@@ -165,8 +165,12 @@ class MessageReaderTest {
                   3,
                   true,
                   1,
-                  List.of(
-                      new OfferedRun(new Run(bundle.getBundle().computeHeader(), 0, 7), false)))),
+                  List.of(new OfferedRun(new Run(bundle.getBundle().computeHeader(), 0, 7), false)),
+                  List.of(batch.getRef()))),
+          new PeerMessage.Sync(new SyncMessage.ListedBatchRequest(5, batch.getRef())),
+          new PeerMessage.Sync(new SyncMessage.CodesRequest(5, 2)),
+          new PeerMessage.Sync(
+              new SyncMessage.Codes(new SyncMessage.CodesRequest(5, 2), body.getEncoding())),
           new PeerMessage.Sync(new RunBatchRequest(5, 2)),
           new PeerMessage.Sync(new LeavesRequest(SyncMessage.LeafType.LOG, 1, 3, 8)),
           new PeerMessage.Sync(

@@ -26,7 +26,7 @@ class CommitVerifierTest {
   private final QuorumCertificate genesis =
       cluster.getEpoch().getValidators().getGenesisCertificate();
   private final Payload payload = cluster.createPayload(genesis.statement().engine());
-  private final CommitVerifier verifier = new CommitVerifier(fixture.context);
+  private final CommitVerifier verifier = new CommitVerifier(fixture.context.epochs());
 
   @Test
   void acceptsAnUncertifiedBlockOnlyFromMoreThanFMembers() {

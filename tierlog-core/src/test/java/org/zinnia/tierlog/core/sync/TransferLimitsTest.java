@@ -6,7 +6,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.LaneFixture;
@@ -27,16 +29,24 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 
 /** The largest state, and the largest outcomes of one block, that a replica sends. */
@@ -60,14 +70,13 @@ class TransferLimitsTest {
 
   @Test
   void sendsTheOutcomesOfABlockOf4MiInstructions() {
-    assertThat(requestOutcomes(4 << 20)).hasSize(1);
+    checkOutcomeTransfer(4 << 20, 1);
   }
 
   /** Bug 9. */
   @Test
-  @ExpectedToFail("Bug 9: the outcomes of a block above 4 Mi instructions are not copied")
   void sendsTheOutcomesOfALargerBlock() {
-    assertThat(requestOutcomes((4 << 20) + 1)).hasSize(1);
+    checkOutcomeTransfer((4 << 20) + 1, 3);
   }
 
   private Bytes requestFirstStateByte(long maxStateBytes) {
@@ -102,9 +111,11 @@ class TransferLimitsTest {
     return ((StateRange) answers.getLast()).bytes();
   }
 
-  private List<OutcomeLeaf> requestOutcomes(int instructionCount) {
-    OutcomeLeaf leaf =
-        new OutcomeLeaf(Hash.ZERO, new BlockOutcomes(0, Bytes.wrap(new byte[instructionCount])));
+  private void checkOutcomeTransfer(int instructionCount, int expectedAnswerCount) {
+    byte[] codes = new byte[instructionCount];
+    new SplittableRandom(1).nextBytes(codes);
+    BlockOutcomes block = new BlockOutcomes(0, Bytes.wrap(codes));
+    OutcomeLeaf leaf = new OutcomeLeaf(block.computeLeafHash(), block);
     OutcomeTransfer outcomes =
         createStub(
             OutcomeTransfer.class,
@@ -113,13 +124,35 @@ class TransferLimitsTest {
                   case "readLeaves" ->
                       (int) arguments[2] >= instructionCount ? List.of(leaf) : List.of();
                   case "getNodes" -> (MerkleNodes) (_, _) -> leaf.hash();
-                  default -> Long.MAX_VALUE;
+                  case "findCodes" -> block.codes();
+                  default -> (long) arguments[0] == 0 ? 0L : Long.MAX_VALUE;
                 });
 
-    new SweepReader(createStub(ReplicaStore.class, (_, _, _) -> outcomes), network)
-        .sendLeaves(1, new LeavesRequest(SyncMessage.LeafType.OUTCOMES, 0, 1, 1));
+    SweepReader reader =
+        new SweepReader(createStub(ReplicaStore.class, (_, _, _) -> outcomes), network);
 
-    return ((Leaves) answers.getLast()).leaves();
+    reader.sendLeaves(1, new LeavesRequest(SyncMessage.LeafType.OUTCOMES, 0, 1, 1));
+    Leaves answer = (Leaves) answers.getLast();
+    OutcomeLeaf received = answer.leaves().getFirst();
+    if (answer.nextOutcomesIndex() == 0) {
+      BundleHeader bundle =
+          Bundle.createHeader(new StreamId(0, 0), 0, List.of(Bytes.encodeUtf8("x")));
+      List<StoredRun> runs =
+          Stream.of(0, instructionCount - 1)
+              .map(index -> new StoredRun(new Run(bundle, 0, index), 0, 0, 0))
+              .toList();
+      CodesDownload download =
+          new CodesDownload(MerkleAccumulator.EMPTY, received.hash(), runs, new Encoder());
+      do {
+        reader.sendCodes(1, download.createRequest());
+      } while (download.appendPart(((SyncMessage.Codes) answers.getLast()).codes()));
+      received = download.verifyCodes();
+    }
+
+    assertThat(received).isEqualTo(leaf);
+    assertThat(answers)
+        .hasSize(expectedAnswerCount)
+        .allMatch(sent -> sent.toBytes().getLength() < Limits.MAX_MESSAGE_BYTES);
   }
 
   private static <T> T createStub(Class<T> type, InvocationHandler handler) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.query.BlockCache;
@@ -113,10 +116,13 @@ class LostBlockTest {
 
   /** Bug 9: one source suffices only because nothing that it sends is trusted. */
   @ParameterizedTest(name = "seed {0}")
-  @ValueSource(ints = {0, 1, 2, 3})
+  @ValueSource(ints = {0, 1, 2, 3, 4})
   void newDiskGetsEveryItemAlthoughAllSourcesButOneLie(int seed) {
-    RepairCluster cluster = new RepairCluster(seed);
+    RepairCluster cluster = new RepairCluster(seed, 6000, Set.of(1, 2));
     Map<Item, Object> expected = loseEverywhere(cluster, seed % 2 == 0);
+    if (seed == 4) {
+      cluster.simulateOversizedOutcomes();
+    }
     cluster.machines.subList(1, 3).forEach(cluster::forgeAnswersOf);
     Machine wiped = cluster.machines.getFirst();
 
@@ -261,8 +267,6 @@ class LostBlockTest {
 
   /** Bug 9: the proofs of other entries need the root of each lost block. */
   @Test
-  @ExpectedToFail(
-      "Bug 9: entries are not served if a lost block's root is lost on every replica too")
   void keepsOtherEntriesAfterALostBlocksRootIsLostEverywhere() {
     RepairCluster cluster = new RepairCluster(12);
     Map<Item, Object> expected = loseEverywhere(cluster, /* isWholeSegment= */ true);
@@ -281,8 +285,6 @@ class LostBlockTest {
 
   /** Bug 9: nothing proves one source's proposals. */
   @Test
-  @ExpectedToFail(
-      "Bug 9: blocks whose only certificate is lost are not copied from at most f sources")
   void copiesBlocksWhoseCertificateIsLostFromOneSource() {
     checkCopyOfUncertifiedBlocks(/* hasOneSource= */ true);
   }
@@ -305,6 +307,84 @@ class LostBlockTest {
     wiped.startProcess();
 
     cluster.checkItems(wiped, expected);
+    cluster.waitUntil(
+        () -> !wiped.getStatus().possibleSources().contains(3), "member 3 is exhausted");
+    RepairCluster.getStore(wiped).sync();
+    RepairCluster.requestVerification(wiped);
+    wiped.startProcess();
+    cluster.waitUntilCurrent();
+    cluster.replaceDisk(cluster.machines.getLast(), wiped, expected);
+  }
+
+  /** Bug 9: nothing above those roots was copied, not even what the old disks still served. */
+  @Test
+  void copiesTheBlocksAboveRootsThatWereLostWithTheirBlocks() {
+    RepairCluster cluster = new RepairCluster(15);
+    Machine source = cluster.machines.getLast();
+    List<CommittedBlock> blocks =
+        LongStream.rangeClosed(1, source.getLog().getCommittedHeight())
+            .mapToObj(source.getLog()::readBlock)
+            .toList();
+    // This makes each replica store its state.
+    cluster.loseBatchEverywhere(0);
+    cluster.waitUntilCurrent();
+    for (Machine machine : cluster.machines) {
+      String name =
+          RepairCluster.getSegmentName(RepairCluster.findBatchPosition(machine, LOST_INDEX));
+      machine.damageDisk(disk -> disk.deleteFile(name));
+    }
+    deleteEverywhere(cluster, List.of("log-nodes.index"));
+    List<BatchRecord> expected = readDetachedBatches(source, blocks);
+    assertThat(expected).hasSizeGreaterThan(20);
+    cluster.extendHistory();
+    Map<Item, Object> served = cluster.readSurvivingItems();
+    assertThat(served)
+        .containsKey(new Item(RepairCluster.ItemKind.ENTRY, cluster.getLogSize() - 1));
+
+    for (Machine wiped : cluster.machines) {
+      wiped.wipeDisk();
+      wiped.startProcess();
+      cluster.run.waitUntilActive(wiped);
+      cluster.waitUntil(
+          () -> wiped.getStatus().possibleSources().isEmpty(), wiped + " needs no other disk");
+
+      assertThat(readDetachedBatches(wiped, blocks)).containsAll(expected);
+      assertThat(cluster.readItems(wiped)).containsAllEntriesOf(served);
+    }
+  }
+
+  private static List<BatchRecord> readDetachedBatches(
+      Machine machine, List<CommittedBlock> blocks) {
+    SegmentStore store = RepairCluster.getStore(machine);
+    return blocks.stream()
+        .flatMap(
+            block ->
+                block.batches().stream()
+                    .map(batch -> store.getSalvage().findBatch(block.getHeight(), batch.ref()))
+                    .filter(
+                        batch ->
+                            batch != null
+                                && store.getSalvage().findBlock(block.getHeight()) != null))
+        .map(batch -> store.readBatch(batch.position()))
+        .filter(batch -> !batch.body().isEmpty())
+        .toList();
+  }
+
+  /** Bug 185: backfill read archived records on the protocol thread, which the cluster refuses. */
+  @Test
+  void restoresArchivedBlocksWithoutReadingThemOnTheProtocolThread() {
+    RepairCluster cluster = new RepairCluster(16);
+    Machine machine = cluster.machines.getFirst();
+    Map<Item, Object> expected = cluster.readItems(machine);
+    long position = RepairCluster.findBatchPosition(machine, LOST_INDEX);
+    cluster.archiveSegments(machine);
+    assertThat(cluster.getDisk(machine).hasFile(RepairCluster.getSegmentName(position))).isFalse();
+
+    cluster.flipLogByte(machine, position);
+    cluster.scrubStore(machine);
+    cluster.runFor(200);
+
+    cluster.checkWholeOnceReady(machine, expected);
   }
 
   private static void deleteEverywhere(RepairCluster cluster, List<String> fileNames) {

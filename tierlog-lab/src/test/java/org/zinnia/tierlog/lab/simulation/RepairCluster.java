@@ -17,6 +17,8 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -36,8 +38,11 @@ import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
@@ -71,6 +76,7 @@ final class RepairCluster {
   private final Set<Integer> forgingMembers = new HashSet<>();
   private final Map<MemoryDisk, String> safetySegmentBounds = new HashMap<>();
   private boolean isArchiveDown;
+  private boolean areOutcomesOversized;
   private int leavesDelayMs;
   private long uncertifiedHeight;
   private int onlySource = ANY_MEMBER;
@@ -85,12 +91,20 @@ final class RepairCluster {
   }
 
   RepairCluster(int seed, int epochDurationMs) {
+    this(seed, epochDurationMs, Set.of());
+  }
+
+  /** Only {@code faultyMembers} may be reported as misbehaving. */
+  RepairCluster(int seed, int epochDurationMs, Set<Integer> faultyMembers) {
     random = new SplittableRandom(seed);
     ClusterSpec spec =
         SnapshotCluster.createSpec(4, 1, 16 << 20).withEpochDurationMs(epochDurationMs);
     for (int member = 0; member < spec.memberCount(); member++) {
       spec =
-          spec.withMachine(member, new ClusterSpec.MachineSpec(member, createHooks(member), true));
+          spec.withMachine(
+              member,
+              new ClusterSpec.MachineSpec(
+                  member, createHooks(member), !faultyMembers.contains(member)));
     }
     run = new SnapshotCluster(spec, seed);
     machines = run.cluster.getMachines();
@@ -112,7 +126,8 @@ final class RepairCluster {
 
       @Override
       public Network decorateNetwork(Network network) {
-        return (members, message) -> {
+        return (members, original) -> {
+          PeerMessage message = areOutcomesOversized ? omitOutcomes(original) : original;
           switch (message) {
             case PeerMessage.Sync(SyncMessage.Request _) -> network.multicast(members, message);
             case PeerMessage.Sync _ when onlySource != ANY_MEMBER && onlySource != member -> {}
@@ -140,6 +155,40 @@ final class RepairCluster {
     };
   }
 
+  private static PeerMessage omitOutcomes(PeerMessage message) {
+    if (!(message instanceof PeerMessage.Sync(Leaves answer))
+        || answer.leaves().isEmpty()
+        || answer.leaves().getFirst().outcomes() == null) {
+      return message;
+    }
+    return new PeerMessage.Sync(
+        new Leaves(
+            answer.request(),
+            List.of(new OutcomeLeaf(answer.leaves().getFirst().hash(), null)),
+            new MerkleRangeProof(answer.proof().first(), answer.proof().first()),
+            answer.request().firstIndex()));
+  }
+
+  /** Keeps the true hash, and changes either the codes or their log index. */
+  private static OutcomeLeaf forgeOutcomes(OutcomeLeaf leaf, RandomGenerator random) {
+    BlockOutcomes outcomes = leaf.outcomes();
+    if (outcomes == null) {
+      return leaf;
+    }
+    return new OutcomeLeaf(
+        leaf.hash(),
+        random.nextBoolean()
+            ? new BlockOutcomes(outcomes.firstIndex() + 1, outcomes.codes())
+            : new BlockOutcomes(outcomes.firstIndex(), forgeCodes(outcomes.codes())));
+  }
+
+  private static Bytes forgeCodes(Bytes codes) {
+    return new Encoder()
+        .writeByte(codes.getByte(0) ^ 1)
+        .writeFixedBytes(codes.slice(1, codes.getLength() - 1))
+        .toBytes();
+  }
+
   /** Changes one claim of an answer about blocks that the requester could not backfill. */
   static SyncMessage forgeAnswer(SyncMessage answer, RandomGenerator random) {
     return switch (answer) {
@@ -157,7 +206,8 @@ final class RepairCluster {
                                 true))
                 .toList();
         long leafCount = Math.max(0, runs.leafCount() - (variant == 2 ? 1 : 0));
-        yield new Runs(runs.request(), runs.height(), leafCount, true, forged.size(), forged);
+        yield new Runs(
+            runs.request(), runs.height(), leafCount, true, forged.size(), forged, runs.batches());
       }
       case Leaves leaves
           when leaves.request().type() == SyncMessage.LeafType.LOG && random.nextBoolean() ->
@@ -167,6 +217,14 @@ final class RepairCluster {
                   leaves.leaves().size(), new OutcomeLeaf(Hash.compute(Bytes.EMPTY), null)),
               leaves.proof(),
               leaves.nextOutcomesIndex());
+      case Leaves leaves ->
+          new Leaves(
+              leaves.request(),
+              leaves.leaves().stream().map(leaf -> forgeOutcomes(leaf, random)).toList(),
+              leaves.proof(),
+              leaves.nextOutcomesIndex());
+      case SyncMessage.Codes part ->
+          new SyncMessage.Codes(part.request(), forgeCodes(part.codes()));
       default -> answer;
     };
   }
@@ -174,6 +232,11 @@ final class RepairCluster {
   /** Drops every other member's answers to snapshot transfer and backfill. */
   void restrictSourcesTo(Machine source) {
     onlySource = source.getMember();
+  }
+
+  /** Has sources answer as if the outcomes of each block exceeded a message. */
+  void simulateOversizedOutcomes() {
+    areOutcomesOversized = true;
   }
 
   void setLeavesDelayMs(int delayMs) {
@@ -305,11 +368,24 @@ final class RepairCluster {
             Disk.class.getClassLoader(),
             new Class<?>[] {Disk.class},
             (_, method, arguments) -> {
+              checkNotProtocolThread();
               if (isArchiveDown && method.getDeclaringClass() != Object.class) {
                 throw new UncheckedIOException(new IOException("the archive is down"));
               }
               return method.invoke(archive, arguments);
             });
+  }
+
+  /** Bug 185: a replica that waits for its archive in a protocol step does not vote meanwhile. */
+  private static void checkNotProtocolThread() {
+    List<StackWalker.StackFrame> frames = StackWalker.getInstance().walk(Stream::toList);
+    boolean isProtocolStep =
+        frames.stream().anyMatch(frame -> frame.getClassName().equals(Replica.class.getName()));
+    boolean isStartOrClient =
+        frames.stream().anyMatch(frame -> frame.getMethodName().matches("startProcess|onSaved"));
+    assertThat(isProtocolStep && !isStartOrClient)
+        .as("a protocol step reads the archive")
+        .isFalse();
   }
 
   MemoryDisk getArchive(Machine machine) {

@@ -96,7 +96,8 @@ final class ReadHandlers {
     if (found.isEmpty()) {
       return LookUpResponse.getDefaultInstance();
     }
-    SavedCheckpoint saved = scope.awaitSaved(found.get().height(), minIndex);
+    SavedCheckpoint saved =
+        scope.awaitSaved(0, Math.max(minIndex, found.get().run().getEndIndex()));
     return scope.readStore(
         () -> {
           Bundle bundle = proofs.readBundle(found.get());
@@ -135,9 +136,12 @@ final class ReadHandlers {
         scope.readStore(
             () -> streams.stream().map(stream -> locateLastRun(stream, counters)).toList());
     // The store may be a few blocks ahead of the certificate that was the latest a moment ago.
-    long height =
-        lastRuns.stream().flatMap(Optional::stream).mapToLong(LocatedRun::height).max().orElse(0);
-    OrderCertificate order = scope.awaitCertificate(height, minIndex);
+    long endIndex =
+        lastRuns.stream()
+            .flatMap(Optional::stream)
+            .mapToLong(last -> last.run().getEndIndex())
+            .reduce(minIndex, Math::max);
+    OrderCertificate order = scope.awaitCertificate(0, endIndex);
     Function<LocatedRun, ByteString> prover =
         run -> encodeField(proofs.proveRun(run, order.checkpoint()));
     return response

@@ -196,7 +196,7 @@ final class SubmitHandler {
       sendFromRead(submission, ByteString.EMPTY, submission.createSuperseded());
       return;
     }
-    SavedCheckpoint saved = scope.awaitSaved(located.height(), 0);
+    SavedCheckpoint saved = scope.awaitSaved(0, located.run().getEndIndex());
     RunProof proof = scope.readStore(() -> proofs.proveRun(located, saved.order().checkpoint()));
     sendFromRead(submission, WireBytes.encodeField(saved), submission.createOrdered(proof));
   }

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -126,6 +127,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public void appendSpanStart(SpanStart start) {
     store.appendSpanStart(start);
+  }
+
+  @Override
+  public void appendRuns(BlockRuns runs) {
+    store.appendRuns(runs);
   }
 
   @Override

@@ -1,0 +1,82 @@
+package org.zinnia.tierlog.core.sync;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.port.FastReads;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+
+/**
+ * Backfill's reads of its own store, whose records may be in an archive. A slow read moves to a
+ * read thread, and the call throws {@link FastReads.SlowReadException}. The caller repeats its step
+ * at a later poll, and then gets the result. Only the protocol thread calls it.
+ */
+final class DeferredReads {
+  private static final int COMPLETION_POLL_MS = 2;
+
+  private final ReplicaListener listener;
+  private final StepClock clock;
+  private final Map<List<Object>, CompletableFuture<Supplier<?>>> resultsByKey = new HashMap<>();
+  private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
+
+  DeferredReads(ReplicaListener listener, StepClock clock) {
+    this.listener = listener;
+    this.clock = clock;
+  }
+
+  /**
+   * Returns the result of {@code read}, which {@code key} identifies among the reads of one step.
+   */
+  @SuppressWarnings("unchecked") // Equal keys name the same read.
+  <T> T runRead(Supplier<T> read, Object... key) {
+    CompletableFuture<Supplier<?>> result = resultsByKey.get(List.of(key));
+    if (result != null && result.isDone()) {
+      return (T) result.resultNow().get();
+    }
+    try {
+      return FastReads.callFastOnly(read);
+    } catch (FastReads.SlowReadException e) {
+      if (lastResult.isDone() && result == null) {
+        submitRead(read, List.of(key));
+      }
+      clock.schedulePoll(clock.getNowMs() + COMPLETION_POLL_MS);
+      throw e;
+    }
+  }
+
+  /** Like {@link #runRead}, for a read that may find nothing. */
+  <T> @Nullable T runSearch(Supplier<@Nullable T> search, Object... key) {
+    return runRead(() -> Optional.ofNullable(search.get()), key).orElse(null);
+  }
+
+  /** Discards the results once a step is complete, since it may have changed the store. */
+  void discardResults() {
+    resultsByKey.clear();
+  }
+
+  private void submitRead(Supplier<?> read, List<Object> key) {
+    CompletableFuture<Supplier<?>> result = new CompletableFuture<>();
+    Runnable task =
+        () -> {
+          try {
+            Object value = read.get();
+            result.complete(() -> value);
+          } catch (HistoryUnavailableException e) {
+            result.complete(
+                () -> {
+                  throw e;
+                });
+          }
+        };
+    if (listener.submitRead(task)) {
+      resultsByKey.put(key, result);
+      lastResult = result;
+    }
+  }
+}
