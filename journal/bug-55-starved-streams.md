@@ -25,9 +25,15 @@ could have refused or queued the bundle. Otherwise a member could depose correct
 
 **Test.** `StarvedStreamTest.theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamOfAMember`. Without the fix, the stream is unsaved after 30 s.
 
-**Limit.** With a single committee there is no lane to move to. A liar can then be slow, or keep an excuse alive by filling its lane or by
-repeating the member's bundles. It needs no load: one false overload notice every 2 s restarts the count, and the stream is unsaved after 30 s.
-`StarvedStreamTest.theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamAndAnnouncesAQueue` shows that, and is expected to fail.
+**The excuses.** One false overload notice every 2 s restarted that count, and the stream was unsaved after 30 s. A full window or a member near its rate limit had the same effect.
+No timeout can tell these from a true queue, so `DemandWatch` judges the order of service instead; [lanes.md](../docs/lanes.md) has the rule. A correct leader gives a demand
+the first claim to its member's rate. It does not exempt it, because lying validators could then make it exceed the limit that the others audit.
+The stream is now saved after 5.1 s, and after 7.6 s under constant notices with 2 MB/s of load.
+
+**Tests.** `StarvedStreamTest.theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamAndAnnouncesAQueue` and `...AndAlwaysAnnouncesAQueue` fail without the rule. `DemandWatchTest` also
+shows that a flooded correct leader draws no complaint.
+
+**Limit.** The only lane's leader can still serve all streams slowly, as in [bug 62](bug-62-limits-against-coalitions.md). Validators demand one bundle at a time, so a colluding member's bundles delay the victim's turn.
 
 ## One member blocks a record (seed 96536): open
 
@@ -42,4 +48,4 @@ A fix needs the new replica to confirm before it is a member, which is a new pro
 
 ## Cost
 
-On links below 1 MB/s, a lone stream with a backlog may move every four target delays, within the repair budget. No message or format changes.
+On links below 1 MB/s, a lone stream with a backlog may move every four target delays, within the repair budget. Forwarded bundles have one more route, and the only lane's leader may queue two more bundles for each validator.

@@ -34,7 +34,7 @@ public final class Cost {
     return computeBundleCost(bundle.getByteCount());
   }
 
-  static long computeBundleCost(long byteCount) {
+  public static long computeBundleCost(long byteCount) {
     return byteCount + OVERHEAD_BYTES;
   }
 

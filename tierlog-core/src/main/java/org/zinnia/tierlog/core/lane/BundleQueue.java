@@ -73,6 +73,13 @@ final class BundleQueue {
     return queues.containsKey(member);
   }
 
+  boolean containsBundle(BundleHeader header) {
+    MemberQueue queue = queues.get(header.stream().member());
+    Map<BundleHeader, VerifiedBundle> queued =
+        queue == null ? null : queue.streams.get(header.stream());
+    return queued != null && queued.containsKey(header);
+  }
+
   void clear() {
     queues.clear();
     finishTags.clear();

@@ -22,7 +22,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 final class BundleWatch {
   /** For each base timeout. A larger bundle is forwarded alone, and uses up further timeouts. */
-  private static final int FORWARDED_BYTES_PER_TIMEOUT = 128 << 10;
+  static final int FORWARDED_BYTES_PER_TIMEOUT = 128 << 10;
 
   private static final int OVERLOAD_TIMEOUTS = 2;
 

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,12 @@ final class LaneIntake {
    */
   private final Map<StreamId, Long> admittedSequences = new HashMap<>();
 
+  /** By committee member: its demand that waits for the rate limit, the oldest first. */
+  private final Map<Integer, VerifiedBundle> waitingDemands = new LinkedHashMap<>();
+
+  /** By committee member: its last admitted demand. The queue holds one of each at most. */
+  private final Map<Integer, BundleHeader> admittedDemands = new HashMap<>();
+
   private @Nullable View view;
   private int leader = -1;
   private long lastEmptyMs;
@@ -70,6 +77,7 @@ final class LaneIntake {
     if (leader != currentLeader) {
       leader = currentLeader;
       queue.clear();
+      waitingDemands.clear();
     }
   }
 
@@ -77,7 +85,11 @@ final class LaneIntake {
     if (counters.isOrdered(bundle.getHeader())) {
       return;
     }
-    if (leader == context.getSelf()) {
+    if (leader == context.getSelf() && route == Route.DEMANDED) {
+      waitingDemands.put(sender, bundle);
+      admitDemands();
+    } else if (leader == context.getSelf()) {
+      admitDemands();
       admitBundle(sender, bundle);
     } else if (route == Route.ENTRY) {
       context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
@@ -118,10 +130,38 @@ final class LaneIntake {
    */
   BatchBody takeBatch(long maxCost) {
     Map<StreamId, Long> inherited = Objects.requireNonNull(inheritedSequences);
-    return BatchBody.concatenate(
+    List<VerifiedBundle> bundles =
         queue.take(
             maxCost,
-            header -> header.getEndSequence() <= getNextSequence(header.stream(), inherited)));
+            header -> header.getEndSequence() <= getNextSequence(header.stream(), inherited));
+    admitDemands();
+    return BatchBody.concatenate(bundles);
+  }
+
+  /** A demand has the first claim to its member's rate, so {@link DemandWatch} sees it served. */
+  private void admitDemands() {
+    waitingDemands
+        .entrySet()
+        .removeIf(demand -> tryAdmitDemand(demand.getKey(), demand.getValue()));
+  }
+
+  /** Returns false if the demand has to wait. */
+  private boolean tryAdmitDemand(int sender, VerifiedBundle bundle) {
+    BundleHeader header = bundle.getHeader();
+    long nextSequence = getNextSequence(header.stream(), admittedSequences);
+    if (nextSequence > counters.getNextSequence(header.stream())
+        || header.getEndSequence() <= nextSequence
+        || header.firstSequence() > nextSequence) {
+      return true;
+    }
+    BundleHeader previous = admittedDemands.get(sender);
+    if ((previous != null && !counters.isOrdered(previous) && queue.containsBundle(previous))
+        || !offerBundle(bundle, Long.MAX_VALUE)) {
+      return false;
+    }
+    admittedDemands.put(sender, header);
+    admittedSequences.put(header.stream(), header.getEndSequence());
+    return true;
   }
 
   private Map<StreamId, Long> findEndSequences(List<HeldBatch> batches) {
@@ -152,7 +192,9 @@ final class LaneIntake {
     boolean isDuplicate = header.getEndSequence() <= nextSequence;
     lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
 
-    if (!isDuplicate && header.firstSequence() <= nextSequence && offerBundle(bundle)) {
+    if (!isDuplicate
+        && header.firstSequence() <= nextSequence
+        && offerBundle(bundle, parameters.laneWindowBytes())) {
       admittedSequences.put(stream, header.getEndSequence());
     } else {
       context
@@ -162,10 +204,10 @@ final class LaneIntake {
   }
 
   /** A member with nothing queued is always admitted, so {@link BundleWatch} sees it served. */
-  private boolean offerBundle(VerifiedBundle bundle) {
+  private boolean offerBundle(VerifiedBundle bundle, long capacity) {
     int member = bundle.getHeader().stream().member();
     return (rateLimit.tryChargeBundle(member, bundle.getByteCount())
             || !queue.containsMember(member))
-        && queue.offer(bundle, parameters.laneWindowBytes());
+        && queue.offer(bundle, capacity);
   }
 }

@@ -38,6 +38,7 @@ final class LaneValidator extends TierHost {
   private final BundleRateLimit rateLimit;
   private final LaneIntake intake;
   private final BundleWatch watch;
+  private final DemandWatch demandWatch;
   private final ThroughputWatch throughput;
   private final ProposalSender proposalSender;
   private final BatchBuilder builder;
@@ -78,6 +79,8 @@ final class LaneValidator extends TierHost {
             context.clock(), parameters.bundleLingerMs(), environment.isCatchingUp());
     this.intake = new LaneIntake(context, parameters, id, environment.counters(), rateLimit);
     this.watch = new BundleWatch(context, parameters.laneTimeoutMs(), id, environment.counters());
+    this.demandWatch =
+        new DemandWatch(context, parameters.laneTimeoutMs(), lane, environment.counters());
     this.throughput = new ThroughputWatch(context.clock(), environment.flow(), lane.getIndex());
     this.reporter = new RelayReporter(context, epoch, id, relay, environment.exemption());
     this.proposalSender =
@@ -152,9 +155,21 @@ final class LaneValidator extends TierHost {
     if (route == PeerMessage.BundleForward.Route.ESCALATED
         && engine.getLeader() != context.getSelf()) {
       watch.addBundle(bundle);
+      if (isOnlyLane()) {
+        demandWatch.addBundle(bundle);
+      }
+    }
+    if (route == PeerMessage.BundleForward.Route.DEMANDED
+        && !(isOnlyLane() && lane.getCommittee().getMembers().contains(sender))) {
+      return;
     }
     intake.setView(engine.getView(), engine.getLeader());
     intake.onBundle(sender, route, bundle);
+  }
+
+  /** Returns whether a censored stream has no other lane to move to. */
+  private boolean isOnlyLane() {
+    return environment.lanes().stream().filter(other -> !other.isSuspended()).count() == 1;
   }
 
   /** Follows a commit that tier 2 has ordered, before its batches leave the chain. */
@@ -198,9 +213,11 @@ final class LaneValidator extends TierHost {
                     flow.isLaneOverloaded(lane.getIndex())
                         || isWindowFull.getAsBoolean()
                         || rateLimit.isNearLimit(member));
+    boolean isDemandOverdue = demandWatch.pollDemands(engine.getLeader(), flow.hasUploadQueue());
     return watch.poll(engine.getLeader(), isWindowFull, chain.getRoot().height())
         || isTooSlow
-        || isStreamOverdue;
+        || isStreamOverdue
+        || isDemandOverdue;
   }
 
   private void reportCommitted(ProposalRef tip) {
@@ -208,6 +225,7 @@ final class LaneValidator extends TierHost {
       reportedHeight = batch.getRef().height();
       engine.onCommitted(batch.proposal());
       watch.onCommitted(batch);
+      demandWatch.onCommitted(batch);
       throughput.onCommitted(
           Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size()));
       rateLimit.onCommitted(batch.proposal().getView(), batch.bundles());

@@ -68,7 +68,8 @@ final class StreamWatch {
                     || clock.getNowMs() - omission.forwardedMs()
                         > (long) EXPIRY_TIMEOUTS * timeoutMs
                     || mayDelayMember.test(omission.stream().member())
-                    || (isOverdue(omission) && awaitsOrder(omission, lane)));
+                    || (isOverdue(omission)
+                        && awaitsOrder(omission.stream(), omission.sequence(), lane)));
     return omissionsByMember.values().stream().anyMatch(StreamWatch::isOverdue);
   }
 
@@ -77,14 +78,14 @@ final class StreamWatch {
   }
 
   /** Returns whether the lane has committed the sequence, so that only tier 2 is late. */
-  private static boolean awaitsOrder(Omission omission, Lane lane) {
+  static boolean awaitsOrder(StreamId stream, long sequence, Lane lane) {
     return lane.getChain().getPath(0, lane.getStatus().committed()).stream()
         .flatMap(batch -> batch.bundles().stream())
         .map(HeldBatch.Slot::header)
         .anyMatch(
             header ->
-                header.stream().equals(omission.stream())
-                    && header.firstSequence() <= omission.sequence()
-                    && omission.sequence() < header.getEndSequence());
+                header.stream().equals(stream)
+                    && header.firstSequence() <= sequence
+                    && sequence < header.getEndSequence());
   }
 }

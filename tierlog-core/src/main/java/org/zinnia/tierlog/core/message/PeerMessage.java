@@ -333,7 +333,9 @@ public sealed interface PeerMessage extends Encodable {
       /** From the entry replica: pass it to the leader, and complain if it stays out. */
       ESCALATED,
       /** From a committee member: do not pass it on again. */
-      MEMBER
+      MEMBER,
+      /** From a committee member: the leader must admit it, even into a full queue. */
+      DEMANDED
     }
 
     @Override

@@ -266,6 +266,7 @@ public final class PeerMessageCodec {
       case ENTRY -> 0;
       case ESCALATED -> 1;
       case MEMBER -> 2;
+      case DEMANDED -> 3;
     };
   }
 
@@ -274,6 +275,7 @@ public final class PeerMessageCodec {
       case 0 -> BundleForward.Route.ENTRY;
       case 1 -> BundleForward.Route.ESCALATED;
       case 2 -> BundleForward.Route.MEMBER;
+      case 3 -> BundleForward.Route.DEMANDED;
       default -> throw new DecodeException("unknown bundle route " + code);
     };
   }

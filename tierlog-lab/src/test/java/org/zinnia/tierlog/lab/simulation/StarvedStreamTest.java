@@ -25,17 +25,22 @@ import org.zinnia.tierlog.server.ServerHooks;
 class StarvedStreamTest {
   @Test
   void theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamOfAMember() {
-    assertThat(measureCensorshipMs(false)).isLessThan(2L * ProgressResumes.BOUND_MS);
+    assertThat(measureCensorshipMs(0, 0)).isLessThan(2L * ProgressResumes.BOUND_MS);
   }
 
   @Test
-  @ExpectedToFail("Bug 55: an overload notice excuses the leader, and the stream has no other lane")
   void theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamAndAnnouncesAQueue() {
-    assertThat(measureCensorshipMs(true)).isLessThan(2L * ProgressResumes.BOUND_MS);
+    assertThat(measureCensorshipMs(2000, 0)).isLessThan(2L * ProgressResumes.BOUND_MS);
+  }
+
+  /** The load makes the queue plausible. */
+  @Test
+  void theOnlyLanesLeaderIsReplacedIfItCensorsOneStreamAndAlwaysAnnouncesAQueue() {
+    assertThat(measureCensorshipMs(100, 96 << 10)).isLessThan(2L * ProgressResumes.BOUND_MS);
   }
 
   /** Returns the time to save an instruction of a stream that the only lane's leader drops. */
-  private static long measureCensorshipMs(boolean sendsOverloadNotices) {
+  private static long measureCensorshipMs(int noticeIntervalMs, int otherStreamAttachmentBytes) {
     ClusterSpec spec = ClusterSpec.create(4, 1, Scenario.CONTINENTAL);
     ValidatorSet committee =
         new Cluster(spec, Fixtures.SEED).getEpoch(0).getCommittees().getFirst();
@@ -55,8 +60,8 @@ class StarvedStreamTest {
 
           @Override
           public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
-            if (sendsOverloadNotices && nowMs >= nextNoticeMs) {
-              nextNoticeMs = nowMs + 2000;
+            if (noticeIntervalMs > 0 && nowMs >= nextNoticeMs) {
+              nextNoticeMs = nowMs + noticeIntervalMs;
               networks
                   .getLast()
                   .multicast(
@@ -81,7 +86,7 @@ class StarvedStreamTest {
         Fixtures.startCluster(
             spec.withMachine(leader, new ClusterSpec.MachineSpec(leader, censor, false)),
             Invariant::createSafetyInvariants);
-    cluster.addClient(new StreamId(victim, 0), 50, 0);
+    cluster.addClient(new StreamId(victim, 0), 50, otherStreamAttachmentBytes);
     cluster.getScheduler().runFor(4000);
     assertThat(cluster.getMachines().get(victim).getStatus().laneLeaders()).containsExactly(leader);
     cluster.addClient(censoredStream, 500, 0);
