@@ -18,9 +18,11 @@ while the leader may name any.
 **Rejected.** Always keeping the 17 states that the lag limit allows. By calculation, uniform load at full rate on a large ledger changes 200 MB
 between states, so that would turn a lag into an exhausted heap on every replica.
 
-**Limit.** A liar can still name a state that was not kept if the uncertified ones differ by over 768 MiB. Within 64 blocks that takes
-over 45 MiB of changed pages in every four: more than five million accounts under uniform load near the full rate.
-`LedgerExecutionTest.theLatestStateWithinTheLagLimitIsServedIfStatesDifferBy200Mib` is expected to fail; its control with 32 MiB passes.
+**Large ledgers.** A liar could still name only states that were not kept, if the uncertified ones differed by over 768 MiB. Within 64 blocks that takes
+more than five million accounts under uniform load near the full rate. To do so it must skip every kept state, whereas a correct leader names about each state in turn, however far it lags.
+So a replica complains once a leader has skipped twelve kept states and none was served in between. `SparseStatesTest.aLeaderThatCertifiesOnlyDroppedStatesIsReplaced` fails without that rule, and
+`.aCorrectLeaderStaysAlthoughExecutionLagsEverywhere` guards against false alarms. Reads wait for two such certifications, so about 128 blocks at most.
+Computing a dropped state again was rejected by reasoning: the liar would stay, and could double every replica's execution at full load.
 
 **Tests.** `HungDiskTest.anIdleLogReplacesALeaderThatCertifiesNoState` and `LedgerExecutionTest.aStateIsServedHoweverManyUncertifiedOnesPrecedeIt`
 fail without the fix. `HungDiskTest.aLeaderWithASlowDiskStays` guards against false alarms, with syncs of 5 s.

@@ -82,6 +82,7 @@ public final class Replica {
   private final ReplicaContext context;
 
   private final ExecutedStates executedStates = new ExecutedStates();
+  private final StateTransfer states;
   private final HistoryServer history;
   private final SnapshotFetcher snapshotFetcher;
   private final Backfill backfill;
@@ -154,6 +155,7 @@ public final class Replica {
             new DiskMonitor(clock, syncQueue),
             new ClockMonitor(keys.member(), clock, outbox),
             new MisbehaviorRecord());
+    this.states = states;
     this.history =
         new HistoryServer(
             context, network, epochs.getLatestEpoch().getParameters(), states, syncOptions);
@@ -438,6 +440,7 @@ public final class Replica {
   }
 
   private void pollMonitors() {
+    executedStates.setFirstSkippedHeight(states.getFirstSkippedHeight());
     Checkpoint checkpoint = runtime.getTopLayer().getCheckpoint();
     // The genesis has no timestamp to compare the clock with.
     if (checkpoint.height() > 0) {

@@ -93,6 +93,11 @@ final class RecordingShell implements Network, ReplicaListener, StateTransfer {
   }
 
   @Override
+  public long getFirstSkippedHeight() {
+    return 0;
+  }
+
+  @Override
   public long getMaxStateBytes(Configuration configuration) {
     return 0;
   }

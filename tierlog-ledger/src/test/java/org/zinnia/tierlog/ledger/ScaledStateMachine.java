@@ -7,7 +7,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** Stands for a large ledger: each snapshot of {@code delegate} reports {@code changedBytes}. */
-record ScaledStateMachine(StateMachine delegate, long changedBytes) implements StateMachine {
+public record ScaledStateMachine(StateMachine delegate, long changedBytes) implements StateMachine {
   @Override
   public void beginBlock(long timestampMs) {
     delegate.beginBlock(timestampMs);

@@ -106,6 +106,10 @@ public final class BlockExecutor {
     return certifiedState;
   }
 
+  long getFirstSkippedHeight() {
+    return uncertifiedStates.getFirstSkippedHeight();
+  }
+
   long getBaseHeight() {
     return baseHeight;
   }
@@ -167,6 +171,7 @@ public final class BlockExecutor {
     }
     OrderCertificate certificate = block.getOrderCertificate();
     if (certificate != null) {
+      uncertifiedStates.onServed(snapshot.getHeight());
       certifiedState =
           new CertifiedState(
               certificate,

@@ -120,6 +120,11 @@ public final class LogExecutor implements StateTransfer {
   }
 
   @Override
+  public long getFirstSkippedHeight() {
+    return live.getFirstSkippedHeight();
+  }
+
+  @Override
   public long getMaxStateBytes(Configuration configuration) {
     long counterBytes =
         configuration.memberships().size() * (1L + Limits.MAX_STREAMS_PER_MEMBER) * Long.BYTES;

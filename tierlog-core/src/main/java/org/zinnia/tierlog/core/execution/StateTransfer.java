@@ -21,6 +21,12 @@ public interface StateTransfer {
   @Nullable CertifiedState getCertifiedState();
 
   /**
+   * Returns a height from which certification has kept skipping every state that this replica had
+   * retained, so that none is served, or 0 if it has not.
+   */
+  long getFirstSkippedHeight();
+
+  /**
    * Returns a bound on the total size of the chunks of any state up to {@code configuration}, with
    * their length prefixes.
    */

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.core.execution;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,28 @@ final class UncertifiedStates {
 
   private static final int MAX_DIGESTS = 1024;
 
+  /** A correct leader names about every state, so it does not skip a full table twice in a row. */
+  private static final int MAX_SKIPPED_SNAPSHOTS = 2 * MIN_SNAPSHOTS;
+
   private final NavigableMap<Long, Hash> digests = new TreeMap<>();
   private final NavigableMap<Long, ExecutionSnapshot> snapshots = new TreeMap<>();
+
+  /** The heights of the latest snapshots that were removed since one was last served. */
+  private final Deque<Long> skippedHeights = new ArrayDeque<>();
+
+  private long servedHeight;
+  private volatile long firstSkippedHeight;
+
+  /** See {@link StateTransfer#getFirstSkippedHeight}. Any thread may call it. */
+  long getFirstSkippedHeight() {
+    return firstSkippedHeight;
+  }
+
+  void onServed(long height) {
+    servedHeight = height;
+    skippedHeights.clear();
+    firstSkippedHeight = 0;
+  }
 
   void addSnapshot(ExecutionSnapshot snapshot) {
     if (digests.size() < MAX_DIGESTS) {
@@ -65,7 +87,20 @@ final class UncertifiedStates {
         height,
         String.valueOf(digest));
     digests.headMap(height).clear();
+    snapshots.headMap(height).keySet().forEach(this::recordSkip);
     snapshots.headMap(height).clear();
+    if (skippedHeights.size() == MAX_SKIPPED_SNAPSHOTS && !snapshots.containsKey(height)) {
+      firstSkippedHeight = skippedHeights.getFirst();
+    }
     return snapshots.get(height);
+  }
+
+  private void recordSkip(long height) {
+    if (height > servedHeight) {
+      skippedHeights.add(height);
+    }
+    if (skippedHeights.size() > MAX_SKIPPED_SNAPSHOTS) {
+      skippedHeights.removeFirst();
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /**
@@ -19,6 +20,7 @@ final class CertificationMonitor {
   private final long timeoutMs;
   private final NavigableMap<Long, Long> executedAtMsByHeight = new TreeMap<>();
   private @Nullable View view;
+  private long viewStartHeight;
 
   CertificationMonitor(StepClock clock, Epoch epoch) {
     this.clock = clock;
@@ -31,10 +33,16 @@ final class CertificationMonitor {
             + epoch.getTiming().orderDeadlineMs();
   }
 
-  /** Returns whether the leader of {@code currentView} is overdue with a state. */
-  boolean pollStates(View currentView, long executedHeight, long certifiedHeight) {
+  /**
+   * Returns whether the leader of {@code currentView} is overdue with a state, or certifies only
+   * states that this replica could not retain.
+   */
+  boolean pollStates(View currentView, ExecutedStates states, Checkpoint committed) {
+    long executedHeight = states.getExecutedHeight();
+    long certifiedHeight = committed.executedHeight();
     if (!currentView.equals(view)) {
       view = currentView;
+      viewStartHeight = committed.height();
       executedAtMsByHeight.clear();
     }
     executedAtMsByHeight.headMap(certifiedHeight, true).clear();
@@ -45,6 +53,6 @@ final class CertificationMonitor {
     if (!isOverdue && executedHeight > certifiedHeight) {
       executedAtMsByHeight.putIfAbsent(executedHeight, clock.getNowMs());
     }
-    return isOverdue;
+    return isOverdue || states.getFirstSkippedHeight() > viewStartHeight;
   }
 }

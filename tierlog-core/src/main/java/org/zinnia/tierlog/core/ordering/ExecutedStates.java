@@ -19,6 +19,17 @@ public final class ExecutedStates {
   /** The height of the last snapshot that execution continued from. */
   private long resumedHeight;
 
+  private long firstSkippedHeight;
+
+  /** Takes the value of {@code StateTransfer.getFirstSkippedHeight}. */
+  public void setFirstSkippedHeight(long height) {
+    firstSkippedHeight = height;
+  }
+
+  long getFirstSkippedHeight() {
+    return firstSkippedHeight;
+  }
+
   public void add(StateSummary summary) {
     if (summary.block().height() > executedHeight + StateSummary.INTERVAL_BLOCKS) {
       resumedHeight = summary.block().height();

@@ -265,10 +265,7 @@ public final class TopLayer extends TierHost {
     }
     boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
     boolean isStateOverdue =
-        certificationMonitor.pollStates(
-                engine.getView(),
-                executedStates.getExecutedHeight(),
-                getCheckpoint().executedHeight())
+        certificationMonitor.pollStates(engine.getView(), executedStates, getCheckpoint())
             && !isCatchingUp();
     return monitor.pollReports(engine.getLeader(), reports) || isBatchOverdue || isStateOverdue;
   }

@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.execution.StateMachine;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.lab.simulation.crypto.MeteredBlsScheme;
+import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -32,6 +35,7 @@ public final class Cluster {
 
   private final ClusterSpec spec;
   private final SplittableRandom random;
+  private UnaryOperator<StateMachine> ledgerDecorator = UnaryOperator.identity();
   private final Scheduler scheduler = new Scheduler();
   private final ObserverList observers = new ObserverList();
   private final MeteredBlsScheme bls = new MeteredBlsScheme();
@@ -105,6 +109,15 @@ public final class Cluster {
 
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  /** Wraps the ledger of each process that starts later. */
+  public void setLedgerDecorator(UnaryOperator<StateMachine> decorator) {
+    ledgerDecorator = decorator;
+  }
+
+  StateMachine createLedger() {
+    return ledgerDecorator.apply(new SettlementLedger(getEpoch(0).getGenesis()));
   }
 
   public Scheduler getScheduler() {

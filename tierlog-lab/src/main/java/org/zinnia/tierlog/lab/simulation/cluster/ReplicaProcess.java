@@ -19,7 +19,6 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaListener;
-import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -82,11 +81,7 @@ final class ReplicaProcess implements ReplicaListener {
     ObservedStore observedStore = new ObservedStore(store, machine, cluster.getBatchCache());
     this.executor =
         new LogExecutor(
-            firstEpoch.getGenesis(),
-            observedStore,
-            store,
-            () -> new SettlementLedger(firstEpoch.getGenesis()),
-            this::onExecuted);
+            firstEpoch.getGenesis(), observedStore, store, cluster::createLedger, this::onExecuted);
     this.epochs = new EpochChain(firstEpoch);
     if (machine.getMember() >= cluster.getSpec().memberCount()) {
       copyBoundaries(cluster.getEpochs());
