@@ -7,6 +7,8 @@
 **Cause.** A move under 0.2.0 left no claim and no replacement's nonce, and the earlier directory matches its mark.
 
 **Why no fix is possible.** The four hold the same bytes as in a run without the moves, where the others never return and they must resume as a bare quorum. It is the
-[argument of bug 2](bug-02-superseded-disks.md#what-cannot-be-fixed), and its expected failure covers it. The return is noticed if a peer that answers has the current host's claim, or a replayed block has a later vote.
+[argument of bug 2](bug-02-superseded-disks.md#what-cannot-be-fixed). The return is noticed if a peer that answers has the current host's claim, or a replayed block has a later vote.
 
 **Upgrade step.** Delete `mark-*` on every host that a replica has left. Its directory is then untrusted.
+
+**Test.** `SupersededDiskTest.hostsThatWereLeftUnderThePreviousReleaseDoNotForkTheLog` is expected to fail.

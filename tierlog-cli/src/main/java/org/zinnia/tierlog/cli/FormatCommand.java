@@ -51,7 +51,7 @@ final class FormatCommand implements Callable<Integer> {
         !Files.exists(marker),
         "%s records that this member has formatted before. After a lost disk, start the replica on an empty directory without formatting",
         marker);
-    DataDirectory.format(config.dataDirectory(), genesis, config.member());
+    DataDirectory.formatWithMark(config, genesis);
     SmallFiles.createFile(marker, "");
     SmallFiles.syncParentDirectory(marker);
     Result result = new Result(config.member(), config.dataDirectory().toString());

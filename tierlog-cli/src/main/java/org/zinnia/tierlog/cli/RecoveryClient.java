@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +36,10 @@ final class RecoveryClient {
   }
 
   /** Returns the reports of the replicas that answer, by member. */
-  Map<Integer, RecoveryReport> fetchReports() throws IOException {
-    return callReplicas(RecoverRequest.getDefaultInstance());
+  Map<Integer, RecoveryReport> fetchReports(Set<Integer> ignoredMembers) throws IOException {
+    Map<Integer, RecoveryReport> reports = callReplicas(RecoverRequest.getDefaultInstance());
+    reports.keySet().removeAll(ignoredMembers);
+    return reports;
   }
 
   /** Like {@link #fetchReports}, after each replica has taken {@code certificate}. */

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
         "Check a plan against the replicas, and print what it assumes and what could be lost.")
 final class RecoveryShowCommand implements Callable<Integer> {
   @Mixin ClientOptions client = new ClientOptions();
+  @Mixin IgnoredMembersOption ignored = new IgnoredMembersOption();
   @Mixin Output output = new Output();
 
   @Parameters(paramLabel = "PLAN", description = "The plan file.")
@@ -29,7 +30,7 @@ final class RecoveryShowCommand implements Callable<Integer> {
       RecoveryClient replicas = new RecoveryClient(client, context);
       Epoch epoch = replicas.getEpoch();
       RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
-      plan.checkReports(epoch, replicas.fetchReports());
+      plan.checkReports(epoch, replicas.fetchReports(ignored.members));
       RecoverySummary summary = RecoverySummary.create(plan, epoch);
       output.printResult(summary, summary::formatText);
     }

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code tierlog recovery submit}. */
@@ -26,6 +27,8 @@ import picocli.CommandLine.Parameters;
 final class RecoverySubmitCommand extends QuorumSubmitCommand {
   record Result(int recoveredCount) {}
 
+  @Mixin IgnoredMembersOption ignored = new IgnoredMembersOption();
+
   @Parameters(index = "0", paramLabel = "PLAN", description = "The plan file.")
   Path planFile = Path.of("");
 
@@ -36,7 +39,7 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       Epoch epoch = replicas.getEpoch();
       RecoveryCertificate certificate =
           assembleCertificate(epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch));
-      certificate.statement().checkReports(epoch, replicas.fetchReports());
+      certificate.statement().checkReports(epoch, replicas.fetchReports(ignored.members));
       Result result = new Result(submitUntilRecovered(replicas, certificate));
       output.printResult(
           result,

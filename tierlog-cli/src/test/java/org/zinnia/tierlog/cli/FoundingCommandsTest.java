@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -18,13 +19,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
 import tools.jackson.databind.JsonNode;
 
 class FoundingCommandsTest {
@@ -144,6 +152,36 @@ class FoundingCommandsTest {
     runCommand("format --config %s --cluster-id %s", config, clusterId)
         .assertInvalidInput("has formatted before");
     assertThat(directory.resolve("data")).doesNotExist();
+  }
+
+  /** Bug 180. */
+  @Test
+  void aCopyFromBeforeTheFirstStartIsTrustedOnlyBesideItsMark() throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
+        .assertSuccess();
+    Path copy = Files.createDirectories(directory.resolve("new-host/data"));
+    try (Stream<Path> files = Files.list(directory.resolve("data"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
+    assertThat(readRecoveryMarker(directory.resolve("new-host"), clusterId))
+        .isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  private static RecoveryMarker readRecoveryMarker(Path host, String clusterId) throws IOException {
+    ReplicaConfig config =
+        new ReplicaConfig(0, host.resolve("genesis.json"), host.resolve("a"), host.resolve("data"));
+    Hash id = Hash.parseHex(clusterId);
+    try (SegmentStore store =
+        SegmentStore.open(new FileDisk(config.dataDirectory()), id, 0, StoreOptions.DEFAULT)) {
+      store.attachMark(new MarkFile(config, id), ProtocolVersion.LATEST);
+      return store.getRecoveredState().marker();
+    }
   }
 
   /** After a power cut, a missing marker would let the member format a second time. */

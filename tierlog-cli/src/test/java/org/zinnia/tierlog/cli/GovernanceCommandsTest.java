@@ -92,8 +92,10 @@ class GovernanceCommandsTest {
       runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
       files += " " + signature;
     }
-    runRecovery("submit", 0, "client", files).assertSuccess();
-    cluster.applyChanges("--parameter bundle_linger_ms=51");
+    // Bug 181: each step must be able to disregard the answers that the draft did.
+    assertThat(runRecovery("show", 0, "client", "--ignore-member 3 " + plan).err())
+        .contains("member 3 does not confirm");
+    runRecovery("submit", 0, "client", "--ignore-member 2 " + files).assertSuccess();
 
     Receipt last = pay(client, 0, 1).join();
     assertThat(last.getIndex()).isEqualTo(first.getIndex() + 1);

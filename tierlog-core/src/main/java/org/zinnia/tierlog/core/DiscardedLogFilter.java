@@ -83,19 +83,24 @@ final class DiscardedLogFilter {
    * @throws DiscardedEpochException if only its epoch chain has one
    */
   void checkOwnLog() {
-    // The same keys verify the boundaries of both logs, so a chain can change from one to the
-    // other.
     for (long number = 0; number < epochs.getLatestEpoch().getNumber(); number++) {
-      if (epochs.getEpoch(number + 1).getTerm().baseView().getTerm()
-          != epochs.getEpoch(number).getTerm().number()) {
+      long term = epochs.getEpoch(number).getTerm().number();
+      Epoch next = epochs.getEpoch(number + 1);
+      // The same keys verify the boundaries of both logs, so a chain can mix them.
+      if (next.getTerm().baseView().getTerm() != term) {
         throw createBoundaryFailure(number - 1);
       }
-    }
-    for (Span span : store.getSpans()) {
-      CommittedBlock last = findLastBlock(span);
-      if (last != null && isDiscarded(last.proposal())) {
-        throw new DiscardedLogException(span.endHeight());
+      // Damage may have detached the discarded blocks from every span.
+      if (next.getTerm().number() > term) {
+        checkBlock(store.getSalvage().findNextBlock(next.getStartCheckpoint().height()));
       }
+    }
+    store.getSpans().forEach(span -> checkBlock(findLastBlock(span)));
+  }
+
+  private void checkBlock(@Nullable CommittedBlock block) {
+    if (block != null && isDiscarded(block.proposal())) {
+      throw new DiscardedLogException(block.getHeight());
     }
   }
 

@@ -117,9 +117,36 @@ class DiskLossTest {
     startCluster(4, 1);
     getMachines(3).forEach(Machine::killProcess);
     assertProgress();
+    damageLastCopyOfABatch(getMachines(0).getFirst().getLog().getCommittedHeight() + 8);
+
+    assertThatThrownBy(operators::signPlan).hasMessageContaining("holds the certified block");
+  }
+
+  /** Bug 181: its discarded blocks are detached by the damage, and so in no span. */
+  @Test
+  void aReplicaThatRestoresItsTipStopsIfAPlanHasIgnoredIt() {
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 0, 1, 2);
+    operators = new SimulatedOperators(cluster);
+    assertProgress();
+    Machine lagging = getMachines(3).getFirst();
+    long height = lagging.createRecoveryReport().highest().getProposal().height();
+    lagging.killProcess();
+    damageLastCopyOfABatch(height);
+
+    operators.submitPlan(operators.signPlan(getMachines(1, 2, 3)));
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
+        .isInstanceOf(DiscardedLogException.class);
+    getMachines(0).forEach(Machine::killProcess);
+    waitForHeight(getMachines(1, 2, 3), cluster.getCommittedHeight() + 8);
+  }
+
+  private void damageLastCopyOfABatch(long firstHeight) {
     Machine survivor = getMachines(0).getFirst();
     LogStore log = survivor.getLog();
-    long firstHeight = log.getCommittedHeight() + 8;
+
     cluster.getScheduler().runUntil(() -> log.getCommittedHeight() > firstHeight + 16, STALL_MS);
     long position =
         LongStream.iterate(firstHeight, height -> height + 1)
@@ -133,8 +160,6 @@ class DiskLossTest {
     cluster.getScheduler().runFor(1000);
     cluster.getMachines().forEach(Machine::startProcess);
     assertStall();
-
-    assertThatThrownBy(operators::signPlan).hasMessageContaining("holds the certified block");
   }
 
   /** Bug 102. The run has no invariants, since the plan gives up saved instructions. */

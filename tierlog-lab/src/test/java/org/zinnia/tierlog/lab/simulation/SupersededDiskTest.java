@@ -14,6 +14,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Bug 2: an old disk comes back together with a high-water mark that matches it, or needs none. */
 class SupersededDiskTest {
@@ -120,6 +121,37 @@ class SupersededDiskTest {
                 .getScheduler()
                 .runUntil(() -> rolledBack.getFirst().getStatus().isActive(), STALL_MS))
         .isFalse();
+  }
+
+  /** Release 0.2.0 moved a replica without a claim or a replacement's nonce, as a restart does. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 133: a move under 0.2.0 left no trace on any reachable replica",
+      withExceptions = AssertionError.class)
+  void hostsThatWereLeftUnderThePreviousReleaseDoNotForkTheLog() {
+    cluster = Fixtures.startCluster(ClusterSpec.create(6, 1, NetworkProfile.LOCAL), _ -> List.of());
+    List<Machine> moved = Fixtures.getMachines(cluster, 2, 3);
+    List<Machine> returning = Fixtures.getMachines(cluster, 2, 3, 4, 5);
+    commitBlocks(8);
+    returning.forEach(Machine::killProcess);
+    moved.forEach(Machine::backUpDisk);
+    moved.forEach(Machine::startProcess);
+    commitBlocks(8);
+    long height = cluster.getCommittedHeight() - 2;
+    Proposal committed = moved.getFirst().getLog().readBlock(height).proposal();
+    cluster.getMachines().forEach(Machine::killProcess);
+    cluster.getScheduler().runFor(STALL_MS);
+
+    moved.forEach(Machine::rollBackDisk);
+    returning.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(returning)
+        .map(Machine::getLog)
+        .allMatch(
+            log ->
+                log.getCommittedHeight() < height
+                    || log.readBlock(height).proposal().equals(committed));
   }
 
   /** Starts three committees of four, of which any two are a bare quorum. */

@@ -136,7 +136,7 @@ public record RecoveryPlan(
             Checks.checkArgument(
                 !report.highest().isAbove(certificate)
                     || !epoch.getValidators().verifyCertificate(report.highest()),
-                "member %d has a higher certificate than the recovery plan, at height %d",
+                "member %d has a higher certificate than the recovery plan, at height %d: propose a new plan, or give up that data with --ignore-member",
                 member,
                 report.highest().getProposal().height()));
     for (int member : intactMembers) {

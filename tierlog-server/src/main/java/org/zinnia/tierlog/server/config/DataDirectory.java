@@ -6,8 +6,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
 
 /** Creates the data directory of a replica that has never signed anything. */
 public final class DataDirectory {
@@ -30,5 +33,21 @@ public final class DataDirectory {
    */
   public static void format(Path dataDirectory, Genesis genesis, int member) {
     SegmentStore.format(new FileDisk(dataDirectory), genesis.computeClusterId(), member);
+  }
+
+  /**
+   * Also writes the first high-water mark, so that no copy of the directory is trusted elsewhere.
+   */
+  public static void formatWithMark(ReplicaConfig config, Genesis genesis) throws IOException {
+    Hash clusterId = genesis.computeClusterId();
+    format(config.dataDirectory(), genesis, config.member());
+    try (SegmentStore store =
+        SegmentStore.open(
+            new FileDisk(config.dataDirectory()),
+            clusterId,
+            config.member(),
+            StoreOptions.DEFAULT)) {
+      store.attachMark(new MarkFile(config, clusterId), ProtocolVersion.LATEST);
+    }
   }
 }
