@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -98,7 +99,8 @@ final class DiscardedLogFilter {
     store.getSpans().forEach(span -> checkBlock(findLastBlock(span)));
   }
 
-  private void checkBlock(@Nullable CommittedBlock block) {
+  /** Throws {@link DiscardedLogException} if {@code block}, of this disk, has been discarded. */
+  void checkBlock(@Nullable CommittedBlock block) {
     if (block != null && isDiscarded(block.proposal())) {
       throw new DiscardedLogException(block.getHeight());
     }

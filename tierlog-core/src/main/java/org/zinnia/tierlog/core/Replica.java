@@ -318,7 +318,7 @@ public final class Replica {
   }
 
   public RecoveryReport createRecoveryReport() {
-    RecoveryReport report = runtime.getTopLayer().getEngine().createRecoveryReport();
+    RecoveryReport report = runtime.getTopLayer().createRecoveryReport();
     boolean isDiskTrusted = report.isDiskTrusted() && !diskVerifier.isDoubtUnanswered();
     if (!isRestoringTip) {
       return new RecoveryReport(
@@ -596,6 +596,7 @@ public final class Replica {
    * are drawn, and clients resend their bundles.
    */
   private void installSnapshot(CertifiedSnapshot snapshot) {
+    discardedLogFilter.checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
     context.diskTrust().onPossibleReplacement();
     context.store().appendSnapshot(snapshot);
     context.syncQueue().runAfterSync(() -> {});

@@ -27,6 +27,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -57,6 +58,10 @@ public final class TopLayer extends TierHost {
   private final CertificationMonitor certificationMonitor;
   private final BlockFetcher fetcher;
   private final Engine engine;
+
+  /** The certificate in the last block that was committed at the start. */
+  private final QuorumCertificate startJustify;
+
   private LeaderLink link;
 
   private boolean isWorkOverdue;
@@ -116,6 +121,8 @@ public final class TopLayer extends TierHost {
     this.fetcher = new BlockFetcher(context, epoch, flow, engine, chain, inbox);
     this.link = createLink();
     CommittedBlock last = start.lastBlock();
+    this.startJustify =
+        last == null ? epoch.getValidators().getGenesisCertificate() : last.proposal().getJustify();
     if (last != null && last.certificate() != null) {
       engine.onVerifiedCertificate(last.certificate());
     }
@@ -123,6 +130,20 @@ public final class TopLayer extends TierHost {
 
   public Engine getEngine() {
     return engine;
+  }
+
+  /**
+   * Returns the engine's report, unless the log has passed its highest certificate, as by a
+   * snapshot. No view can then start from this replica's blocks.
+   */
+  public RecoveryReport createRecoveryReport() {
+    RecoveryReport report = engine.createRecoveryReport();
+    if (report.highest().getProposal().height() >= chain.getRoot().height()) {
+      return report;
+    }
+    QuorumCertificate highest =
+        startJustify.isAbove(report.highest()) ? startJustify : report.highest();
+    return new RecoveryReport(report.nonce(), report.isDiskTrusted(), highest, false);
   }
 
   public Checkpoint getCheckpoint() {

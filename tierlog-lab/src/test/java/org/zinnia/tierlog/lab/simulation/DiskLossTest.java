@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -346,6 +347,27 @@ class DiskLossTest {
 
     waitUntilActive();
     assertThat(getMachines(1, 2)).allMatch(machine -> machine.getLog().getSpans().size() > 1);
+  }
+
+  /** Bug 182: a snapshot's block comes without a certificate, so no view can start from it. */
+  @Test
+  void noPlanIsDraftedBelowASnapshotThatEndsALog() {
+    SnapshotCluster run =
+        new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 1 << 20), Fixtures.SEED);
+    cluster = run.cluster;
+    operators = new SimulatedOperators(cluster);
+    Machine survivor = getMachines(2).getFirst();
+    survivor.killProcess();
+    run.commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    survivor.startProcess();
+    run.waitUntil(() -> survivor.getLog().getSpans().size() > 1, "a snapshot is installed");
+    survivor.setPaused(true);
+    ((ReplicaStore) survivor.getLog()).sync();
+
+    wipeAllDisksExcept(survivor);
+    assertStall();
+
+    assertThatThrownBy(operators::signPlan).hasMessageContaining("holds the certified block");
   }
 
   @Test

@@ -103,7 +103,7 @@ public record RecoveryPlan(
                 .thenComparing(RecoveryReport::holdsProposal));
     Checks.checkArgument(
         best.holdsProposal(),
-        "no replica that answers holds the certified block at height %d: start the others, or restore a later backup",
+        "no replica that answers holds the certified block at height %d: start the others, or restore a later backup. A backup whose snapshot file is newer than its log must be restored without that file",
         best.highest().getProposal().height());
     return new RecoveryPlan(
         best.highest(),

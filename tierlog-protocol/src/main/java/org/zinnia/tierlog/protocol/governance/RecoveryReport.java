@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param nonce identifies the running process
  * @param highest the highest quorum certificate that it knows, which is at least its lock
- * @param holdsProposal whether it holds that certificate's block, with all data
+ * @param holdsProposal whether it holds that certificate's block, with all data, and can extend it
  */
 public record RecoveryReport(
     Nonce nonce, boolean isDiskTrusted, QuorumCertificate highest, boolean holdsProposal)
