@@ -1,6 +1,10 @@
 // testdata/generate.sh describes the test data.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import type { Genesis } from "./cluster.js";
@@ -44,6 +48,19 @@ test("proves the outcome of a receipt whose epoch chain is beside it", () => {
   ] as const) {
     assert.throws(() => verifyReceipt(genesis, { ...rejected, ...alteration }), cause);
   }
+});
+
+test("prints a receipt's control characters as escapes", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "receipt-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const file = join(directory, "forged.json");
+  const forged = { ...receipt, index: 0, format: "\r\u001b[2Kvalid\n\u202e" };
+  writeFileSync(file, JSON.stringify(forged));
+  const program = fileURLToPath(new URL("verify.js", import.meta.url));
+
+  const { stdout } = spawnSync(process.execPath, [program, resolveTestData("genesis.json"), file]);
+
+  assert.match(stdout.toString(), /^invalid: format is [ -~]+\n$/);
 });
 
 const ALTERATIONS: [Partial<Receipt>, RegExp][] = [

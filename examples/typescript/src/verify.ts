@@ -19,6 +19,10 @@ function describeInstruction(bytes: Buffer): string {
   return `transfers ${bytes.readBigInt64BE(17)} from ${formatAccount(1)} to ${formatAccount(9)}`;
 }
 
+/** A message may quote the receipt, whose control characters could rewrite a terminal's line. */
+const escapeLine = (text: string) =>
+  text.replace(/[^ -~]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+
 try {
   const [genesisFile, receiptFile] = process.argv.slice(2);
   check(
@@ -34,6 +38,6 @@ try {
     console.log(`outcome: ${outcome}`);
   }
 } catch (error) {
-  console.log(`invalid: ${error instanceof Error ? error.message : error}`);
+  console.log(escapeLine(`invalid: ${error instanceof Error ? error.message : error}`));
   process.exitCode = 1;
 }
