@@ -65,6 +65,24 @@ final class LogReader {
     return route;
   }
 
+  /** Returns for how long a correct replica should have had the outcomes of a block. */
+  long computeOverdueMs(long blockTimeMs) {
+    return Math.max(0, cluster.estimateLogTimeMs() - blockTimeMs - executionWaitMs);
+  }
+
+  /**
+   * Leaves the current replica if {@code delayMs} exceeds a timeout, and returns whether it did.
+   */
+  boolean leaveIfSlow(long delayMs) {
+    boolean isSlow = delayMs > cluster.getStallTimeoutMs();
+    if (isSlow) {
+      route.reportFailure(
+          route.getReplica(),
+          new ReplicaFailure(ReplicaFailure.Kind.STALLED, "its answers are slower than the log"));
+    }
+    return isSlow;
+  }
+
   CompletableFuture<LogPage> readRange(long firstIndex, int maxCount) {
     return startRead(0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
   }

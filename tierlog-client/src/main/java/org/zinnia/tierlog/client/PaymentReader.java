@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
 public final class PaymentReader {
   private final TierlogClient client;
   private final int member;
+  private final FeedLagMonitor lagMonitor;
   private @Nullable ExecutedBlock block;
 
   private record ExecutedBlock(BlockOutcomes outcomes, BlockBounds bounds) {}
@@ -21,6 +22,7 @@ public final class PaymentReader {
   public PaymentReader(TierlogClient client, int member) {
     this.client = client;
     this.member = member;
+    this.lagMonitor = new FeedLagMonitor(client);
   }
 
   /**
@@ -43,11 +45,13 @@ public final class PaymentReader {
   private ExecutedPayment readPayment(LogEntry entry) {
     long index = entry.index();
     if (block == null || !block.bounds().containsIndex(index)) {
+      long startNs = System.nanoTime();
       block =
           client
               .getBlockOutcomes(index)
               .thenCombine(client.findBlock(index), ExecutedBlock::new)
               .join();
+      lagMonitor.recordRead(block.bounds(), startNs);
     }
     return new ExecutedPayment(
         entry,

@@ -273,6 +273,10 @@ public final class TierlogClient implements AutoCloseable {
     return findBlock(FindBlockRequest.newBuilder().setAfterTimeMs(timeMs).build());
   }
 
+  LogReader getReader() {
+    return reader;
+  }
+
   /** Returns a certified balance that reflects every receipt and read that this client has had. */
   public CompletableFuture<Balance> getBalance(AccountId account) {
     return runForMember(
@@ -437,7 +441,7 @@ public final class TierlogClient implements AutoCloseable {
     Checks.checkRange(name, member, 0, cluster.getConfiguration().memberships().size() - 1);
   }
 
-  private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> operation) {
+  <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> operation) {
     if (isClosed.get()) {
       return CompletableFuture.failedFuture(TierlogException.createClosed());
     }

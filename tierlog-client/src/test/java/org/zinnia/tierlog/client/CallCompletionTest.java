@@ -3,13 +3,19 @@ package org.zinnia.tierlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** Bug 59: every call of the SDK completes, and holds nothing that it does not need. */
@@ -74,6 +80,30 @@ class CallCompletionTest extends ClientTestBase {
     assertThatThrownBy(client.findBlockAfter(0)::get).hasMessageContaining("within 100 ms");
     client.close();
     assertThatThrownBy(block::get).hasMessageContaining("closed");
+  }
+
+  /** Bug 202. Each answer takes a tenth of its timeout, and far longer than a block. */
+  @Test
+  void aFeedLeavesAReplicaThatDelaysTheReadsOfEachBlock() throws Exception {
+    restartWithShortTimeouts();
+    int blockCount = 30;
+    Bytes transfer =
+        new Transfer(new AccountId(1, 0), new AccountId(0, 0), 1, Bytes.EMPTY).toBytes();
+    List<LogEntry> entries = new ArrayList<>();
+    for (int index = 0; index < blockCount; index++) {
+      cluster.commitBundle("1:0:" + index, "a");
+      entries.add(new LogEntry(index, new InstructionId(1, 0, index), transfer));
+    }
+    cluster.getLog().timeOffsetMs = 3_600_000;
+    TierlogClient client = connectFifoClient();
+    Duration delay =
+        Duration.ofMillis(cluster.getGenesis().parameters().resendTimeoutMs() * 3L / 20);
+    getOwnReplica().readCount.set(0);
+    getOwnReplica().beforeRead = () -> Uninterruptibles.sleepUninterruptibly(delay);
+
+    assertThat(new PaymentReader(client, 0).selectPayments(entries)).hasSize(blockCount);
+
+    assertThat(getOwnReplica().readCount).hasValueLessThan(2 * blockCount);
   }
 
   /** Bug 151. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ExecutedPayment;
+import org.zinnia.tierlog.client.FeedLagMonitor;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
@@ -79,10 +80,12 @@ public final class LogFeeds {
 
   /** Blocks until {@code sink} has had every entry from {@code firstIndex} to {@code endIndex}. */
   public void followLog(long firstIndex, long endIndex, Consumer<EntryPage> sink) {
+    FeedLagMonitor lagMonitor = new FeedLagMonitor(client);
     readPages(
         firstIndex,
         endIndex,
-        (entries, nextIndex) -> sink.accept(new EntryPage(addTimes(entries), nextIndex)));
+        (entries, nextIndex) ->
+            sink.accept(new EntryPage(addTimes(entries, lagMonitor), nextIndex)));
   }
 
   /** Like {@link #followLog}, for the transfers of {@code member} that {@code filter} selects. */
@@ -130,12 +133,14 @@ public final class LogFeeds {
     }
   }
 
-  private List<FeedEntry> addTimes(List<LogEntry> entries) {
+  private List<FeedEntry> addTimes(List<LogEntry> entries, FeedLagMonitor lagMonitor) {
     List<FeedEntry> timedEntries = new ArrayList<>();
     BlockBounds block = null;
     for (LogEntry entry : entries) {
       if (block == null || !block.containsIndex(entry.index())) {
+        long startNs = System.nanoTime();
         block = awaitRead(client.findBlock(entry.index()));
+        lagMonitor.recordRead(block, startNs);
       }
       timedEntries.add(
           new FeedEntry(

@@ -1,0 +1,11 @@
+# Bug 202: a slow replica held a feed back without bound
+
+**Found by** an independent model tester. A proxy answered each read after 70% of its deadline, and the feed had 29 of 354 payments 30 s after the last.
+
+**Cause.** A feed reads the time and outcomes of one block after another. Each read had its own timeout, and nothing measured their rate. Statements and the feed of all entries had the same mistake.
+
+**Fix.** `FeedLagMonitor` compares the time of the reads with the log time that they cover, and leaves the replica once the excess is one timeout. It does not count the wait for a recent block's execution. Concurrent reads were rejected on paper: sixteen at once would still be slower than the log.
+
+**Test.** `CallCompletionTest.aFeedLeavesAReplicaThatDelaysTheReadsOfEachBlock` failed before the fix.
+
+**Cost.** A feed that catches up over a distant or slow link changes its replica, though no read is cancelled.
