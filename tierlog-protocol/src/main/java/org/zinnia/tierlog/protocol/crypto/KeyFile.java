@@ -56,7 +56,7 @@ public final class KeyFile {
 
   private KeyFile() {}
 
-  /** Returns the secrets of the earlier client keys that a key directory holds, oldest first. */
+  /** Returns the secrets of the earlier client keys that a key directory holds. */
   public static List<Bytes> readPreviousClientKeys(Path keyDirectory) throws IOException {
     List<Bytes> secrets = new ArrayList<>();
     try (DirectoryStream<Path> files =
@@ -68,14 +68,15 @@ public final class KeyFile {
     return secrets;
   }
 
-  /** Adds the secrets of earlier client keys to a new key directory. */
+  /**
+   * Adds the secrets of earlier client keys to a new key directory. Each name has a hash of its
+   * key, so a copy to another directory overwrites no other key.
+   */
   public static void writePreviousClientKeys(Path keyDirectory, List<Bytes> secrets)
       throws IOException {
-    for (int index = 0; index < secrets.size(); index++) {
-      write(
-          keyDirectory.resolve(PREVIOUS_CLIENT_KEY_PREFIX + "%03d.key".formatted(index + 1)),
-          Kind.CLIENT,
-          secrets.get(index));
+    for (Bytes secret : Set.copyOf(secrets)) {
+      String keyId = Hash.compute(secret).toHex().substring(0, 16);
+      write(keyDirectory.resolve(PREVIOUS_CLIENT_KEY_PREFIX + keyId + ".key"), Kind.CLIENT, secret);
     }
   }
 

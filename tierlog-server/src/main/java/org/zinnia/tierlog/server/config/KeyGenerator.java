@@ -31,6 +31,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -106,7 +107,11 @@ public final class KeyGenerator {
       secrets.put(Kind.CLIENT, readKey(sourceDirectory, Kind.CLIENT));
     }
     if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
-      Optional.ofNullable(secrets.get(Kind.CLIENT)).ifPresent(previousSecrets::add);
+      Checks.checkArgument(
+          secrets.containsKey(Kind.CLIENT),
+          "%s is missing, and nothing else decrypts the member's earlier messages. Copy it there before the rotation; if it is lost, run keygen without --from",
+          Kind.CLIENT.resolveFile(sourceDirectory));
+      previousSecrets.add(secrets.get(Kind.CLIENT));
       clientKeys.add(generateClientKey(secrets, crypto));
     }
     if (changes.contains(KeyChange.RETIRE_CLIENT_KEYS)) {
