@@ -40,9 +40,17 @@ final class OutcomeStore implements OutcomeTransfer {
 
   private volatile long executedHeight;
 
-  /** Opens all outcomes on the disk, and checks every leaf if {@code isVerificationDue}. */
+  /**
+   * Opens all outcomes on the disk, and checks every leaf if {@code isVerificationDue}.
+   *
+   * @param isLogEndIntact whether the log shows no block above the index's height
+   */
   OutcomeStore(
-      DamageReporter reporter, LogIndex index, int indexBufferBytes, boolean isVerificationDue) {
+      DamageReporter reporter,
+      LogIndex index,
+      int indexBufferBytes,
+      boolean isVerificationDue,
+      boolean isLogEndIntact) {
     this.reporter = reporter;
     this.index = index;
     this.indexBufferBytes = indexBufferBytes;
@@ -59,7 +67,23 @@ final class OutcomeStore implements OutcomeTransfer {
         outcomesByBaseHeight.put(height, outcomes);
       }
     }
+    if (isLogEndIntact) {
+      dropOutcomesAboveLog();
+    }
     openingAccumulator = getLastOutcomes().getNodes().getLatestAccumulator();
+  }
+
+  /**
+   * A backup may have copied them later than the log, and a recovery plan may order other blocks
+   * there.
+   */
+  private void dropOutcomesAboveLog() {
+    SpanOutcomes last = outcomesByBaseHeight.lastEntry().getValue();
+    long leafCount = index.readLeafCount(index.getHeight());
+    if (last.getSnapshotHeight() <= index.getHeight()
+        && last.getNodes().getLeafCount() > leafCount) {
+      outcomesByBaseHeight.put(last.getBaseHeight(), last.truncateLeaves(leafCount));
+    }
   }
 
   /** See {@link ExecutionStore#writeOutcomes}. */

@@ -94,7 +94,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     try {
       outcomes =
           new OutcomeStore(
-              reporter, state.getIndex(), options.indexBufferBytes(), !scan.isFromCheckpoint());
+              reporter,
+              state.getIndex(),
+              options.indexBufferBytes(),
+              !scan.isFromCheckpoint(),
+              state.getLoggedTipLag() == 0);
       snapshots = new SnapshotStore(owner.clusterId(), state.getIndex(), log, outcomes);
       state.setSnapshotHeight(snapshots.checkSnapshots(findings::add));
       isolator = new DamageIsolator(disk, state, log, outcomes, this::requestCheckpoint);

@@ -7,12 +7,14 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * The outcomes from the base of one span on, by leaf index, and the snapshot of that execution.
@@ -142,6 +144,32 @@ final class SpanOutcomes {
         copies.size() < OutcomeCheckpoint.FILE_NAMES.size() && outcomes.offsets.getEntryCount() > 0;
     outcomes.sync();
     return outcomes;
+  }
+
+  /**
+   * Returns these outcomes without the leaves from {@code leafCount} on, or unchanged if damage has
+   * destroyed a peak of that accumulator.
+   */
+  SpanOutcomes truncateLeaves(long leafCount) {
+    MerkleAccumulator accumulator;
+    try {
+      accumulator = AccumulatorFile.joinFiles(List.of(nodes)).getAccumulator(leafCount);
+    } catch (HistoryUnavailableException _) {
+      return this;
+    }
+    lostLeaves.removeRange(new Span(leafCount, nodes.getLeafCount()));
+    SpanOutcomes truncated =
+        new SpanOutcomes(
+            reporter,
+            baseHeight,
+            indexBufferBytes,
+            new OutcomeCheckpoint(
+                baseHeight, baseLogSize, nodes.getBase(), accumulator, dataBytes, lostLeaves));
+    truncated.snapshot = snapshot;
+    truncated.isSyncDue = true;
+    truncated.sync();
+    truncated.truncateFiles();
+    return truncated;
   }
 
   private static ChunkFile getFile(Disk disk, long baseHeight, String kind) {

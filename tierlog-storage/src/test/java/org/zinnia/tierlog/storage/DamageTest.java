@@ -507,6 +507,30 @@ class DamageTest {
     new StoreChecker(model).checkOpenedStore(store);
   }
 
+  /** Bug 184: a recovery plan may order other blocks there, whose outcomes differ. */
+  @Test
+  void dropsTheOutcomesAboveTheLogOfABackup() {
+    MemoryDisk later = createClosedStore();
+    MemoryDisk backup = later.copy();
+    ModelReplica backupModel = model.copy();
+    try (SegmentStore store = openStore(later)) {
+      model.appendSyncedRecords(store, 20);
+      model.writeSnapshot(store);
+    }
+    for (String name : later.listFiles()) {
+      if (name.startsWith("outcome")) {
+        backup.deleteFile(name);
+        backup.openFile(name).write(0, List.of(later.read(name, 0, (int) later.getSize(name))));
+      }
+    }
+
+    SegmentStore store = openStore(backup);
+
+    long leafCount = store.readAccumulator(store.getCommittedHeight()).leafCount();
+    assertThat(store.getOutcomeTransfer().findCodes(leafCount)).isNull();
+    new StoreChecker(backupModel).checkOpenedStore(store);
+  }
+
   /**
    * Bug 141: a date of eight digits counted as the number of a segment, below which all was lost.
    */
