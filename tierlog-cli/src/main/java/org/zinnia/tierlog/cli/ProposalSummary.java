@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.server.config.MemberChecks;
 
 /**
  * What a proposal does, for the people who sign it.
@@ -42,6 +43,7 @@ record ProposalSummary(
       MemberDescriptor.checkName(leaderRegion);
     }
     proposal.verify(epoch);
+    MemberChecks.checkChanges(current.listMembers(), current.applyProposal(proposal).listMembers());
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {
       boolean isNew = change.id() >= current.memberships().size();

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 
@@ -41,6 +42,46 @@ class ProposalSummaryTest extends ClientCommandsTestBase {
     assertThat(createSummary(member, "region").changes())
         .contains("leader_region: \"\" -> \"region\"");
     assertThatIllegalArgumentException().isThrownBy(() -> createSummary(member, "a\u009b4A"));
+  }
+
+  /** Bug 205. */
+  @Test
+  void aMemberCannotTakeAnotherMembersNameAddressOrClientKey() {
+    Member other = getEpoch().getMember(2);
+    for (Member member :
+        List.of(
+            changeMember(other.name(), "region", ADDRESS),
+            changeMember("name", "region", other.clientAddress()),
+            changeMember("name", "region", ADDRESS).withClientKeys(other.clientKeys()))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> createSummary(member, ""))
+          .withMessageContaining("have the same");
+    }
+  }
+
+  /** Bug 205. */
+  @ParameterizedTest
+  @ValueSource(strings = {"reply key", "TLS certificate", "client key"})
+  void aMalformedKeyOrCertificateIsRefused(String field) {
+    Member valid = changeMember("name", "region", ADDRESS);
+    Bytes zeros = Bytes.wrap(new byte[32]);
+    Member member =
+        new Member(
+            valid.name(),
+            valid.region(),
+            valid.peerAddress(),
+            valid.clientAddress(),
+            valid.voteKey(),
+            valid.possessionProof(),
+            field.equals("reply key") ? zeros : valid.replyKey(),
+            field.equals("TLS certificate") ? zeros : valid.tlsCertificate(),
+            field.equals("client key") ? List.of(zeros) : valid.clientKeys(),
+            valid.accountCount(),
+            valid.openingBalance());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createSummary(member, ""))
+        .withMessageContaining("invalid " + field);
   }
 
   private Epoch getEpoch() {
