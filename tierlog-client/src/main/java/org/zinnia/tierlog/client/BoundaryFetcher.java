@@ -14,9 +14,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
@@ -45,6 +47,7 @@ public final class BoundaryFetcher {
   /** How many members one call asks in turn, or at once, at most. */
   private static final int MAX_SOURCES = 16;
 
+  private static final int DRAWN_PEER_COUNT = 3;
   private static final int MAX_CONCURRENT_CALLS = 128;
 
   private BoundaryFetcher() {}
@@ -103,9 +106,24 @@ public final class BoundaryFetcher {
     }
   }
 
-  /** Asks one random member. */
-  public static void fetchOnce(EpochChain epochs) {
-    askMembers(epochs, 1, () -> false);
+  /** Asks the peers that {@link #drawPeers} returns, all at once. */
+  public static void fetchFromPeers(EpochChain epochs, int self) {
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int peer : drawPeers(configuration, self, ThreadLocalRandom.current())) {
+        threads.execute(
+            () -> fetchBoundaries(epochs, configuration.getMember(peer).clientAddress()));
+      }
+    }
+  }
+
+  /** Draws several members other than {@code self}, since a third may be down, lag or lie. */
+  public static List<Integer> drawPeers(
+      Configuration configuration, int self, RandomGenerator random) {
+    List<Integer> peers = new ArrayList<>(configuration.listActiveMembers());
+    peers.removeIf(member -> member == self);
+    Collections.shuffle(peers, random);
+    return peers.stream().limit(DRAWN_PEER_COUNT).toList();
   }
 
   /**

@@ -36,7 +36,7 @@ final class EpochDiscovery {
       long height = replica.getStatus().checkpoint().height();
       Thread.sleep(getPeriodMs());
       if (replica.getStatus().checkpoint().height() == height) {
-        BoundaryFetcher.fetchOnce(epochs);
+        BoundaryFetcher.fetchFromPeers(epochs, self);
       }
     }
     while (!isRemovalComplete()) {
@@ -58,7 +58,7 @@ final class EpochDiscovery {
       if (bootstrap != null) {
         BoundaryFetcher.fetchBoundaries(epochs, bootstrap);
       }
-      BoundaryFetcher.fetchOnce(epochs);
+      BoundaryFetcher.fetchFromPeers(epochs, self);
     }
   }
 

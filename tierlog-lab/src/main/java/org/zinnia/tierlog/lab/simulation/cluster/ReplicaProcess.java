@@ -9,6 +9,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
@@ -144,8 +145,8 @@ final class ReplicaProcess implements ReplicaListener {
   }
 
   /**
-   * Like the server, it asks a random member for boundaries if no block commits for two timeouts
-   * after a refused connection.
+   * Like the server, it asks random peers for boundaries if no block commits for two timeouts after
+   * a refused connection.
    */
   void onConnectionRejected() {
     if (isDiscoveryQueued) {
@@ -157,11 +158,13 @@ final class ReplicaProcess implements ReplicaListener {
         2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs(),
         () -> {
           isDiscoveryQueued = false;
-          List<Integer> members = epochs.getLatestEpoch().getConfiguration().listActiveMembers();
-          ReplicaProcess source =
-              cluster.getMachines().get(members.get(random.nextInt(members.size()))).getProcess();
-          if (source != null && store.getCommittedHeight() == height) {
-            callReplica(_ -> copyBoundaries(source.epochs));
+          for (int peer :
+              BoundaryFetcher.drawPeers(
+                  epochs.getLatestEpoch().getConfiguration(), machine.getMember(), random)) {
+            ReplicaProcess source = cluster.getMachines().get(peer).getProcess();
+            if (source != null && store.getCommittedHeight() == height) {
+              callReplica(_ -> copyBoundaries(source.epochs));
+            }
           }
         });
   }
