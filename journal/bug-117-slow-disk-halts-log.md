@@ -26,6 +26,12 @@ a hung disk: it would depose leaders that work, and a crash of another replica w
 | 3 s | 0, 29 | 103, 0 |
 | 6 s | 0, 29 | 64, 0 |
 
-**Limit.** If another replica fails all the same, each vote still waits for that disk, since it must be durable. `HungDiskTest.aQuorumThatNeedsASlowDiskMeetsTheTimeBound` is expected to fail.
+**The new client.** Its 90 s went into proving freshness. A commit took longer than an attempt, each attempt drew a new nonce, and an abandoned nonce made the next one wait.
+Attempts now share one nonce, and a replica answers a retry from the round that the abandoned call had joined. On four real processes with 3 s syncs, two `submit` commands
+took 65 s and over 90 s before, and 42 and 39 s after. `FreshnessProverTest.aRetryGetsTheCommitThatItsEarlierCallHasStarted` and
+`ReadTest.attemptsOfOneRefreshShareANonceThatNoOtherRefreshHas` fail without this. It helps only a retry that returns to the same replica.
+
+**What cannot be fixed.** A vote must be durable before it is sent, and a commit needs two in series, the second on the certificate of the first. If the quorum needs a disk with 3 s syncs,
+one tier alone thus takes over 5 s. `HungDiskTest.aQuorumThatNeedsASlowDiskMeetsTheTimeBound` is expected to fail.
 
 **Cost.** If a complaint certificate needs the slow replica, a lying leader stays twelve of its syncs longer, and a silent one a timeout longer for each failed round.

@@ -42,7 +42,8 @@ old ones must confirm, and the liar never did. The seed's run has since changed,
 
 **Why it stays.** A member that does not confirm looks like one that is down, or whose disk hangs. Ordering the record then
 stops the log until the new member runs, which is [bug 42](bug-42-hung-disk-ready.md). Counting recent votes as confirmations does not help, because a liar can withhold those too.
-A fix needs the new replica to confirm before it is a member, which is a new protocol. Replacing the silent member in the same record needs only the other three.
+We simulated what counting the new, waiting replica would allow: the record was ordered, and the fourth member was down. The log stopped until the new replica had caught up, and then resumed.
+That takes as long as a state transfer, so an ordinary crash would turn a refusal into an outage. A fix needs a replica that follows the log before it is a member, which is a new protocol. Replacing the silent member in the same record needs only the other three.
 
 **Test.** `StarvedStreamTest.aRecordIsOrderedAlthoughOneMemberDoesNotConfirmIt` is expected to fail.
 

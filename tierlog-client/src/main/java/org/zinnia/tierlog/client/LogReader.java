@@ -169,7 +169,7 @@ final class LogReader {
   }
 
   CompletableFuture<Checkpoint> proveFreshness() {
-    return startRead(commitWaitMs, queries::proveFreshness);
+    return startRead(commitWaitMs, queries.createFreshnessQuery());
   }
 
   void refreshFloorIfDue() {

@@ -68,9 +68,17 @@ final class ReplicaQueries {
     this.cluster = cluster;
   }
 
-  /** Returns a checkpoint that covers everything that was saved before this call. */
-  CompletableFuture<Checkpoint> proveFreshness(Attempt attempt) {
+  /**
+   * Returns a query for a checkpoint that covers everything that was saved before this call. Its
+   * attempts share one nonce, so a retry can use a commit that an earlier attempt has started.
+   */
+  Function<Attempt, CompletableFuture<Checkpoint>> createFreshnessQuery() {
     Nonce nonce = Nonce.draw(NONCE_SOURCE);
+    long floor = cluster.getFloor();
+    return attempt -> proveFreshness(attempt.withMinIndex(floor), nonce);
+  }
+
+  private CompletableFuture<Checkpoint> proveFreshness(Attempt attempt, Nonce nonce) {
     return callCertified(
         attempt,
         LogGrpc.getProveFreshnessMethod(),

@@ -99,6 +99,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   record Arrival(BundleHeader header, long timeNs) {}
 
   final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+  final List<Hash> nonceLeaves = new CopyOnWriteArrayList<>();
   final AtomicInteger statusCount = new AtomicInteger();
   final AtomicInteger openSubmitCount = new AtomicInteger();
   final AtomicInteger readCount = new AtomicInteger();
@@ -194,6 +195,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
       ProveFreshnessRequest request, StreamObserver<ProveFreshnessResponse> responses) {
     Hash root =
         FreshnessProof.computeLeafHash(WireBytes.decodeField(request.getNonce(), Nonce::decode));
+    nonceLeaves.add(root);
     answerRead(
         responses,
         known -> {

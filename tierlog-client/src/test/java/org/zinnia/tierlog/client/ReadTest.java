@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.client.FakeReplica.Behavior;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
@@ -119,6 +120,23 @@ class ReadTest extends ClientTestBase {
     assertThat(client.lookUp(new InstructionId(0, 0, 1)).get()).isPresent();
     assertThat(client.lookUp(new InstructionId(0, 0, 2)).get()).isEmpty();
     assertThat(client.getBalance(new AccountId(0, 0)).get().logSize()).isEqualTo(2);
+  }
+
+  /** Bug 117: each attempt drew a new nonce, so none could use an earlier attempt's commit. */
+  @Test
+  void attemptsOfOneRefreshShareANonceThatNoOtherRefreshHas() throws Exception {
+    TierlogClient client = newClient().connect().get();
+    getOwnReplica().behavior = Behavior.REFUSING;
+
+    client.refreshFloor().get();
+
+    List<Hash> leaves =
+        new ReplicaRanking(0, context.getEpochs())
+            .rankReplicas(0).stream()
+                .flatMap(member -> cluster.getReplica(member).nonceLeaves.stream())
+                .toList();
+    assertThat(leaves).hasSizeGreaterThan(2);
+    assertThat(leaves.stream().distinct()).hasSize(2);
   }
 
   @Test

@@ -1,11 +1,16 @@
 package org.zinnia.tierlog.server.api;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +36,18 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 final class FreshnessProver {
   private static final int MAX_ROUNDS_PER_S = 200;
 
+  /** A commit may outlast a call, so a retry with the same nonce finds its round among these. */
+  private static final int MAX_STARTED_ROUNDS = 8;
+
   private static final class Round {
     /** By the identity of each call's leaf, so that a cancelled call removes only its own. */
-    final IdentityHashMap<Hash, Integer> indexesByLeaf = new IdentityHashMap<>();
+    final Set<Hash> waitingLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The leaves whose calls have ended without an answer since the round started. */
+    final Set<Hash> abandonedLeaves = new HashSet<>();
+
+    /** Empty until the round starts. */
+    final Map<Hash, Integer> indexesByLeaf = new HashMap<>();
 
     /** From the block that carries the round's nonce. */
     final List<Proposal> blocks = new ArrayList<>();
@@ -42,7 +56,7 @@ final class FreshnessProver {
     @Nullable OrderCertificate order;
 
     void buildTree() {
-      List<Hash> leaves = List.copyOf(indexesByLeaf.keySet());
+      List<Hash> leaves = List.copyOf(waitingLeaves);
       IntStream.range(0, leaves.size())
           .forEach(index -> indexesByLeaf.put(leaves.get(index), index));
       tree = new MerkleTree(leaves);
@@ -56,6 +70,7 @@ final class FreshnessProver {
   private final EpochChain epochs;
   private final ReplicaHandle replica;
   private final Map<Integer, Long> nextStartNsByMember = new HashMap<>();
+  private final Deque<Round> startedRounds = new ArrayDeque<>();
   private Round openRound = new Round();
   private volatile @Nullable Round roundInFlight;
 
@@ -111,8 +126,14 @@ final class FreshnessProver {
   /** The round that it returns no longer changes. */
   private synchronized @Nullable Round awaitCommittedRound(int member, Hash leaf, long deadlineNs)
       throws InterruptedException {
-    Round round = openRound;
-    round.indexesByLeaf.put(leaf, 0);
+    Round round =
+        startedRounds.stream()
+            .filter(started -> started.abandonedLeaves.contains(leaf))
+            .findAny()
+            .orElse(openRound);
+    if (round == openRound) {
+      round.waitingLeaves.add(leaf);
+    }
     try {
       while (round.order == null) {
         long nowNs = System.nanoTime();
@@ -130,7 +151,13 @@ final class FreshnessProver {
       }
       return round;
     } finally {
-      openRound.indexesByLeaf.remove(leaf);
+      if (round == openRound) {
+        round.waitingLeaves.remove(leaf);
+      } else if (round.order == null) {
+        round.abandonedLeaves.add(leaf);
+      } else {
+        round.abandonedLeaves.remove(leaf);
+      }
     }
   }
 
@@ -141,6 +168,10 @@ final class FreshnessProver {
     Round round = openRound;
     openRound = new Round();
     round.buildTree();
+    startedRounds.add(round);
+    if (startedRounds.size() > MAX_STARTED_ROUNDS) {
+      startedRounds.removeFirst();
+    }
     roundInFlight = round;
     replica.requestNonceCommit(round.deriveBlockNonce());
   }

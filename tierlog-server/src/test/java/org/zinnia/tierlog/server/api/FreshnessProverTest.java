@@ -44,6 +44,7 @@ class FreshnessProverTest {
   private ProposalRef tip = genesis.getProposal();
   private ApiFixture api;
   private FreshnessProver prover;
+  private Thread lastCaller;
 
   @BeforeEach
   void createProver() throws IOException {
@@ -75,6 +76,23 @@ class FreshnessProverTest {
     assertThat(api.requestedNonces).isEmpty();
     assertThatThrownBy(() -> verifyAnswer(first.get(), nonces.getFirst()))
         .hasMessageContaining("does not carry the client's nonce");
+  }
+
+  /** Bug 117: a commit that outlasted one call was of no use to the next. */
+  @Test
+  void aRetryGetsTheCommitThatItsEarlierCallHasStarted() throws Exception {
+    Future<ProveFreshnessResponse> call = startCall(NONCE);
+    Nonce blockNonce = api.requestedNonces.take();
+    call.cancel(true);
+    lastCaller.join();
+    commitBlock(createBlock(null, blockNonce));
+
+    ProveFreshnessResponse answer =
+        prover.proveFreshness(ApiFixture.CLIENT, NONCE, System.nanoTime());
+
+    assertThat(answer).isNotNull();
+    assertThat(verifyAnswer(answer, NONCE).height()).isEqualTo(1);
+    assertThat(prover.proveFreshness(ApiFixture.CLIENT, NONCE, System.nanoTime())).isNull();
   }
 
   @Test
@@ -134,8 +152,8 @@ class FreshnessProverTest {
     long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     FutureTask<ProveFreshnessResponse> call =
         new FutureTask<>(() -> prover.proveFreshness(ApiFixture.CLIENT, nonce, deadlineNs));
-    Thread thread = Thread.ofPlatform().daemon().start(call);
-    while (thread.getState() != Thread.State.TIMED_WAITING && !call.isDone()) {
+    lastCaller = Thread.ofPlatform().daemon().start(call);
+    while (lastCaller.getState() != Thread.State.TIMED_WAITING && !call.isDone()) {
       LockSupport.parkNanos(100_000);
     }
     return call;
