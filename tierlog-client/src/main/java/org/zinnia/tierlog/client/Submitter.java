@@ -20,6 +20,7 @@ final class Submitter implements SubmitTransport {
   private @Nullable SubmitCall latestCall;
   private boolean hasRecentBundle;
   private boolean isIdleCheckScheduled;
+  private boolean isClosed;
 
   Submitter(ClusterAccess cluster, int preferredReplica) {
     this.cluster = cluster;
@@ -44,11 +45,13 @@ final class Submitter implements SubmitTransport {
     isIdleCheckScheduled = hasRecentBundle || !failover.closeIfIdle();
     hasRecentBundle = false;
     if (isIdleCheckScheduled) {
-      cluster.scheduleTask(IDLE_CHECK_INTERVAL_MS, this::closeCallIfIdle);
+      scheduleTask(IDLE_CHECK_INTERVAL_MS, this::closeCallIfIdle);
     }
   }
 
+  /** Fails all bundles, and opens no further call. */
   void close() {
+    isClosed = true;
     if (latestCall != null) {
       latestCall.cancel();
     }
@@ -63,7 +66,7 @@ final class Submitter implements SubmitTransport {
 
   @Override
   public void scheduleTask(long delayMs, Runnable task) {
-    cluster.scheduleTask(delayMs, task);
+    cluster.scheduleTask(delayMs, () -> runUnlessClosed(task));
   }
 
   @Override
@@ -93,7 +96,8 @@ final class Submitter implements SubmitTransport {
 
   @Override
   public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
-    cluster.probeReplica(replica, status -> onHealthy.accept(getHealth(status)));
+    cluster.probeReplica(
+        replica, status -> runUnlessClosed(() -> onHealthy.accept(getHealth(status))));
   }
 
   @Override
@@ -101,6 +105,12 @@ final class Submitter implements SubmitTransport {
     cluster.recordFailure(
         replica,
         new ReplicaFailure(ReplicaFailure.Kind.STALLED, "its Submit call is silent or late"));
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!isClosed) {
+      task.run();
+    }
   }
 
   private static SubmitTransport.Health getHealth(GetStatusResponse status) {

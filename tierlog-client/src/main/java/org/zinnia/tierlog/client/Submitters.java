@@ -39,8 +39,11 @@ final class Submitters {
     retrySubmitter.submitBundle(bundle);
   }
 
+  /** Fails the pending bundles. A later bundle gets a new submitter. */
   void close() {
     Stream.of(submitter, retrySubmitter).filter(Objects::nonNull).forEach(Submitter::close);
+    submitter = null;
+    retrySubmitter = null;
   }
 
   private int selectOtherReplica(int excluded) {

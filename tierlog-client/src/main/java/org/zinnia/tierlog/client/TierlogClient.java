@@ -171,6 +171,21 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
+   * Stops sending the bundles of earlier calls of {@link #submitBundle}, and fails their futures as
+   * {@link #close} does. A replica that has received one may still order it.
+   *
+   * <p>The future fails if the client has streams of its own, in which this would leave gaps.
+   */
+  public CompletableFuture<Void> cancelBundles() {
+    return runOnLoop(
+        () -> {
+          Checks.checkState(streams.isEmpty(), "the client has streams %s, expected none", streams);
+          submitters.close();
+          return CompletableFuture.allOf();
+        });
+  }
+
+  /**
    * Returns where some of the member's streams continue. Each sequence is proven to leave no gap,
    * and to follow every instruction below the {@link #getFloor floor}.
    */

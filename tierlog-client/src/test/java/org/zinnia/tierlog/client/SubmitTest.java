@@ -36,6 +36,40 @@ class SubmitTest extends ClientTestBase {
     assertThat(client.getNextSequences(List.of(300, 301)).get()).containsExactly(2L, 0L);
   }
 
+  /** Bug 170. */
+  @Test
+  void aCancelledBundleIsNotSentAgain() throws Exception {
+    restartWithShortTimeouts();
+    TierlogClient client = newClient().setStreams(0, 0).connect().join();
+    RetryToken token = new RetryToken(new InstructionId(0, 300, 0), 7);
+    cluster.setRefusingBundles(true);
+    cluster.setBehaviorOfAll(Behavior.REFUSING);
+    CompletableFuture<Receipt> cancelled =
+        client.submitBundle(token, List.of(Bytes.encodeUtf8("cancelled"))).getFirst();
+    Thread.sleep(SHORT_RESEND_TIMEOUT_MS); // The client starts to search for a replica.
+
+    client.cancelBundles().get();
+    cluster.setBehaviorOfAll(Behavior.CORRECT);
+
+    assertThat(cancelled).isCompletedExceptionally();
+    int arrivalCount;
+    do {
+      arrivalCount = cluster.countArrivals();
+      Thread.sleep(3 * SHORT_RESEND_TIMEOUT_MS);
+    } while (cluster.countArrivals() != arrivalCount);
+    cluster.setRefusingBundles(false);
+    RetryToken otherToken = new RetryToken(new InstructionId(0, 301, 0), 7);
+    assertThat(
+            client
+                .submitBundle(otherToken, List.of(Bytes.encodeUtf8("later")))
+                .getFirst()
+                .get()
+                .getId())
+        .isEqualTo(otherToken.id());
+    assertThatThrownBy(connectFifoClient().cancelBundles()::join)
+        .hasMessageContaining("expected none");
+  }
+
   @Test
   void oneStreamIsBatchedAndOrderedAsSubmitted() throws Exception {
     TierlogClient client = connectFifoClient();

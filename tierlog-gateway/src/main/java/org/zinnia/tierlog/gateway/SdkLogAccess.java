@@ -60,6 +60,12 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   }
 
   @Override
+  public void cancelBundles() {
+    // It fails only if the client is closed, which has the same effect.
+    var _ = client.cancelBundles();
+  }
+
+  @Override
   public CompletableFuture<Void> refreshFloor() {
     return client.refreshFloor().thenAccept(checkpoint -> observeTime(checkpoint.timestampMs()));
   }

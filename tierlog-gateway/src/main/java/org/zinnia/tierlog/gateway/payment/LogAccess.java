@@ -19,6 +19,9 @@ public interface LogAccess {
    */
   CompletableFuture<List<LogEntry>> submitBundle(InstructionId firstId, List<Bytes> instructions);
 
+  /** Stops sending the undecided bundles, and fails their futures. */
+  void cancelBundles();
+
   /** Makes later reads reflect everything that was saved before this call. */
   CompletableFuture<Void> refreshFloor();
 

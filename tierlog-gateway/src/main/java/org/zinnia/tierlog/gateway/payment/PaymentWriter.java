@@ -36,6 +36,9 @@ public final class PaymentWriter {
   /** This much is sent at once, without waiting for the end of the linger period. */
   private static final int SEND_THRESHOLD_BYTES = 256 << 10;
 
+  /** Sending is suspended after this many calls of {@link #runMaintenance} without a proof. */
+  static final int MAX_UNPROVEN_ROUNDS = 8;
+
   /** The result of {@link #preparePayments}. */
   public static final class PreparedPayments {
     private final List<EncodedPayment> payments;
@@ -90,6 +93,7 @@ public final class PaymentWriter {
   private final KeyWaiters waiters = new KeyWaiters();
   private long pendingBytes;
   private long unsentBytes;
+  private int unprovenRoundCount;
   private boolean isStopping;
 
   private PaymentWriter(
@@ -172,7 +176,7 @@ public final class PaymentWriter {
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
-    while (!unsentPayments.isEmpty() && !termination.isDone()) {
+    while (!unsentPayments.isEmpty() && !termination.isDone() && !isSuspended()) {
       StreamState state =
           Collections.min(streamStates, Comparator.comparingInt(other -> other.inFlightCount));
       int maxCount = streams.window() - state.inFlightCount;
@@ -186,11 +190,17 @@ public final class PaymentWriter {
   /**
    * Removes expired keys, and fails if a successor has claimed a stream, which an idle process
    * would not notice otherwise. Called every few seconds.
+   *
+   * <p>After a long outage it sends nothing until it has proven its ownership again. A recovery
+   * plan may have set a stream back so far that no fence covers the bundles in flight.
    */
   public void runMaintenance() {
     waiters.removeAbandoned();
+    if (++unprovenRoundCount == MAX_UNPROVEN_ROUNDS) {
+      log.cancelBundles();
+    }
     // Replicas that do not answer show nothing, so a failure of the read is ignored.
-    var _ = proveOwnership();
+    var _ = proveOwnership().thenRunAsync(this::onOwnershipProven, executor);
   }
 
   /**
@@ -225,9 +235,27 @@ public final class PaymentWriter {
 
   /** Signs nothing more and fails the pending payments, which may still be ordered. */
   public void fail(Throwable cause) {
-    termination.completeExceptionally(cause);
+    if (termination.completeExceptionally(cause)) {
+      log.cancelBundles();
+    }
     waiters.failAll(cause);
     pendingPayments.values().forEach(pending -> pending.saved().completeExceptionally(cause));
+  }
+
+  private boolean isSuspended() {
+    return unprovenRoundCount >= MAX_UNPROVEN_ROUNDS;
+  }
+
+  private void onOwnershipProven() {
+    if (isSuspended() && !termination.isDone()) {
+      for (StreamState state : streamStates) {
+        List<SentBundle> cancelled = List.copyOf(state.sentBundles);
+        state.sentBundles.clear();
+        state.inFlightCount = 0;
+        cancelled.forEach(bundle -> sendBundle(state, bundle.payments()));
+      }
+    }
+    unprovenRoundCount = 0;
   }
 
   private void checkRunning() {
@@ -316,6 +344,7 @@ public final class PaymentWriter {
   private void recordResults(StreamState state) {
     try {
       while (!termination.isDone()
+          && !isSuspended()
           && !state.sentBundles.isEmpty()
           && state.sentBundles.element().times().isDone()) {
         recordBundle(state, state.sentBundles.remove());

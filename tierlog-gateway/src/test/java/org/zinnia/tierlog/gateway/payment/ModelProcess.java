@@ -29,6 +29,7 @@ final class ModelProcess implements LogAccess {
   PaymentWriter writer;
   boolean isKilled;
   boolean hasExactSequences;
+  boolean isLogUnavailable;
   int readEntryCount;
   long clockErrorMs;
 
@@ -101,8 +102,23 @@ final class ModelProcess implements LogAccess {
     return CompletableFuture.completedFuture(log.getWinners(bundle));
   }
 
+  /** Orders the undecided bundles as far as they leave no gap, as when the SDK sends them again. */
+  void resendBundles() {
+    submissions.forEach(submission -> log.orderBundle(submission.bundle()));
+  }
+
+  @Override
+  public void cancelBundles() {
+    List<Submission> cancelled = List.copyOf(submissions);
+    submissions.clear();
+    cancelled.forEach(submission -> submission.result().cancel(false));
+  }
+
   @Override
   public CompletableFuture<Void> refreshFloor() {
+    if (isLogUnavailable) {
+      return new CompletableFuture<>();
+    }
     floor = log.entries.size();
     return CompletableFuture.completedFuture(null);
   }

@@ -1,0 +1,110 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Bug 170: after a recovery plan, a writer's old bundle paid a key for the second time. */
+class WriterOutageTest {
+  private static final int WINDOW = 4;
+  private static final StreamSet STREAMS = new StreamSet(ModelLog.MEMBER, 256, 1, WINDOW);
+
+  private final ModelLog log = new ModelLog();
+  private final ModelProcess first = startProcess();
+
+  /** The log stays unavailable to a client until it has grown to that client's floor again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNoBundleFromBeforeAPlan(boolean isLogUnavailable) {
+    savePayments(first, "dropped", () -> {});
+    var _ = submitPayment(first, "pending");
+    log.truncateLog(2);
+    first.isLogUnavailable = isLogUnavailable;
+    runMaintenance(isLogUnavailable ? PaymentWriter.MAX_UNPROVEN_ROUNDS : 1);
+
+    assertSuccessorPaysOnce(first::resendBundles);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 170: a bundle from before a plan stays valid, and may lie beyond every fence",
+      withExceptions = AssertionError.class)
+  void ordersNoBundleThatALiarHasKeptFromBeforeAPlan() {
+    savePayments(first, "dropped", () -> {});
+    var _ = submitPayment(first, "pending");
+    ModelLog.SignedBundle kept = log.findOrderableBundles().getFirst();
+    log.truncateLog(2);
+
+    assertSuccessorPaysOnce(() -> log.orderBundle(kept));
+  }
+
+  @Test
+  void savesEachPendingPaymentOnceAfterALongOutage() {
+    CompletableFuture<SubmitResult> ordered = submitPayment(first, "ordered");
+    first.resendBundles();
+    CompletableFuture<SubmitResult> signed = submitPayment(first, "signed");
+    first.isLogUnavailable = true;
+    runMaintenance(2 * PaymentWriter.MAX_UNPROVEN_ROUNDS);
+    CompletableFuture<SubmitResult> unsigned = submitPayment(first, "unsigned");
+    first.resendBundles();
+    assertThat(listKeys()).containsExactly("ordered");
+
+    first.isLogUnavailable = false;
+    runMaintenance(1);
+    first.drainSubmissions();
+
+    assertThat(List.of(ordered, signed, unsigned))
+        .allSatisfy(result -> assertThat(result).isCompleted());
+    assertThat(listKeys()).containsExactly("ordered", "signed", "unsigned");
+    assertThat(first.writer.getTermination()).isNotDone();
+  }
+
+  private void assertSuccessorPaysOnce(Runnable afterEachPayment) {
+    ModelProcess successor = startProcess();
+    var _ = submitPayment(successor, "pending");
+    savePayments(successor, "later", afterEachPayment);
+    assertThat(listKeys()).containsOnlyOnce("pending");
+  }
+
+  private void runMaintenance(int roundCount) {
+    for (int i = 0; i < roundCount; i++) {
+      first.writer.runMaintenance();
+    }
+  }
+
+  private List<String> listKeys() {
+    return log.entries.stream()
+        .flatMap(
+            entry -> GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).stream())
+        .map(Payment::idempotencyKey)
+        .toList();
+  }
+
+  private ModelProcess startProcess() {
+    ModelProcess process = new ModelProcess(log, new MemoryKeyTable(), new Random(1));
+    process.hasExactSequences = true;
+    process.start(STREAMS, Duration.ofHours(1));
+    return process;
+  }
+
+  private static void savePayments(ModelProcess process, String keyPrefix, Runnable afterEach) {
+    for (int i = 0; i < 3 * WINDOW && !process.writer.getTermination().isDone(); i++) {
+      var _ = submitPayment(process, keyPrefix + i);
+      process.drainSubmissions();
+      afterEach.run();
+    }
+  }
+
+  private static CompletableFuture<SubmitResult> submitPayment(ModelProcess process, String key) {
+    var results = process.trySubmit(List.of(Payments.createPayment(key, 1))).orElseThrow();
+    process.writer.sendPayments();
+    return results.getFirst();
+  }
+}
