@@ -48,6 +48,7 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -126,6 +127,11 @@ public final class FakeCluster implements AutoCloseable {
 
   void setBehaviorOfAll(FakeReplica.Behavior behavior) {
     replicas.forEach(replica -> replica.behavior = behavior);
+  }
+
+  /** Sets the outcome that later blocks certify for every instruction. */
+  public void setOutcome(Outcome outcome) {
+    log.outcome = outcome;
   }
 
   /** While set, clients can connect and read, but no instruction is ordered. */

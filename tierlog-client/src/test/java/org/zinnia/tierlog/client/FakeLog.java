@@ -50,8 +50,8 @@ import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 
 /**
  * The agreed log of a cluster whose every key the test holds. It commits each bundle at once, with
- * real signatures and proofs. Every instruction settles, and a balance equals the log size.
- * Thread-safe.
+ * real signatures and proofs. Every instruction has the same outcome, and a balance equals the log
+ * size. Thread-safe.
  */
 public final class FakeLog {
   private record OrderedRun(Run run, Bundle bundle) {}
@@ -65,6 +65,8 @@ public final class FakeLog {
 
   /** A block's timestamp is its height plus this. */
   volatile long timeOffsetMs;
+
+  volatile Outcome outcome = Outcome.SETTLED;
 
   FakeLog(Epoch firstEpoch) {
     epoch = firstEpoch;
@@ -148,6 +150,7 @@ public final class FakeLog {
     Snapshot snapshot =
         new Snapshot(
             epoch,
+            outcome,
             List.copyOf(blocks),
             snapshots.size() + 1,
             timeOffsetMs,
@@ -190,6 +193,7 @@ public final class FakeLog {
   /** The log as of one checkpoint. Immutable. */
   static final class Snapshot {
     final Epoch epoch;
+    final Outcome outcome;
     final OrderCertificate order;
     final StateSummary summary;
     final Proposal proposal;
@@ -198,6 +202,7 @@ public final class FakeLog {
 
     private Snapshot(
         Epoch epoch,
+        Outcome outcome,
         List<List<OrderedRun>> blocks,
         long height,
         long timeOffsetMs,
@@ -205,6 +210,7 @@ public final class FakeLog {
         NextEpoch nextEpoch,
         List<Nonce> nonces) {
       this.epoch = epoch;
+      this.outcome = outcome;
       this.blocks = blocks;
       this.logTree =
           new MerkleTree(blocks.stream().map(block -> createRunTree(block).computeRoot()).toList());
@@ -213,7 +219,7 @@ public final class FakeLog {
               new ProposalRef(height, Hash.ZERO),
               logSize,
               1,
-              proveOutcomes(logSize, Outcome.SETTLED).computeOutcomeRoot(),
+              proveOutcomes(logSize, outcome).computeOutcomeRoot(),
               StreamCountersProof.computeStreamsDigest(proveCounters(0).memberHashes()),
               proveBalance(logSize).computeApplicationDigest());
       Checkpoint checkpoint =

@@ -324,12 +324,15 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   @Override
   public void getOutcomes(GetOutcomesRequest request, StreamObserver<StateResponse> responses) {
-    Outcome outcome =
-        behavior == Behavior.ALTERED_STATE ? Outcome.INSUFFICIENT_FUNDS : Outcome.SETTLED;
+    boolean isAltered = behavior == Behavior.ALTERED_STATE;
     answerRead(
         responses,
         snapshot ->
-            createState(snapshot, Snapshot.proveOutcomes(snapshot.summary.logSize(), outcome)));
+            createState(
+                snapshot,
+                Snapshot.proveOutcomes(
+                    snapshot.summary.logSize(),
+                    isAltered ? Outcome.INSUFFICIENT_FUNDS : snapshot.outcome)));
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** A transaction that is sent again gets its first status, and no other transaction does. */
 @Timeout(120)
@@ -86,6 +87,68 @@ class IsoRetryTest {
         createFile("run", transaction)
             .replace("</GrpHdr>", createAgent("InstdAgt", "AAAADEFF") + "</GrpHdr>");
     assertRejected(postFile(fixture.gateway, otherPayee).getFirst(), "AM05", "index " + index);
+  }
+
+  /** Bug 172: the request's expiry caused FF01, which no record makes final. */
+  @Test
+  void repeatsTheStatusOfARequestThatExpiredBefore1970() {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    var first =
+        parseStatuses(
+            new HttpCaller(fixture.gateway)
+                .postXml(file.getBytes(UTF_8), "?expires_at=0001-01-01T00:00:00Z", "text/xml"));
+
+    assertThat(postFile(fixture.gateway, file)).isEqualTo(first);
+  }
+
+  /** Bug 172: so did the size of the group header. Each '>' is stored as four bytes. */
+  @Test
+  void repeatsTheStatusOfALargeTransactionUnderAShorterHeader() {
+    for (int length : List.of(196_000, 258_000)) {
+      String file =
+          createFile(
+              "run",
+              createKeyedTransaction("key" + length, "").replace("Dupont", ">".repeat(length)));
+      String first =
+          postFile(fixture.gateway, file.replace("run", "€".repeat(32_000))).getFirst().getTxSts();
+
+      assertThat(postFile(fixture.gateway, file).getFirst().getTxSts())
+          .isEqualTo(first)
+          .isEqualTo(length < 200_000 ? "ACSC" : "RJCT");
+    }
+  }
+
+  /** Bug 173: a repeated rejection by the ledger lasted only as long as the payment's key. */
+  @Test
+  void recordsARejectedOutcomeWhenItIsRepeated() {
+    fixture.cluster.setOutcome(Outcome.INSUFFICIENT_FUNDS);
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    var first = postFile(fixture.gateway, file);
+    assertRejected(first.getFirst(), "AM04", "insufficient_funds");
+    assertThat(readRejectionRecords()).isEmpty();
+
+    assertThat(postFile(fixture.gateway, file)).isEqualTo(first);
+    assertThat(postFile(fixture.gateway, file.replace("Dupont", " Dupont"))).isEqualTo(first);
+
+    assertThat(readRejectionRecords())
+        .extracting(RejectionRecord::reasonCode)
+        .containsExactly("AM04", "AM04");
+  }
+
+  /** Bug 174: version 0.2.0 stored a namespace without its outer spaces. */
+  @Test
+  void repeatsTheStatusOfWhatThePreviousVersionStoredWithAStrippedNamespace() throws Exception {
+    String file =
+        createFile(
+            "run", createKeyedTransaction("key", createSupplementaryData("<n xmlns='urn:e '/>")));
+    fixture.gateway.close();
+    long index = fixture.orderMessage(256, "key", 1250, file.replace("urn:e ", "urn:e"));
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      assertThat(postFile(upgraded, file))
+          .extracting(status -> status.getTxSts() + status.getClrSysRef())
+          .containsExactly("ACSC" + index);
+    }
   }
 
   /** Bugs 4, 21, 22 and 26: version 0.2.0 settled these, and stored them in another form. */

@@ -11,10 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
@@ -117,17 +118,27 @@ public final class FileSettlement {
         rejected.add(transaction);
       }
     }
-    Map<Integer, SubmitResult> finalized = finalizeRejections(rejected, Map.of(), deadlineNs);
+    Map<Integer, SubmitResult> finalized =
+        finalizeRejections(rejected, FileTransaction::createRejectionRecord, deadlineNs);
     results.putAll(finalized);
     Map<Integer, LogResult> logResults =
         new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
-    finalizeConflicts(
+    Map<Long, Outcome> outcomes = fetchOutcomes(logResults.values(), deadlineNs);
+    renewRejections(
         file.transactions().stream()
             .filter(transaction -> !finalized.containsKey(transaction.position()))
+            .filter(transaction -> !isSavedNow(transaction, results.get(transaction.position())))
             .toList(),
         logResults,
+        outcomes,
         deadlineNs);
-    return new StatusReport(file, logResults, fetchOutcomes(logResults.values(), deadlineNs));
+    return new StatusReport(file, logResults, outcomes);
+  }
+
+  private static boolean isSavedNow(FileTransaction transaction, @Nullable SubmitResult result) {
+    return transaction.payment() != null
+        && result != null
+        && result.status() == SubmitResult.Status.SAVED;
   }
 
   /** An upload, a takeover or a pause may outlast a governance record that replaces a key. */
@@ -147,14 +158,11 @@ public final class FileSettlement {
    * conflict, by position, for each key that is in use.
    */
   private Map<Integer, SubmitResult> finalizeRejections(
-      List<FileTransaction> transactions, Map<Integer, LogResult> results, long deadlineNs) {
+      List<FileTransaction> transactions,
+      Function<FileTransaction, Optional<RejectionRecord>> createRecord,
+      long deadlineNs) {
     transactions.stream()
-        .flatMap(
-            transaction ->
-                results.get(transaction.position())
-                        instanceof StatusReport.Rejected(_, String reasonCode)
-                    ? Stream.of(new RejectionRecord(transaction.rejectionId(), reasonCode))
-                    : transaction.createRejectionRecord().stream())
+        .flatMap(transaction -> createRecord.apply(transaction).stream())
         .gather(Gatherers.windowFixed(PaymentStore.MAX_PAYMENTS_PER_CALL))
         .gather(
             Gatherers.mapConcurrent(
@@ -178,21 +186,35 @@ public final class FileSettlement {
   }
 
   /**
-   * A conflict would otherwise end with the earlier payment or rejection, which may expire soon.
+   * A rejection that rests on an earlier payment or record would end with it, which may be soon.
    */
-  private void finalizeConflicts(
-      List<FileTransaction> transactions, Map<Integer, LogResult> results, long deadlineNs) {
-    List<FileTransaction> conflicting =
+  private void renewRejections(
+      List<FileTransaction> transactions,
+      Map<Integer, LogResult> results,
+      Map<Long, Outcome> outcomes,
+      long deadlineNs) {
+    Function<FileTransaction, Optional<RejectionRecord>> createRecord =
+        transaction ->
+            switch (results.get(transaction.position())) {
+              case null -> Optional.empty();
+              case StatusReport.Conflict _ -> transaction.createRejectionRecord();
+              case StatusReport.Rejected(_, String reasonCode) ->
+                  Optional.of(new RejectionRecord(transaction.rejectionId(), reasonCode));
+              case StatusReport.Ordered(long index) ->
+                  Optional.ofNullable(outcomes.get(index))
+                      .filter(outcome -> outcome != Outcome.SETTLED)
+                      .map(StatusReport::getReasonCode)
+                      .map(
+                          reasonCode -> new RejectionRecord(transaction.rejectionId(), reasonCode));
+            };
+    List<FileTransaction> rejected =
         transactions.stream()
-            .filter(
-                transaction ->
-                    results.get(transaction.position()) instanceof StatusReport.Conflict
-                        || results.get(transaction.position()) instanceof StatusReport.Rejected)
+            .filter(transaction -> createRecord.apply(transaction).isPresent())
             .toList();
-    finalizeRejections(conflicting, results, deadlineNs)
+    finalizeRejections(rejected, createRecord, deadlineNs)
         .forEach(
             (position, current) -> {
-              if (!new StatusReport.Conflict(current.index()).equals(results.get(position))) {
+              if (current.index() != Objects.requireNonNull(results.get(position)).index()) {
                 throw new ApiException(
                     ApiException.Kind.UNAVAILABLE,
                     "the key "

@@ -30,10 +30,14 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
     /** A long namespace that many elements share is hashed only once. */
     private final Map<String, String> namespaceDigests = new HashMap<>(Map.of("", ""));
 
+    private final Map<String, String> elementNamespaceDigests = new HashMap<>();
+
     void startElement(String text, XMLStreamReader reader) {
       appendText(text)
           .append('<')
-          .append(digestNamespace(Pacs008Reader.getForeignNamespace(reader)));
+          .append(
+              elementNamespaceDigests.computeIfAbsent(
+                  reader.getNamespaceURI(), this::digestElementNamespace));
       content.append(' ').append(reader.getLocalName()).append('\0');
       List<String> attributes = new ArrayList<>();
       for (int i = 0; i < reader.getAttributeCount(); i++) {
@@ -67,6 +71,12 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
 
     private StringBuilder appendText(String text) {
       return content.append(text.replace("\r\n", "\n").replace('\r', '\n')).append('\0');
+    }
+
+    /** Version 0.2.0 stored an element's namespace without its outer whitespace. */
+    private String digestElementNamespace(String namespace) {
+      String stripped = namespace.strip();
+      return stripped.equals(Pacs008Reader.NAMESPACE) ? "" : digestNamespace(stripped);
     }
 
     private String digestNamespace(String namespace) {

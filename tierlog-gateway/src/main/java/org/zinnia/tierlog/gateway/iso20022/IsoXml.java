@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import com.ctc.wstx.api.ReaderConfig;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import com.ctc.wstx.util.SymbolTable;
@@ -22,13 +23,15 @@ import org.codehaus.stax2.XMLInputFactory2;
 final class IsoXml {
   private static final int MAX_ELEMENT_DEPTH = 64;
 
-  /** Woodstox keeps the names of up to 500 documents, whatever their length. */
-  private static final int MAX_CACHED_DOCUMENT_CHARS = 16 << 10;
-
-  private static final XMLInputFactory CACHING_FACTORY = configureFactory(new WstxInputFactory());
   private static final XMLInputFactory INPUT_FACTORY =
       configureFactory(
           new WstxInputFactory() {
+            @Override
+            public ReaderConfig createPrivateConfig() {
+              return getConfig().createNonShared(new NameTable());
+            }
+
+            // Woodstox would keep the names of up to 500 documents, whatever their length.
             @Override
             public synchronized void updateSymbolTable(SymbolTable names) {}
           });
@@ -37,12 +40,12 @@ final class IsoXml {
   private IsoXml() {}
 
   static XMLStreamReader createReader(InputStream input) throws XMLStreamException {
-    return INPUT_FACTORY.createXMLStreamReader(input);
+    return new PrefixLimitingReader(INPUT_FACTORY.createXMLStreamReader(input));
   }
 
+  /** {@code xml} is a copy of an element that has passed the limits of a stream. */
   static XMLStreamReader createReader(String xml) throws XMLStreamException {
-    return (xml.length() <= MAX_CACHED_DOCUMENT_CHARS ? CACHING_FACTORY : INPUT_FACTORY)
-        .createXMLStreamReader(new StringReader(xml));
+    return INPUT_FACTORY.createXMLStreamReader(new StringReader(xml));
   }
 
   static <T> void writeElement(String name, Class<T> type, T value, OutputStream output)

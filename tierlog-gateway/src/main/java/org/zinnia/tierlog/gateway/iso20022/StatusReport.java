@@ -37,7 +37,9 @@ public final class StatusReport {
   private final FIToFIPaymentStatusReportV10 report = new FIToFIPaymentStatusReportV10();
 
   /** What the log holds for one transaction. */
-  public sealed interface LogResult {}
+  public sealed interface LogResult {
+    long index();
+  }
 
   /** The transaction itself is at {@code index}. */
   public record Ordered(long index) implements LogResult {}
@@ -88,6 +90,18 @@ public final class StatusReport {
     output.write(DOCUMENT_START.getBytes(UTF_8));
     IsoXml.writeElement("FIToFIPmtStsRpt", FIToFIPaymentStatusReportV10.class, report, output);
     output.write("</Document>\n".getBytes(UTF_8));
+  }
+
+  /** Returns the reason that reports an outcome other than {@link Outcome#SETTLED}. */
+  public static String getReasonCode(Outcome outcome) {
+    Reason reason =
+        switch (outcome) {
+          case INSUFFICIENT_FUNDS -> Reason.INSUFFICIENT_FUNDS;
+          case UNKNOWN_ACCOUNT -> Reason.UNKNOWN_ACCOUNT;
+          case EXPIRED -> Reason.EXPIRED;
+          default -> Reason.NARRATIVE;
+        };
+    return reason.code;
   }
 
   static boolean isValidIdentifier(String text) {
@@ -144,18 +158,11 @@ public final class StatusReport {
       status.setTxSts(SETTLED);
       return;
     }
-    Reason reason =
-        switch (outcome) {
-          case INSUFFICIENT_FUNDS -> Reason.INSUFFICIENT_FUNDS;
-          case UNKNOWN_ACCOUNT -> Reason.UNKNOWN_ACCOUNT;
-          case EXPIRED -> Reason.EXPIRED;
-          default -> Reason.NARRATIVE;
-        };
     String advice =
         outcome == Outcome.UNREADABLE_MESSAGE
             ? ": the payee has replaced its keys; send it with a new UETR or TxId"
             : "";
-    addReason(status, reason.code, "the outcome is " + outcome.formatName() + advice);
+    addReason(status, getReasonCode(outcome), "the outcome is " + outcome.formatName() + advice);
   }
 
   private static void addReason(PaymentTransaction110 status, String reasonCode, String message) {

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import com.google.common.base.Utf8;
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -23,6 +24,9 @@ final class TransactionMapper {
       Pattern.compile("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
   private static final String MESSAGE_SUFFIX = "</FIToFICstmrCdtTrf></Document>";
   private static final int MAX_AMOUNT_DIGITS = 18;
+
+  /** Leaves room in an attachment for any group header and supplementary data. */
+  private static final int MAX_TRANSACTION_BYTES = 768 << 10;
 
   private final PaymentFile.Context context;
   private final ParsedElement header;
@@ -74,13 +78,20 @@ final class TransactionMapper {
       if (error != null) {
         throw new Rejection(Reason.INVALID_FORMAT, error);
       }
-      Checks.checkArgument(
-          !identifier.isEmpty(), "PmtId needs UETR or TxId, by which a retry is recognised");
+      if (identifier.isEmpty()) {
+        throw new Rejection(
+            Reason.INVALID_FORMAT, "PmtId needs UETR or TxId, by which a retry is recognised");
+      }
+      if (Utf8.encodedLength(xml) > MAX_TRANSACTION_BYTES) {
+        throw new Rejection(
+            Reason.INVALID_FORMAT,
+            "the transaction exceeds "
+                + MAX_TRANSACTION_BYTES
+                + " bytes in UTF-8 with its escapes");
+      }
       payment = context.cipher().encryptPayment(key, createTransfer(xml, parsed), rejectionId);
     } catch (Rejection e) {
       rejection = e;
-    } catch (IllegalArgumentException e) {
-      rejection = new Rejection(Reason.INVALID_FORMAT, String.valueOf(e.getMessage()));
     }
     return new FileTransaction(
         position,
@@ -116,9 +127,13 @@ final class TransactionMapper {
                         .toBytes()));
   }
 
-  private static String checkKey(String key) {
-    Payment.checkKey(key);
-    return key;
+  private static String checkKey(String key) throws Rejection {
+    try {
+      Payment.checkKey(key);
+      return key;
+    } catch (IllegalArgumentException e) {
+      throw new Rejection(Reason.INVALID_FORMAT, String.valueOf(e.getMessage()));
+    }
   }
 
   private static @Nullable String findReportableId(ParsedTransaction parsed, String name) {
@@ -142,7 +157,7 @@ final class TransactionMapper {
             payee,
             convertAmount(parsed.getAmount()),
             Bytes.encodeUtf8(messagePrefix + xml + MESSAGE_SUFFIX),
-            Math.min(context.expiresAtMs(), times.computeExpiryMs()));
+            Math.clamp(context.expiresAtMs(), 0, times.computeExpiryMs()));
     if (!context.cipher().canEncryptFor(transfer)) {
       throw new Rejection(
           Reason.UNKNOWN_ACCOUNT,
