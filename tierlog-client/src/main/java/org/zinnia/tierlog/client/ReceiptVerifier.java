@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -34,6 +36,12 @@ public final class ReceiptVerifier {
   /** In order of insertion. Guarded by its own lock, which is not held during verification. */
   private final LinkedHashMap<OrderCertificate, CachedCertificate> cache = new LinkedHashMap<>();
 
+  /** The highest verified term that {@link #epochs} do not lead to, since a plan discarded them. */
+  private final AtomicLong foreignTerm = new AtomicLong();
+
+  /** Verifies files with other boundaries, which only a recovery plan can cause. */
+  private @Nullable ReceiptVerifier otherLogVerifier;
+
   public ReceiptVerifier(Genesis genesis, Crypto crypto) {
     Epoch firstEpoch = Epoch.createFirst(genesis, crypto);
     this.clusterId = firstEpoch.getClusterId();
@@ -46,9 +54,11 @@ public final class ReceiptVerifier {
    * @throws InvalidProofException naming the first check that fails
    */
   public Receipt verifyReceipt(ReceiptFile file) {
-    followEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch());
+    if (!tryFollowEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch())) {
+      return getOtherLogVerifier().verifyReceipt(file);
+    }
     Receipt receipt =
-        Receipt.verifyProof(file.instructionProof(), verifySaved(file.savedCheckpoint()));
+        Receipt.verifyProof(file.instructionProof(), verifySignatures(file.savedCheckpoint()));
     checkClaim("id", file.id(), receipt.getId());
     checkClaim("index", file.index(), receipt.getIndex());
     checkClaim(
@@ -63,7 +73,7 @@ public final class ReceiptVerifier {
           epoch <= file.getEpoch(),
           "a certificate is of epoch %d, beyond the receipt's boundaries",
           epoch);
-      verifyOrder(order);
+      getCachedCertificate(order).verifyOrder();
     }
     checkClaim(
         "outcome", execution.outcome(), execution.outcomeProof().verifyOutcome(file.index()));
@@ -78,7 +88,9 @@ public final class ReceiptVerifier {
    */
   public CorruptedLane verifyEvidence(EvidenceFile file) {
     EngineId engine = file.evidence().getEngine();
-    followEpochs("evidence", file.clusterId(), file.epochBoundaries(), engine.epoch());
+    if (!tryFollowEpochs("evidence", file.clusterId(), file.epochBoundaries(), engine.epoch())) {
+      return getOtherLogVerifier().verifyEvidence(file);
+    }
     Epoch epoch = epochs.getEpoch(engine.epoch());
     InvalidProofException.checkProof(
         file.evidence().verify(epoch), "the evidence does not prove %s corrupted", engine);
@@ -99,8 +111,19 @@ public final class ReceiptVerifier {
     return epochs.getEpoch(number);
   }
 
-  /** Verifies that {@code boundaries} lead from the genesis to exactly {@code epoch}. */
-  private void followEpochs(
+  private synchronized ReceiptVerifier getOtherLogVerifier() {
+    if (otherLogVerifier == null) {
+      Epoch epoch = epochs.getLatestEpoch();
+      otherLogVerifier = new ReceiptVerifier(epoch.getGenesis(), epoch.getCrypto());
+    }
+    return otherLogVerifier;
+  }
+
+  /**
+   * Verifies that {@code boundaries} lead from the genesis to exactly {@code epoch}. Returns false
+   * if a valid one differs from the known one.
+   */
+  private boolean tryFollowEpochs(
       String kind, Hash claimedClusterId, List<OrderCertificate> boundaries, long epoch) {
     InvalidProofException.checkProof(
         claimedClusterId.equals(clusterId),
@@ -119,7 +142,15 @@ public final class ReceiptVerifier {
       InvalidProofException.checkProof(
           endedEpoch == i, "epoch boundary %d ends epoch %d", i, endedEpoch);
       epochs.addBoundary(boundaries.get(i));
+      if (!epochs
+          .getBoundaries(i + 1L)
+          .getLast()
+          .checkpoint()
+          .equals(boundaries.get(i).checkpoint())) {
+        return false;
+      }
     }
+    return true;
   }
 
   private static void checkClaim(String name, Object claimed, Object proven) {
@@ -135,14 +166,35 @@ public final class ReceiptVerifier {
     return epochs;
   }
 
-  /** Verifies a certificate of an epoch that {@link #getEpochs} has reached. */
+  /** Verifies a replica's certificate, of an epoch that {@link #getEpochs} has reached. */
   Checkpoint verifyOrder(OrderCertificate order) {
     getCachedCertificate(order).verifyOrder();
+    checkNotDiscarded(order);
     return order.checkpoint();
   }
 
   /** Verifies a certificate and its replies, of an epoch that {@link #getEpochs} has reached. */
   Receipt.Evidence verifySaved(SavedCheckpoint saved) {
+    Receipt.Evidence evidence = verifySignatures(saved);
+    checkNotDiscarded(saved.order());
+    return evidence;
+  }
+
+  private void checkNotDiscarded(OrderCertificate verified) {
+    Checkpoint checkpoint = verified.checkpoint();
+    long term = verified.certificate().getView().getTerm();
+    if (!checkpoint.isBoundary()
+        && (term > epochs.getEpoch(checkpoint.epoch()).getTerm().number()
+            || epochs.getMixedEpoch() >= 0)) {
+      foreignTerm.accumulateAndGet(term, Math::max);
+    }
+    InvalidProofException.checkProof(
+        term >= foreignTerm.get() && !epochs.isDiscarded(verified.certificate()),
+        "a recovery plan has discarded the checkpoint at height %d",
+        checkpoint.height());
+  }
+
+  private Receipt.Evidence verifySignatures(SavedCheckpoint saved) {
     CachedCertificate cached = getCachedCertificate(saved.order());
     checkRepliers(saved.replies(), cached.epoch);
     cached.verifyOrder();

@@ -171,16 +171,18 @@ public final class FakeLog {
 
   private static OrderCertificate signOrder(
       Epoch epoch, Checkpoint checkpoint, Hash headerDigest, int signerCount) {
+    return signOrder(epoch, View.FIRST, checkpoint, headerDigest, signerCount);
+  }
+
+  static OrderCertificate signOrder(
+      Epoch epoch, View view, Checkpoint checkpoint, Hash headerDigest, int signerCount) {
     ValidatorSet validators = epoch.getValidators();
     ProposalRef block =
         new ProposalRef(
             checkpoint.height(), Proposal.computeHash(headerDigest, checkpoint.computeDigest()));
     VoteStatement vote =
         new VoteStatement(
-            validators.getEngine(),
-            View.FIRST,
-            new ProposalRef(block.height() + 1, Hash.ZERO),
-            block);
+            validators.getEngine(), view, new ProposalRef(block.height() + 1, Hash.ZERO), block);
     Map<Integer, Bytes> signatures = new HashMap<>();
     for (int member = 0; member < signerCount; member++) {
       signatures.put(

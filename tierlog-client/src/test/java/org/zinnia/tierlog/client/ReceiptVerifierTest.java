@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.FakeLog.Snapshot;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -307,8 +308,16 @@ class ReceiptVerifierTest {
   /** Claims whatever the proof says. */
   private static ReceiptFile createFile(
       InstructionProof claimed, SavedCheckpoint saved, List<OrderCertificate> boundaries) {
+    return createFile(cluster.getGenesis(), claimed, saved, boundaries);
+  }
+
+  static ReceiptFile createFile(
+      Genesis genesis,
+      InstructionProof claimed,
+      SavedCheckpoint saved,
+      List<OrderCertificate> boundaries) {
     return new ReceiptFile(
-        cluster.getGenesis().computeClusterId(),
+        genesis.computeClusterId(),
         new InstructionId(claimed.getStream(), claimed.getSequence()),
         claimed.getIndex(),
         Hash.compute(claimed.instruction()),

@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -28,6 +29,7 @@ public final class EpochChain {
 
   private final List<Consumer<Configuration>> listeners = new CopyOnWriteArrayList<>();
   private volatile State state;
+  private volatile long mixedEpoch = -1;
 
   public EpochChain(Epoch firstEpoch) {
     Checks.checkRange("number of firstEpoch", firstEpoch.getNumber(), 0, 0);
@@ -36,6 +38,14 @@ public final class EpochChain {
 
   public Epoch getLatestEpoch() {
     return state.epochs().getLast();
+  }
+
+  /**
+   * Returns the first epoch that starts in a discarded log and ends in a resumed one, or -1. The
+   * same keys verify the boundaries of both.
+   */
+  public long getMixedEpoch() {
+    return mixedEpoch;
   }
 
   /** Returns the number of the latest epoch's term. */
@@ -61,6 +71,14 @@ public final class EpochChain {
         ? blockTerm < nextTerm.number()
             && block.isAbove(new Rank(nextTerm.baseView(), boundaryHeight - 1))
         : blockTerm < nextTerm.number() || block.height() < boundaryHeight;
+  }
+
+  /** Returns whether {@code certificate}, of tier 2, commits a discarded block. */
+  public boolean isDiscarded(QuorumCertificate certificate) {
+    return certificate.isCommit()
+        && isDiscarded(
+            certificate.statement().engine().epoch(),
+            new Rank(certificate.getView(), certificate.getCommitted().height()));
   }
 
   /** Returns the certificates that lead from the genesis to a known epoch. */
@@ -153,7 +171,12 @@ public final class EpochChain {
     List<Epoch> epochs = new ArrayList<>(previous.epochs());
     for (OrderCertificate boundary : boundaries) {
       if (boundary.checkpoint().epoch() >= known.size()) {
-        epochs.add(epochs.getLast().createNext(boundary.checkpoint()));
+        Epoch ended = epochs.getLast();
+        epochs.add(ended.createNext(boundary.checkpoint()));
+        if (mixedEpoch < 0
+            && epochs.getLast().getTerm().baseView().getTerm() != ended.getTerm().number()) {
+          mixedEpoch = ended.getNumber();
+        }
         known.add(boundary);
         int oldIndex = epochs.size() - 1 - SHARED_EPOCHS;
         if (oldIndex >= 0) {
