@@ -47,7 +47,7 @@ Short of that, these cases are narrowed but not closed:
 
 - A rolled-back machine that skips blocks by a snapshot sees only the certificates after it.
 - After a plan, or if `n = 3f + 2`, `q - 1` peers store a claim, because no more need be running. All `f` liars together can then hide it.
-- An earlier host that was only frozen, and wakes after its replacement has signed, is a second running replica with the same keys.
+- An earlier host that was only frozen forked the log too. That is [bug 183](bug-183-frozen-host-forks-log.md).
 
 ## Tests
 

@@ -87,7 +87,7 @@ public interface EngineHost {
   }
 
   /** Returns whether a proposal that is not held yet could still cast doubt on the disk. */
-  default boolean isDiskTrustProvisional() {
+  default boolean canProposalsCastDoubt() {
     return false;
   }
 

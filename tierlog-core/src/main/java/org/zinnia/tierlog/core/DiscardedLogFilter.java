@@ -37,7 +37,7 @@ final class DiscardedLogFilter {
           Stream.concat(
                   offer.boundaries().stream(),
                   Stream.ofNullable(offer.manifest()).map(SnapshotManifest::certificate))
-              .anyMatch(order -> isDiscarded(order.certificate()));
+              .anyMatch(order -> epochs.isDiscarded(order.certificate()));
       default -> false;
     };
   }
@@ -59,21 +59,13 @@ final class DiscardedLogFilter {
     };
   }
 
-  /** Returns whether {@code certificate}, of tier 2, commits a discarded block. */
-  boolean isDiscarded(QuorumCertificate certificate) {
-    return certificate.isCommit()
-        && epochs.isDiscarded(
-            certificate.statement().engine().epoch(),
-            new Rank(certificate.getView(), certificate.getCommitted().height()));
-  }
-
   private boolean isDiscarded(Proposal block) {
     return epochs.isDiscarded(
         block.getEngine().epoch(), new Rank(block.getView(), block.getHeight()));
   }
 
   private boolean isAnyDiscarded(List<Proposal> blocks, @Nullable QuorumCertificate certificate) {
-    return (certificate != null && isDiscarded(certificate))
+    return (certificate != null && epochs.isDiscarded(certificate))
         || blocks.stream().anyMatch(this::isDiscarded);
   }
 
@@ -84,13 +76,13 @@ final class DiscardedLogFilter {
    * @throws DiscardedEpochException if only its epoch chain has one
    */
   void checkOwnLog() {
+    if (epochs.getMixedEpoch() >= 0) {
+      throw createBoundaryFailure(epochs.getMixedEpoch() - 1);
+    }
     for (long number = 0; number < epochs.getLatestEpoch().getNumber(); number++) {
       long term = epochs.getEpoch(number).getTerm().number();
       Epoch next = epochs.getEpoch(number + 1);
-      // The same keys verify the boundaries of both logs, so a chain can mix them.
-      if (next.getTerm().baseView().getTerm() != term) {
-        throw createBoundaryFailure(number - 1);
-      }
+
       // Damage may have detached the discarded blocks from every span.
       if (next.getTerm().number() > term) {
         checkBlock(store.getSalvage().findNextBlock(next.getStartCheckpoint().height()));

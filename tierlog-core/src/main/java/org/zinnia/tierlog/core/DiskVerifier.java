@@ -39,7 +39,7 @@ final class DiskVerifier {
   private final ClaimStore store;
   private final PeerClaims peerClaims;
   private final Runnable onSuperseded;
-  private final Nonce nonce;
+
   private final Deadline nextQuery;
 
   /** The peers that know of no later disk, or, for a replacement, that have stored its claim. */
@@ -55,6 +55,10 @@ final class DiskVerifier {
   private boolean isClaiming;
   private boolean isCoveredByPlan;
   private long queryCount;
+  private Nonce nonce;
+
+  /** The {@link DiskTrust#getRecheckCount} when {@link #nonce} was drawn. */
+  private long recheckCount;
 
   DiskVerifier(ReplicaContext context, Runnable onSuperseded) {
     this.context = context;
@@ -114,6 +118,12 @@ final class DiskVerifier {
     if (status == DiskStatus.REPLACEMENT) {
       pollReplacement();
       return;
+    }
+    if (recheckCount != trust.getRecheckCount()) {
+      recheckCount = trust.getRecheckCount();
+      nonce = Nonce.draw(context.random());
+      diskTrustByConfirmer.clear();
+      nextQuery.expire();
     }
     if (claim == null) {
       claim = signClaim(store.getIdentity());
@@ -240,6 +250,7 @@ final class DiskVerifier {
 
   private void setStatus(DiskStatus status) {
     trust.setStatus(status);
+    isCoveredByPlan &= status != DiskStatus.CONFIRMED;
     context.clock().requestPoll();
   }
 

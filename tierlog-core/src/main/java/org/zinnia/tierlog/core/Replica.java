@@ -139,7 +139,8 @@ public final class Replica {
           }
         };
     Outbox outbox = new Outbox(keys.member(), observedNetwork, clock);
-    DiskTrust diskTrust = new DiskTrust(store, syncQueue, store.getRecoveredState().marker());
+    DiskTrust diskTrust =
+        new DiskTrust(keys, epochs, store, syncQueue, store.getRecoveredState().marker());
 
     this.context =
         new ReplicaContext(
@@ -348,7 +349,7 @@ public final class Replica {
     if (term != checkedTerm) {
       discardedLogFilter.checkOwnLog();
       checkedTerm = term;
-      runtime.getTopLayer().removeCommits(discardedLogFilter::isDiscarded);
+      runtime.getTopLayer().removeCommits(context.epochs()::isDiscarded);
       snapshotFetcher.cancelTransfer(getEpoch());
     }
   }
@@ -377,10 +378,7 @@ public final class Replica {
 
   private void onDiskSuperseded() {
     context.listener().onDiskSuperseded();
-    Nonce nonce =
-        context
-            .diskTrust()
-            .selectNonce(getEpoch().getNumber(), context.getSelf(), context.random());
+    Nonce nonce = context.diskTrust().selectNonce(getEpoch().getNumber(), context.random());
     runtime.getTopLayer().getEngine().restartRecovery(nonce);
   }
 
@@ -597,7 +595,7 @@ public final class Replica {
    */
   private void installSnapshot(CertifiedSnapshot snapshot) {
     discardedLogFilter.checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
-    context.diskTrust().onPossibleReplacement();
+    context.diskTrust().requestRecheck();
     context.store().appendSnapshot(snapshot);
     context.syncQueue().runAfterSync(() -> {});
     resumeFromStore();

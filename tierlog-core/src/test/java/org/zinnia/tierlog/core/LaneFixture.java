@@ -46,18 +46,19 @@ public final class LaneFixture {
     StepClock clock = new StepClock(0, 0);
     SyncQueue syncQueue = new SyncQueue(shell.store, shell);
     Outbox outbox = new Outbox(0, shell, clock);
+    EpochChain epochs = new EpochChain(cluster.getEpoch());
     this.cluster = cluster;
     context =
         new ReplicaContext(
             shell.keys,
-            new EpochChain(cluster.getEpoch()),
+            epochs,
             clock,
             new Random(1),
             shell.store,
             shell,
             outbox,
             syncQueue,
-            new DiskTrust(shell.store, syncQueue, marker),
+            new DiskTrust(shell.keys, epochs, shell.store, syncQueue, marker),
             new DiskMonitor(clock, syncQueue),
             new ClockMonitor(0, clock, outbox),
             new MisbehaviorRecord());

@@ -3,19 +3,20 @@ package org.zinnia.tierlog.core.context;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ClaimStore;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * The current {@link RecoveryMarker} and {@link DiskStatus}. Each change is stored before any later
  * signature is released.
  */
 public final class DiskTrust {
-  /** The first 32 bits of a replacement's nonce are this number plus its member id. */
-  private static final long REPLACEMENT_PREFIX = 0x7265_0000;
+  private final ReplacementNonces nonces;
 
   private final ReplicaStore store;
   private final SyncQueue syncQueue;
@@ -23,8 +24,15 @@ public final class DiskTrust {
   private DiskStatus status;
   private @Nullable Nonce pendingNonce;
   private long nonceEpoch;
+  private long recheckCount;
 
-  public DiskTrust(ReplicaStore store, SyncQueue syncQueue, RecoveryMarker marker) {
+  public DiskTrust(
+      Keyring keys,
+      EpochChain epochs,
+      ReplicaStore store,
+      SyncQueue syncQueue,
+      RecoveryMarker marker) {
+    this.nonces = new ReplacementNonces(keys, epochs);
     this.store = store;
     this.syncQueue = syncQueue;
     this.marker = marker;
@@ -51,29 +59,41 @@ public final class DiskTrust {
   }
 
   /**
-   * Returns the nonce by which {@code member} recovers in tier 2 of {@code epoch}. It stays the
-   * same until it commits, so a recovery plan outlasts the installation of a snapshot.
+   * Returns the nonce by which this replica recovers in tier 2 of {@code epoch}. It stays the same
+   * until it commits, so a recovery plan outlasts the installation of a snapshot.
    */
-  public Nonce selectNonce(long epoch, int member, RandomGenerator random) {
+  public Nonce selectNonce(long epoch, RandomGenerator random) {
     if (pendingNonce == null || nonceEpoch != epoch) {
       Nonce drawn = Nonce.draw(random);
-      pendingNonce =
-          status == DiskStatus.REPLACEMENT
-              ? new Nonce(
-                  ((REPLACEMENT_PREFIX + member) << Integer.SIZE) | (drawn.high() >>> Integer.SIZE),
-                  drawn.low())
-              : drawn;
+      pendingNonce = status == DiskStatus.REPLACEMENT ? nonces.createNonce(epoch, drawn) : drawn;
       nonceEpoch = epoch;
     }
     return pendingNonce;
   }
 
-  /** Looks for the nonce of a replacement of {@code member}, before {@code block} is appended. */
-  public void inspectBlock(Proposal block, int member) {
-    if (block.getNonces().stream()
-        .anyMatch(nonce -> nonce.high() >>> Integer.SIZE == REPLACEMENT_PREFIX + member)) {
-      onPossibleReplacement();
+  /** Looks for the nonce of a replacement of this disk, before {@code block} is appended. */
+  public void inspectBlock(Proposal block) {
+    for (Nonce nonce : block.getNonces()) {
+      if (nonces.namesMember(nonce)) {
+        // A start may lack the key of an earlier epoch, so it does not rely on the tag.
+        onPossibleReplacement();
+        if (nonces.addForeignNonce(block.getEngine().epoch(), nonce)) {
+          requestRecheck();
+        }
+      }
     }
+  }
+
+  /** Voids all answers so far, since this process may have been replaced while it was cut off. */
+  public void requestRecheck() {
+    if (status != DiskStatus.REPLACEMENT) {
+      setStatus(DiskStatus.IN_DOUBT);
+      recheckCount++;
+    }
+  }
+
+  public long getRecheckCount() {
+    return recheckCount;
   }
 
   /** Reports that the next append may take the log past another disk's recovery. */

@@ -40,7 +40,7 @@ public abstract class TierHost implements EngineHost {
         context.clock(),
         stored.orElseGet(() -> EngineState.createInitial(config.validators())),
         engine.isTopLayer()
-            ? context.diskTrust().selectNonce(engine.epoch(), context.getSelf(), context.random())
+            ? context.diskTrust().selectNonce(engine.epoch(), context.random())
             : Nonce.draw(context.random()),
         start.recoveryStage());
   }
@@ -82,8 +82,8 @@ public abstract class TierHost implements EngineHost {
   }
 
   @Override
-  public final boolean isDiskTrustProvisional() {
-    return engine.isTopLayer() && context.diskTrust().getStatus() == DiskStatus.PROVISIONAL;
+  public final boolean canProposalsCastDoubt() {
+    return engine.isTopLayer();
   }
 
   /** Both tiers share the disk, so both lose their trust in it. */

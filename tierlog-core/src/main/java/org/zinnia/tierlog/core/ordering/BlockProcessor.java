@@ -78,7 +78,7 @@ final class BlockProcessor {
             isBoundary ? List.copyOf(path.subList(1, path.size())) : List.of(),
             log.batches(),
             log.runs());
-    context.diskTrust().inspectBlock(next, context.getSelf());
+    context.diskTrust().inspectBlock(next);
     context.store().appendCommit(block);
     chain.advanceRoot(next.getRef());
     inbox.removeReached();
@@ -192,7 +192,7 @@ final class BlockProcessor {
       return "its checkpoint differs from the recomputed one";
     }
     if (entry.source != BlockInbox.Source.STORE) {
-      context.diskTrust().inspectBlock(proposal, context.getSelf());
+      context.diskTrust().inspectBlock(proposal);
       context.store().appendBlock(proposal);
     }
     chain.add(proposal, log);

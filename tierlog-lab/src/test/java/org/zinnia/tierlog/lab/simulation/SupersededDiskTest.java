@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.server.ServerHooks;
 
 /** Bug 2: an old disk comes back together with a high-water mark that matches it, or needs none. */
 class SupersededDiskTest {
@@ -95,6 +102,86 @@ class SupersededDiskTest {
     getCommittee(2).forEach(Machine::startProcess);
 
     new ProgressResumes(cluster).measureRecoveryMs();
+  }
+
+  /** Bug 183: machines 6 and 7 are the new hosts of members 1 and 2, whose processes never end. */
+  @ParameterizedTest(name = "usesSnapshot={0}")
+  @ValueSource(booleans = {false, true})
+  void replacedProcessesThatWakeCompleteNoQuorum(boolean usesSnapshot) {
+    ClusterSpec spec =
+        usesSnapshot
+            ? SnapshotCluster.createSpec(6, 1, 1 << 20)
+            : ClusterSpec.create(6, 1, NetworkProfile.LOCAL);
+    cluster =
+        new Cluster(
+            spec.withMachine(6, new ClusterSpec.MachineSpec(1, ServerHooks.NONE, true))
+                .withMachine(7, new ClusterSpec.MachineSpec(2, ServerHooks.NONE, true)),
+            Fixtures.SEED);
+    cluster.getMachines().subList(0, 6).forEach(Machine::startProcess);
+    List<Machine> frozen = Fixtures.getMachines(cluster, 1, 2);
+    List<Runnable> heals = new ArrayList<>();
+    commitBlocks(8);
+    for (Machine machine : frozen) {
+      heals.add(Fixtures.partition(cluster, List.of(machine)));
+      machine.setPaused(true);
+      Machine replacement = cluster.getMachines().get(5 + machine.getMember());
+      replacement.wipeDisk();
+      startAndWaitUntilActive(replacement);
+    }
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    Fixtures.getMachines(cluster, 4, 5).forEach(Machine::killProcess);
+    commitBlocks(8);
+    Fixtures.getMachines(cluster, 0, 3, 6, 7).forEach(Machine::killProcess);
+    cluster.getScheduler().runFor(STALL_MS);
+    long height = cluster.getCommittedHeight();
+
+    heals.forEach(Runnable::run);
+    frozen.forEach(machine -> machine.setPaused(false));
+    Fixtures.getMachines(cluster, 4, 5).forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(2 * STALL_MS);
+
+    assertThat(cluster.getCommittedHeight()).isEqualTo(height);
+    assertThat(frozen).noneMatch(machine -> machine.getStatus().isActive());
+    Fixtures.getMachines(cluster, 0, 3).forEach(Machine::startProcess);
+    frozen.forEach(this::startAndWaitUntilActive);
+  }
+
+  /** Bug 183: otherwise one liar could make every running replica ask all others in each block. */
+  @Test
+  void aForgedReplacementNonceCastsNoDoubtOnARunningReplica() {
+    AtomicInteger queryCount = new AtomicInteger();
+    ServerHooks counter =
+        Fixtures.rewriteMessages(
+            message -> {
+              queryCount.addAndGet(message instanceof PeerMessage.DiskQuery ? 1 : 0);
+              return message;
+            });
+    Nonce forged = new Nonce(0x7265_0000_0000_0001L, 2);
+    ServerHooks forger =
+        Fixtures.rewriteMessages(
+            message ->
+                message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
+                        && cluster.getCommittedHeight() >= 8
+                    ? new PeerMessage.Agreement(
+                        new EngineMessage.NonceRequest(request.engine(), forged, false))
+                    : message);
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, NetworkProfile.LOCAL)
+                .withMachine(0, new ClusterSpec.MachineSpec(0, counter, true))
+                .withMachine(3, new ClusterSpec.MachineSpec(3, forger, false)),
+            _ -> List.of());
+    commitBlocks(8);
+    queryCount.set(0);
+
+    cluster.getMachines().get(3).killProcess();
+    cluster.getMachines().get(3).startProcess();
+    commitBlocks(16);
+
+    LogStore log = cluster.getMachines().getFirst().getLog();
+    assertThat(LongStream.rangeClosed(8, log.getCommittedHeight()))
+        .anyMatch(height -> log.readBlock(height).proposal().getNonces().contains(forged));
+    assertThat(queryCount).hasValue(0);
   }
 
   /** The restarted three cannot tell this from a power cut at the time of the snapshots. */
