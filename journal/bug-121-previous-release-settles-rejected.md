@@ -8,8 +8,8 @@ after any failed ping it could become the writer itself.
 **The first fix** made the writer refuse messages from a standby of 0.2.0. That left the takeover.
 
 **Fix.** A gateway of 0.2.0 wins a term only after it has read the last announcement, and it exits if that has an invalid host ([bug 44](bug-44-underscore-host.md)).
-A gateway with `--participants` therefore announces its host behind the text "upgrade this gateway", and answers requests only in such a term. Later announcements inherit the text.
-This works under every protocol version.
+A gateway therefore rejects a transaction only in a term whose host follows the text "upgrade this gateway", and starts such a term if need be. Later announcements inherit the text, and
+a member's very first one has it. This works under every protocol version. At first every gateway with `--participants` announced it, but then a rolling upgrade lost all its other gateways at once.
 
 **Open.** A gateway of 0.2.0 that has won a term, and is paused or cut off before its first claim is ordered, reads no announcement before it writes. If it resumes after an upgraded one has
 started and rejected a transaction, it can settle a waiting attempt before it exits. A successor cannot tell it from a killed one, so waiting for it is no option.
@@ -24,4 +24,4 @@ started and rejected a transaction, it can settle a waiting attempt before it ex
 **Tests.** `PeerListenerTest.refusesAMessageWithoutARejectionId`; `WriterElectionTest.stopsGatewaysOfThePreviousVersionOnceAnyGatewayAcceptsMessages`.
 `IsoRetryTest.keepsARejectionThatAWriterOfThePreviousVersionIgnores` is expected to fail.
 
-**Cost.** When a member's first upgraded gateway with `--participants` starts, its other gateways exit until they are upgraded, and it cannot return to 0.2.0.
+**Cost.** A member's first rejection after the upgrade waits for an announcement, or at a standby for a takeover. Its remaining gateways of 0.2.0 exit at the next change of the writer, and it cannot return to 0.2.0.

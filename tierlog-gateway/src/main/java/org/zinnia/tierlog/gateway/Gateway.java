@@ -90,13 +90,7 @@ public final class Gateway implements AutoCloseable {
               log, settings.member(), table, cipher, settings.retention().plus(RETENTION_MARGIN));
       WriterElection election =
           new WriterElection(
-              log,
-              probe,
-              identity,
-              keys,
-              settings.peerAddress(),
-              settings.instance(),
-              settings.participants() != null);
+              log, probe, identity, keys, settings.peerAddress(), settings.instance());
       closeSteps.push(
           () -> {
             election.resignWriter();

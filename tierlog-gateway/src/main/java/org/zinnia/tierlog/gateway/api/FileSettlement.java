@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class FileSettlement {
   private final int member;
   private final MessageCipher cipher;
   private final WriterRouter router;
+  private final Supplier<CompletableFuture<Void>> requireUpgrade;
   private final TierlogClient client;
   private final FreshCheckpoints checkpoints;
   private final Duration timeout;
@@ -56,6 +59,7 @@ public final class FileSettlement {
       int member,
       MessageCipher cipher,
       WriterRouter router,
+      Supplier<CompletableFuture<Void>> requireUpgrade,
       TierlogClient client,
       FreshCheckpoints checkpoints,
       Duration timeout) {
@@ -63,6 +67,7 @@ public final class FileSettlement {
     this.member = member;
     this.cipher = cipher;
     this.router = router;
+    this.requireUpgrade = requireUpgrade;
     this.client = client;
     this.checkpoints = checkpoints;
     this.timeout = timeout;
@@ -161,6 +166,10 @@ public final class FileSettlement {
       List<FileTransaction> transactions,
       Function<FileTransaction, Optional<RejectionRecord>> createRecord,
       long deadlineNs) {
+    if (!transactions.isEmpty()) {
+      // Gateways of 0.2.0 ignore rejection records, and accept some invalid transactions.
+      awaitResult(requireUpgrade.get(), deadlineNs);
+    }
     transactions.stream()
         .flatMap(transaction -> createRecord.apply(transaction).stream())
         .gather(Gatherers.windowFixed(PaymentStore.MAX_PAYMENTS_PER_CALL))

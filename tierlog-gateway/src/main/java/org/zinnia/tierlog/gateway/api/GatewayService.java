@@ -90,6 +90,7 @@ public final class GatewayService {
                 member,
                 cipher,
                 router,
+                election::requireUpgrade,
                 client,
                 new FreshCheckpoints(floorRefreshes),
                 timeout);

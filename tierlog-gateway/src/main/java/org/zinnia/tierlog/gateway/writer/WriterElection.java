@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -54,10 +55,15 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private final PeerService peerService;
   private final PeerListener peerListener;
   private final Announcement ownAnnouncement;
-  private final boolean acceptsMessages;
   private final Thread thread =
       Thread.ofPlatform().name("gateway-election").unstarted(this::runTerms);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** Completes on {@link #requireUpgrade}. */
+  private final CompletableFuture<Void> upgradeRequest = new CompletableFuture<>();
+
+  /** Completes when this gateway first serves a term that stops gateways of 0.2.0. */
+  private final CompletableFuture<Void> upgradeEnforcement = new CompletableFuture<>();
 
   /** Incomplete between terms. */
   private volatile CompletableFuture<Term> currentTerm = new CompletableFuture<>();
@@ -73,21 +79,18 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private long nextTableUpdateNs = System.nanoTime();
   private long earliestCandidacyNs = System.nanoTime();
 
-  /** If it {@code acceptsMessages}, it serves only in terms that stop gateways of 0.2.0. */
   public WriterElection(
       LogAccess log,
       LogProbe probe,
       MemberIdentity identity,
       KeyIndex keys,
       InetSocketAddress peerAddress,
-      int instance,
-      boolean acceptsMessages)
+      int instance)
       throws IOException {
     this.log = log;
     this.probe = probe;
     this.identity = identity;
     this.keys = keys;
-    this.acceptsMessages = acceptsMessages;
     this.peerService = new PeerService(this::findFailure, keys.getRetention());
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
@@ -102,6 +105,12 @@ public final class WriterElection implements TermSource, AutoCloseable {
   /** Returns why this gateway cannot reach the log or its own disk, or empty if it can. */
   public Optional<String> findFailure() {
     return keys.findStall().or(probe::getFailure);
+  }
+
+  /** Completes once the member's gateways of 0.2.0 are fenced, and can win no further term. */
+  public CompletableFuture<Void> requireUpgrade() {
+    upgradeRequest.complete(null);
+    return upgradeEnforcement.copy();
   }
 
   public boolean isWriter() {
@@ -175,7 +184,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
     if (!termination.isDone() && fetchTermCount().join() == termCount) {
       // Rejections outlive their term, so each announcement inherits the requirement.
       boolean requiresUpgrade =
-          acceptsMessages || writer.map(Announcement::requiresUpgrade).orElse(termCount > 0);
+          upgradeRequest.isDone() || writer.map(Announcement::requiresUpgrade).orElse(true);
       runCandidate(
           termCount, requiresUpgrade ? ownAnnouncement.withRequiredUpgrade() : ownAnnouncement);
     }
@@ -200,18 +209,18 @@ public final class WriterElection implements TermSource, AutoCloseable {
         }
         if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {
           firstAnswer.join();
-          if ((writer.requiresUpgrade() || !acceptsMessages)
-              && remote.fetchRetention().join().compareTo(keys.getRetention()) >= 0) {
+          if (remote.fetchRetention().join().compareTo(keys.getRetention()) >= 0) {
             LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
-            currentTerm.complete(new Term(termNumber, remote));
+            startTerm(new Term(termNumber, remote), writer);
           } else if (keys.isUpToDate()) {
             LOGGER.log(
                 Logger.Level.WARNING,
-                "the writer, "
-                    + writer
-                    + ", has a shorter retention, no --participants or an earlier version");
+                "the writer, " + writer + ", has a shorter retention or an earlier version");
             break;
           }
+        }
+        if (needsNewTerm(writer) && keys.isUpToDate()) {
+          break;
         }
         updateTableIfDue();
         waitForEvent(PING_INTERVAL, termination);
@@ -260,7 +269,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
           log.submitBundle(createId(termNumber), List.of(announcement)).join().getFirst();
       if (winner.instruction().equals(announcement)) {
         LOGGER.log(Logger.Level.INFO, "taking over the streams for term " + termNumber);
-        runWriter(termNumber, store);
+        runWriter(termNumber, candidate, store);
       }
     } finally {
       peerService.setWriter(null);
@@ -268,7 +277,8 @@ public final class WriterElection implements TermSource, AutoCloseable {
     }
   }
 
-  private void runWriter(long termNumber, CompletableFuture<PaymentStore> store) {
+  private void runWriter(
+      long termNumber, Announcement announcement, CompletableFuture<PaymentStore> store) {
     Duration linger =
         Duration.ofMillis(
             Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
@@ -277,16 +287,20 @@ public final class WriterElection implements TermSource, AutoCloseable {
       streamRelease = new CompletableFuture<>();
       LOGGER.log(Logger.Level.INFO, "writer in term " + termNumber + " as " + ownAnnouncement);
       store.complete(writer);
-      currentTerm.complete(new Term(termNumber, writer));
+      startTerm(new Term(termNumber, writer), announcement);
       CompletableFuture<Object> termEnd =
           CompletableFuture.anyOf(termination, writer.getTermination());
+      AtomicLong lastOwnTerm = new AtomicLong(termNumber);
       while (!termEnd.isDone()) {
+        if (needsNewTerm(announcement) && lastOwnTerm.compareAndSet(termNumber, termNumber + 1)) {
+          announceRequiredUpgrade(termNumber + 1, termEnd);
+        }
         writer.runMaintenance();
         var _ =
             fetchTermCount()
                 .thenAccept(
                     termCount -> {
-                      if (termCount > termNumber + 1) {
+                      if (termCount > lastOwnTerm.get() + 1) {
                         termEnd.complete(termCount);
                       }
                     });
@@ -298,6 +312,32 @@ public final class WriterElection implements TermSource, AutoCloseable {
       endTerm();
       streamRelease.complete(null);
       earliestCandidacyNs = System.nanoTime() + MIN_STANDBY_PERIOD.toNanos();
+    }
+  }
+
+  /** The writer keeps its streams, because a release would let a standby of 0.2.0 take over. */
+  private void announceRequiredUpgrade(long termNumber, CompletableFuture<Object> termEnd) {
+    Bytes announcement = ownAnnouncement.withRequiredUpgrade().toBytes();
+    var _ =
+        log.submitBundle(createId(termNumber), List.of(announcement))
+            .whenComplete(
+                (entries, failure) -> {
+                  if (failure == null && entries.getFirst().instruction().equals(announcement)) {
+                    upgradeEnforcement.complete(null);
+                  } else {
+                    termEnd.complete(termNumber);
+                  }
+                });
+  }
+
+  private boolean needsNewTerm(Announcement writer) {
+    return upgradeRequest.isDone() && !writer.requiresUpgrade();
+  }
+
+  private void startTerm(Term term, Announcement writer) {
+    currentTerm.complete(term);
+    if (writer.requiresUpgrade()) {
+      upgradeEnforcement.complete(null);
     }
   }
 

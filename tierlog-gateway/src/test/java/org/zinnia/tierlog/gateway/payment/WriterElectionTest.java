@@ -173,21 +173,24 @@ class WriterElectionTest {
   /**
    * Bug 121: a gateway of 0.2.0 replaced an upgraded writer, and settled what that had rejected.
    */
-  @Test
-  void stopsGatewaysOfThePreviousVersionOnceAnyGatewayAcceptsMessages() throws Exception {
-    ModelGateway plain = new ModelGateway();
-    plain.waitForTerm(0);
-    connectAsPreviousVersion(0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsGatewaysOfThePreviousVersionOnRequest(boolean isRequestedByStandby) throws Exception {
+    orderFirstAnnouncement();
+    ModelGateway first = new ModelGateway();
+    first.waitForTerm(1);
+    ModelGateway requester = isRequestedByStandby ? new ModelGateway() : first;
+    requester.waitForTerm(1);
+    connectAsPreviousVersion(1);
 
-    ModelGateway iso =
-        new ModelGateway(Duration.ofHours(1), InetAddress.getLoopbackAddress(), true);
-    assertThat(iso.election.getTerm().get().number()).isEqualTo(1);
-    plain.waitForTerm(1);
-    assertThat(plain.election.isWriter()).isFalse();
-    iso.stopGateway();
-    plain.waitForTerm(2);
+    requester.election.requireUpgrade().get();
 
-    for (int termNumber : List.of(1, 2)) {
+    assertThat(getTermCount()).isEqualTo(3);
+    ModelGateway successor = isRequestedByStandby ? first : new ModelGateway();
+    successor.waitForTerm(2);
+    requester.stopGateway();
+    successor.waitForTerm(3);
+    for (int termNumber : List.of(2, 3)) {
       assertThatThrownBy(() -> connectAsPreviousVersion(termNumber))
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageContaining("upgrade this gateway");
@@ -211,17 +214,7 @@ class WriterElectionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacesAnAnnouncementThatItCannotUse(boolean isLost) throws Exception {
-    Bytes announcement =
-        new Encoder()
-            .writeFixedBytes(Bytes.encodeUtf8("TLW1"))
-            .writeInt(0)
-            .write(new Address("gateway_1", 7482))
-            .write(Hash.ZERO)
-            .toBytes();
-    log.orderBundle(
-        log.signBundle(
-            new InstructionId(ModelLog.MEMBER, StreamSet.ELECTION_STREAM, 0),
-            List.of(announcement)));
+    orderFirstAnnouncement();
     if (isLost) {
       log.lostIndexes.add(0L);
     }
@@ -279,6 +272,21 @@ class WriterElectionTest {
     }
   }
 
+  /** Its host is unusable, so the next gateway replaces it. */
+  private void orderFirstAnnouncement() {
+    Bytes announcement =
+        new Encoder()
+            .writeFixedBytes(Bytes.encodeUtf8("TLW1"))
+            .writeInt(0)
+            .write(new Address("gateway_1", 7482))
+            .write(Hash.ZERO)
+            .toBytes();
+    log.orderBundle(
+        log.signBundle(
+            new InstructionId(ModelLog.MEMBER, StreamSet.ELECTION_STREAM, 0),
+            List.of(announcement)));
+  }
+
   private int getTermCount() {
     synchronized (log) {
       return log.getStream(StreamSet.ELECTION_STREAM).size();
@@ -315,11 +323,6 @@ class WriterElectionTest {
     }
 
     ModelGateway(Duration retention, InetAddress peerHost) throws IOException {
-      this(retention, peerHost, false);
-    }
-
-    ModelGateway(Duration retention, InetAddress peerHost, boolean acceptsMessages)
-        throws IOException {
       LogAccess access = createLogAccess(table);
       int member = ModelLog.MEMBER;
       election =
@@ -329,8 +332,7 @@ class WriterElectionTest {
               createIdentity(),
               new KeyIndex(access, member, table, Payments.CIPHER, retention),
               new InetSocketAddress(peerHost, 0),
-              runningGateways.size(),
-              acceptsMessages);
+              runningGateways.size());
       runningGateways.add(this);
     }
 
