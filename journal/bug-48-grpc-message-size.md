@@ -10,6 +10,8 @@ which only a payer's own program can write, is omitted over gRPC. `StreamPayment
 
 **What cannot be fixed.** The unary answers still exceed the limit, so the tester's script, which calls them, still fails; a copy that calls
 the streams gets all rows. 100,000 UUIDs with their identifiers are 5.9 MB, and the limit applies after decompression. Pages would silently
-truncate the answer for existing programs, and a refusal would break those that have raised their limit. `MessagesTest` records this as an expected failure.
+truncate the answer for existing programs, and a refusal would break those that have raised their limit.
+Omitting the keys, which the request's order implies, would fit 100,000 payments, but those programs would then read empty keys. A statement of 2^24 accounts has 256 MiB of balances,
+so no encoding fits it into one message. A default client gets every answer from the streams. `MessagesTest` checks the unary limits, and records the rest as an expected failure.
 
 **Tests.** `GrpcApiTest.streamsFeedsAndStatesBeyondTheLimitOfOneMessage`; `ResponseSplitterTest`. **Cost.** Two more methods.

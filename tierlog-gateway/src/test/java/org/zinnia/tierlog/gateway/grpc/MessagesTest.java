@@ -10,9 +10,42 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.gateway.api.PaymentState;
 import org.zinnia.tierlog.gateway.api.PaymentStates;
+import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.v1.AccountBalances;
+import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 class MessagesTest {
+  /**
+   * Bug 48: the documented limits of the unary methods hold for the longest value of each field.
+   */
+  @Test
+  void fitsTheUnaryAnswersWithinTheirLimitsIntoOneMessage() {
+    PaymentState state =
+        new PaymentState(
+            "k".repeat(Payment.MAX_KEY_LENGTH),
+            new InstructionId(Limits.MAX_MEMBERS - 1, 511, Limits.MAX_COUNTER),
+            Limits.MAX_COUNTER,
+            Outcome.SETTLED);
+    PaymentStates states =
+        new PaymentStates(Collections.nCopies(20_000, state), List.of(), Instant.EPOCH);
+    AccountBalances balances =
+        AccountBalances.newBuilder()
+            .setAccount("9999:99999")
+            .setOpening(Long.MAX_VALUE)
+            .setClosing(Long.MAX_VALUE)
+            .build();
+
+    assertThat(Messages.encodeStates(states).getSerializedSize()).isLessThanOrEqualTo(4 << 20);
+    assertThat(
+            GetStatementResponse.newBuilder()
+                .addAllAccounts(Collections.nCopies(100_000, balances))
+                .build()
+                .getSerializedSize())
+        .isLessThanOrEqualTo(4 << 20);
+  }
+
   @Test
   @ExpectedToFail(
       "Bug 48: only StreamPayments fits the largest answer into a default client's limit")

@@ -82,6 +82,24 @@ class PaymentWriterTest {
   }
 
   @Test
+  void savesEachKeyOnceAlthoughAnotherProgramWritesItsStream() {
+    List<Payment> payments = List.of(createPayment("a", 1), createPayment("b", 1));
+    assertThat(first.trySubmit(payments)).isPresent();
+    log.orderBundle(
+        log.signBundle(STREAMS.createId(STREAM, 2), List.of(Bytes.encodeUtf8("foreign"))));
+    first.drainSubmissions();
+    assertThat(first.writer.getTermination()).isCompletedExceptionally();
+
+    ModelProcess successor = startProcess(first.table);
+    var results = successor.trySubmit(payments).orElseThrow();
+    successor.drainSubmissions();
+
+    assertThat(results)
+        .extracting(result -> result.join().status())
+        .containsExactly(Status.SAVED, Status.REPLAYED);
+  }
+
+  @Test
   void writesFillersAfterACrashButNotAfterARelease() {
     assertThat(log.entries).hasSize(2);
     first.writer.releaseStreams();
