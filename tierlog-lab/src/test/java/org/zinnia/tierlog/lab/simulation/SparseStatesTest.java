@@ -49,6 +49,7 @@ class SparseStatesTest {
 
     assertThat(follower.getStatus().topLayerLeader()).isNotEqualTo(LEADER);
     cluster.addObserver(new NoViewChange());
+    assertCurrentStateIsServed(cluster, 2000);
     cluster.getScheduler().runFor(10_000);
   }
 
@@ -63,6 +64,20 @@ class SparseStatesTest {
 
     Checkpoint checkpoint = cluster.getMachines().get(FOLLOWER).getStatus().checkpoint();
     assertThat(checkpoint.height() - checkpoint.executedHeight() > 32).isEqualTo(executionMs > 0);
+    assertCurrentStateIsServed(cluster, 20_000);
+  }
+
+  private static void assertCurrentStateIsServed(Cluster cluster, long timeoutMs) {
+    long height = cluster.getCommittedHeight();
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(
+                    () ->
+                        cluster.getHonestMachines().stream()
+                            .allMatch(machine -> machine.getServedHeight() >= height),
+                    timeoutMs))
+        .isTrue();
   }
 
   private static Cluster startCluster(ClusterSpec spec) {

@@ -80,6 +80,11 @@ public final class Machine {
     return Objects.requireNonNull(process, "the replica is not running").getLog();
   }
 
+  /** Returns the height of the certified state that the running replica serves, or 0. */
+  public long getServedHeight() {
+    return Objects.requireNonNull(process, "the replica is not running").getServedHeight();
+  }
+
   /** Passes a record to the replica if it runs, as its client API would. */
   public void submitGovernance(GovernanceRecord record) {
     if (process != null) {

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
@@ -171,6 +172,11 @@ final class ReplicaProcess implements ReplicaListener {
 
   private void copyBoundaries(EpochChain source) {
     epochs.addVerifiedBoundaries(source.getBoundaries(source.getLatestEpoch().getNumber()));
+  }
+
+  long getServedHeight() {
+    CertifiedState state = executor.getCertifiedState();
+    return state == null ? 0 : state.summary().block().height();
   }
 
   LogStore getLog() {
