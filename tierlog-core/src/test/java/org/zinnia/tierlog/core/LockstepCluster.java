@@ -26,6 +26,7 @@ final class LockstepCluster {
   private final List<RecordingShell> shells = new ArrayList<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final long[] nextSequences;
+  private final int[] pollVerificationCounts;
   private Predicate<RecordingShell.Packet> isDropped = _ -> false;
   private long nowMs;
 
@@ -34,6 +35,7 @@ final class LockstepCluster {
     this.keys = keys;
     reader = new MessageReader(new EpochChain(epoch));
     nextSequences = new long[epoch.getMembers().size()];
+    pollVerificationCounts = new int[nextSequences.length];
     for (int member = 0; member < nextSequences.length; member++) {
       RecordingShell shell = new RecordingShell(keys, member);
       shells.add(shell);
@@ -70,6 +72,10 @@ final class LockstepCluster {
         .boxed()
         .flatMap(height -> store.readBlock(height).proposal().getNonces().stream())
         .toList();
+  }
+
+  int getPollVerificationCount(int member) {
+    return pollVerificationCounts[member];
   }
 
   void dropPackets(Predicate<RecordingShell.Packet> condition) {
@@ -111,7 +117,9 @@ final class LockstepCluster {
     while (!shell.executedStates.isEmpty()) {
       replica.onExecuted(shell.executedStates.remove());
     }
+    int verificationCount = keys.getBls().getVerificationCount();
     replica.poll();
+    pollVerificationCounts[member] += keys.getBls().getVerificationCount() - verificationCount;
     replica.onSynced(shell.store.sync());
   }
 }

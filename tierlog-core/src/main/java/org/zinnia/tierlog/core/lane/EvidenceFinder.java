@@ -1,17 +1,23 @@
 package org.zinnia.tierlog.core.lane;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 
@@ -118,7 +124,15 @@ final class EvidenceFinder {
     if (conflicting == null || !verifier.test(conflicting)) {
       return;
     }
-    // Two certificates for one height need no path, and may name the double signers.
+    LaneEvidence.Fork fork = findForkOfOneRank(path);
+    if (fork != null && verifier.test(fork.lower()) && verifier.test(fork.higher())) {
+      accept(fork);
+    }
+    if (evidence != null) {
+      return;
+    }
+
+    // Two certificates for one height need no path.
     int aboveIndex = (int) (conflicting.getCommitted().height() - rootHeight);
     QuorumCertificate sibling = certificates.findHighest(path.get(aboveIndex - 1).getRef()::equals);
     if (sibling != null && verifier.test(sibling)) {
@@ -129,6 +143,27 @@ final class EvidenceFinder {
           new LaneEvidence.Fork(
               conflicting, highest, above.stream().map(HeldBatch::proposal).toList()));
     }
+  }
+
+  /** Returns an unverified fork from {@code path} that names its double signers, or null. */
+  private LaneEvidence.@Nullable Fork findForkOfOneRank(List<HeldBatch> path) {
+    Set<ProposalRef> pathRefs = path.stream().map(HeldBatch::getRef).collect(Collectors.toSet());
+    Map<Rank, QuorumCertificate> pathCertificates = new HashMap<>();
+    certificates.listCertificates(pathRefs::contains).stream()
+        .sorted(Comparator.comparingLong(certificate -> certificate.getCommitted().height()))
+        .forEachOrdered(certificate -> pathCertificates.put(certificate.getRank(), certificate));
+    for (QuorumCertificate lower :
+        certificates.listCertificates(
+            batch -> batch.height() > chain.getRoot().height() && !pathRefs.contains(batch))) {
+      QuorumCertificate higher = pathCertificates.get(lower.getRank());
+      long lowerHeight = lower.getCommitted().height();
+      if (higher != null && higher.getCommitted().height() >= lowerHeight) {
+        List<HeldBatch> above = chain.getPath(lowerHeight, higher.getCommitted());
+        return new LaneEvidence.Fork(
+            lower, higher, above.stream().map(HeldBatch::proposal).toList());
+      }
+    }
+    return null;
   }
 
   private void accept(LaneEvidence found) {

@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -64,6 +66,13 @@ public final class LaneCertificates {
       best = findHigher(certificates, best, filter);
     }
     return best;
+  }
+
+  /** Returns the certificates of the batches that {@code filter} accepts, verified or not. */
+  List<QuorumCertificate> listCertificates(Predicate<ProposalRef> filter) {
+    return Stream.concat(verified.stream(), unverified.values().stream().flatMap(Deque::stream))
+        .filter(certificate -> filter.test(certificate.getCommitted()))
+        .toList();
   }
 
   void removeUpTo(long height) {
