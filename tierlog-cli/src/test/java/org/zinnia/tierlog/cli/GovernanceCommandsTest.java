@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +29,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.Polling;
@@ -134,6 +136,37 @@ class GovernanceCommandsTest {
     }
 
     cluster.applyChanges("--parameter bundle_linger_ms=51");
+  }
+
+  /** Bug 212: its peers refuse its certificate, so none can tell it of the plan. */
+  @Test
+  void aReplicaStopsIfAPlanHasDiscardedTheRotationOfItsKeys() throws Exception {
+    List<Integer> others = List.of(1, 2, 3);
+    cluster.updateMember(0, "--rotate replica");
+    cluster.waitUntilActive(0);
+    cluster.stopReplica(0);
+    others.forEach(cluster::stopReplica);
+    for (int member : others) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      cluster.startReplica(member);
+    }
+    Path plan = directory.resolve("plan.json");
+    runRecovery("propose", 1, "client", "--out " + plan).assertSuccess();
+    String files = plan.toString();
+    for (int member : others) {
+      Path signature = directory.resolve("plan-signature-" + member);
+      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      files += " " + signature;
+    }
+    runRecovery("submit", 1, "client", files).assertSuccess();
+
+    cluster.startReplica(0);
+
+    assertThatThrownBy(
+            () ->
+                assertTimeoutPreemptively(
+                    Duration.ofSeconds(60), cluster.getServer(0)::awaitTermination))
+        .hasCauseInstanceOf(DiscardedLogException.class);
   }
 
   private CommandResult runRecovery(String command, int member, String keyKind, String arguments) {

@@ -4,7 +4,7 @@ package org.zinnia.tierlog.core;
 public final class DiscardedLogException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
-  DiscardedLogException(long height) {
+  public DiscardedLogException(long height) {
     super(
         "a recovery plan has discarded this replica's block "
             + height

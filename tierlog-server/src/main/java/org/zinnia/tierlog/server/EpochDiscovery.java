@@ -3,10 +3,14 @@ package org.zinnia.tierlog.server;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
@@ -18,6 +22,8 @@ import org.zinnia.tierlog.server.runtime.LogEvent;
  */
 final class EpochDiscovery {
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
+
+  private static final int FIRST_COMPARISON_PERIODS = 4;
 
   private final EpochChain epochs;
   private final int self;
@@ -32,11 +38,18 @@ final class EpochDiscovery {
    * replica has been removed, it waits until no peer needs the boundary from here.
    */
   void watchProgress(ReplicaHandle replica) throws InterruptedException {
-    while (!isRemoved()) {
+    long startHeight = replica.getStatus().checkpoint().height();
+    for (long periodCount = 1; !isRemoved(); periodCount++) {
       long height = replica.getStatus().checkpoint().height();
       Thread.sleep(getPeriodMs());
       if (replica.getStatus().checkpoint().height() == height) {
         BoundaryFetcher.fetchFromPeers(epochs, self);
+        // A comparison verifies every boundary, so the interval doubles.
+        if (height == startHeight
+            && periodCount >= FIRST_COMPARISON_PERIODS
+            && Long.bitCount(periodCount) == 1) {
+          compareBoundaries(height);
+        }
       }
     }
     while (!isRemovalComplete()) {
@@ -105,6 +118,34 @@ final class EpochDiscovery {
     return isRemoved()
         && BoundaryFetcher.countBoundaryHolders(epochs)
             >= epochs.getLatestEpoch().getValidators().getQuorum();
+  }
+
+  /**
+   * Looks for a recovery plan that has discarded the record with this replica's certificate. Peers
+   * then refuse its connections, and so cannot announce their term.
+   *
+   * @throws DiscardedLogException if a plan has discarded a boundary up to {@code height}
+   */
+  private void compareBoundaries(long height) {
+    Epoch first = epochs.getEpoch(0);
+    Epoch latest = epochs.getLatestEpoch();
+    if (isListed(first.getConfiguration())
+        && first.getMember(self).tlsCertificate().equals(latest.getMember(self).tlsCertificate())) {
+      return;
+    }
+    EpochChain other = new EpochChain(first);
+    for (int peer :
+        BoundaryFetcher.drawPeers(latest.getConfiguration(), self, ThreadLocalRandom.current())) {
+      BoundaryFetcher.fetchBoundaries(other, latest.getMember(peer).clientAddress());
+    }
+    if (other.getLatestTerm() <= latest.getTerm().number() || other.getMixedEpoch() >= 0) {
+      return;
+    }
+    for (OrderCertificate boundary : epochs.getBoundaries(latest.getNumber())) {
+      if (boundary.checkpoint().height() <= height && other.isDiscarded(boundary.certificate())) {
+        throw new DiscardedLogException(boundary.checkpoint().height());
+      }
+    }
   }
 
   private boolean isListed(Configuration configuration) {
