@@ -169,7 +169,12 @@ public final class ProofBuilder {
         laterHeight -= step;
       }
     }
-    return proveBounds(laterHeight);
+    BlockBoundsProof proof = proveBounds(laterHeight);
+    // Backfill may have stored a block that the search found missing, and whose time is earlier.
+    if (blocks.getBlock(laterHeight).getBlock().getCheckpoint().timestampMs() <= timeMs) {
+      throw new HistoryUnavailableException("the first block after time " + timeMs);
+    }
+    return proof;
   }
 
   /** A missing block counts as the next intact one, so it fails only a search that ends at it. */
