@@ -11,4 +11,8 @@ high cost, but a block is committed before it is executed, so it would not close
 **What changed.** A replica that finds a lost block while it runs now stores its next certified state at once ([bug 30](bug-30-repair-deleted-state.md)).
 Before, a crash of all replicas up to 512 blocks later still halted the log.
 
+On four real replicas the log stopped, and resumed whole once one replica's segment was restored. But `/readyz` said only `recovering in tier 2 at height 0`,
+which suggests a lost quorum. It now adds the number of missing blocks, and the log names the block that no member has supplied, and the remedy
+(`LostBlockTest.reportsARecentBatchThatAllHaveLostAndResumesFromOneBackup`).
+
 **Test.** `LostBlockTest.goesOnAfterAllCrashAndLoseABatchAboveTheStoredState`, which is expected to fail.

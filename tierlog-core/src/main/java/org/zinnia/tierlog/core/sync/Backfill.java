@@ -42,6 +42,8 @@ public final class Backfill {
   /** With each answer, the best rate so far loses this share, so that an outlier is forgotten. */
   private static final double BEST_RATE_DECAY = 0.02;
 
+  private static final System.Logger LOGGER = System.getLogger(Backfill.class.getName());
+
   private final ReplicaContext context;
 
   private final SourceRotation sources;
@@ -65,6 +67,9 @@ public final class Backfill {
   private long lastHeight;
 
   private int requestsSinceProgress;
+
+  /** The last block that has been reported to keep the replica from voting. */
+  private long reportedHeight;
 
   /**
    * The end of the last range that stalled since the sweep, or 0. The search for a range continues
@@ -161,6 +166,14 @@ public final class Backfill {
     if (current.getHeight() != lastHeight) {
       lastHeight = current.getHeight();
       requestsSinceProgress = 0;
+    }
+    if (isExtendingTip && isStalled() && reportedHeight <= lastHeight) {
+      reportedHeight = lastHeight + 1;
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "no member has supplied the damaged block "
+              + reportedHeight
+              + ", and the replica cannot vote without it or a later state; if every replica has lost it, restore its segment from a backup");
     }
     sources.replaceIfOverdue();
     if (current.isComplete() || current.needsRuns()) {

@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.logging.Logger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,10 +17,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.query.BlockCache;
 import org.zinnia.tierlog.core.query.ProofBuilder;
+import org.zinnia.tierlog.core.sync.Backfill;
 import org.zinnia.tierlog.lab.simulation.RepairCluster.Item;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -265,6 +272,25 @@ class LostBlockTest {
     }
   }
 
+  /** Bug 187: the block kept the time of the one above the gap. */
+  @Test
+  void refusesATimeSearchThatEndsAtABlockWhichArrivedDuringIt() {
+    Machine machine = new RepairCluster(11).machines.getFirst();
+    SegmentStore store = RepairCluster.getStore(machine);
+    Checkpoint last = machine.getStatus().checkpoint();
+    LogStore backfilling =
+        Reflection.newProxy(
+            LogStore.class,
+            (_, method, arguments) ->
+                method.getName().equals("readNextBlock")
+                    ? store.readBlock(last.height())
+                    : method.invoke(store, arguments));
+    ProofBuilder proofs = new ProofBuilder(backfilling, store, new BlockCache(store));
+
+    assertThatThrownBy(() -> proofs.proveBlockAfter(last.timestampMs() - 1, last))
+        .isInstanceOf(HistoryUnavailableException.class);
+  }
+
   /** Bug 9: the proofs of other entries need the root of each lost block. */
   @Test
   void keepsOtherEntriesAfterALostBlocksRootIsLostEverywhere() {
@@ -397,7 +423,9 @@ class LostBlockTest {
   /** Bug 47: no intact byte determines the ledger after the lost batch. */
   @Test
   @ExpectedToFail(
-      "Bug 47: the log halts if all replicas crash and lose a batch above their stored state")
+      value =
+          "Bug 47: the log halts if all replicas crash and lose a batch above their stored state",
+      withExceptions = AssertionError.class)
   void goesOnAfterAllCrashAndLoseABatchAboveTheStoredState() {
     RepairCluster cluster = new RepairCluster(6);
     for (Machine machine : cluster.machines) {
@@ -407,6 +435,39 @@ class LostBlockTest {
     cluster.machines.forEach(Machine::startProcess);
 
     cluster.waitUntilCurrent();
+  }
+
+  /** Bug 47: no replica said why it waited. */
+  @Test
+  void reportsARecentBatchThatAllHaveLostAndResumesFromOneBackup() {
+    RepairCluster cluster = new RepairCluster(17);
+    Machine first = cluster.machines.getFirst();
+    Map<Item, Object> expected = cluster.readItems(first);
+    long index = cluster.getLogSize() - 1;
+    long lostHeight = first.getLog().findHeightByIndex(index).orElseThrow();
+    long firstPosition = RepairCluster.findBatchPosition(first, index);
+    for (Machine machine : cluster.machines) {
+      long position = RepairCluster.findBatchPosition(machine, index);
+      machine.damageDisk(_ -> cluster.flipLogByte(machine, position));
+    }
+    List<String> messages = new CopyOnWriteArrayList<>();
+    Logger logger = Logger.getLogger(Backfill.class.getName());
+    logger.setFilter(record -> messages.add(record.getMessage()));
+    cluster.machines.forEach(Machine::startProcess);
+    cluster.runFor(10_000);
+    logger.setFilter(null);
+
+    assertThat(messages)
+        .anyMatch(
+            message ->
+                message.startsWith("no member has supplied the damaged block " + lostHeight + ","));
+    assertThat(cluster.machines).noneMatch(machine -> machine.getStatus().isActive());
+
+    RepairCluster.requestVerification(first);
+    cluster.flipLogByte(first, firstPosition);
+    first.startProcess();
+    cluster.waitUntilCurrent();
+    cluster.machines.forEach(machine -> cluster.checkWholeOnceReady(machine, expected));
   }
 
   private static Map<Item, Object> loseEverywhere(RepairCluster cluster, boolean isWholeSegment) {

@@ -76,7 +76,10 @@ public final class HealthChecks {
       return status.findFault();
     }
     if (!status.isActive()) {
-      return Optional.of("recovering in tier 2 at height " + status.checkpoint().height());
+      return Optional.of(
+          "recovering in tier 2 at height "
+              + status.checkpoint().height()
+              + checkHistory(status).map(history -> "; " + history).orElse(""));
     }
     if (!status.isLaneActive()) {
       return Optional.of("recovering in lane " + status.lane());
