@@ -19,7 +19,11 @@ record IndexCheckpoint(long position, Bytes encodedState) {
 
   /** Returns null if the file is missing or damaged. */
   static @Nullable IndexCheckpoint read(Disk disk) {
-    List<Bytes> chunks = getFile(disk).readChunks();
+    return readFile(getFile(disk));
+  }
+
+  static @Nullable IndexCheckpoint readFile(ChunkFile file) {
+    List<Bytes> chunks = file.readChunks();
     if (chunks.isEmpty()) {
       return null;
     }
@@ -31,5 +35,9 @@ record IndexCheckpoint(long position, Bytes encodedState) {
   /** Returns one chunk, so that a reader in another process cannot mix two versions of the file. */
   List<Bytes> encodeChunks() {
     return List.of(new Encoder().writeLong(position).writeBytes(encodedState).toBytes());
+  }
+
+  DerivedState decodeState(DamageReporter reporter) {
+    return Decoder.decodeAll(encodedState, in -> new DerivedState(reporter, in));
   }
 }

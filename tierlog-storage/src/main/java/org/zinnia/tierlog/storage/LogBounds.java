@@ -13,7 +13,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * before any record is read, since a writer may be live.
  *
  * @param syncedPosition a position that the log is known to have been synced to
- * @param secret null if no frame at a known position is intact
+ * @param secret the newest known one; null if no frame at a known position is intact
  */
 record LogBounds(
     Disk disk,
@@ -40,8 +40,6 @@ record LogBounds(
     Long secret =
         Stream.concat(
                 Stream.ofNullable(watermark),
-                // Newest first, since adopted segments have another secret.
-
                 starts.reversed().stream()
                     .flatMap(start -> Stream.of(start, start + SEGMENT_HEADER_BYTES))
                     .map(new SegmentReader(disk)::readStamp))
@@ -57,14 +55,15 @@ record LogBounds(
     if (position < syncedPosition) {
       return true;
     }
-    if (secret == null) {
+    Long segmentSecret = findSegmentSecret(Positions.getSegmentStart(position)).orElse(null);
+    if (segmentSecret == null) {
       // Nothing can be searched, so nothing may be cut.
       return disk.getSize(Positions.getFileName(position)) > 0;
     }
     SegmentReader reader = new SegmentReader(disk);
     // A live writer may have completed the record since the caller read it.
     return reader
-            .findFrames(position, secret)
+            .findFrames(position, segmentSecret)
             .map(reader::readStamp)
             .anyMatch(stamp -> stamp != null && stamp.syncedPosition() > position)
         && reader.readRecord(position) == null;
@@ -86,16 +85,36 @@ record LogBounds(
   }
 
   /**
-   * An adopted segment has the secret of the log that wrote it. If its first two frames are
-   * damaged, the next segment's is the best guess that no client has chosen.
+   * An adopted segment has no recorded secret. Up to release 0.2.0, all segments of a log had the
+   * same one.
    */
   private Optional<Long> findSegmentSecret(long start) {
-    return Stream.of(start, start + SEGMENT_HEADER_BYTES, Positions.getNextSegmentStart(start))
-        .map(new SegmentReader(disk)::readStamp)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .map(RecordStamp::secret)
+    long nextStart = Positions.getNextSegmentStart(start);
+    return readSecret(start)
+        .or(() -> readSecret(start + SEGMENT_HEADER_BYTES))
+        .or(() -> SegmentSecrets.findSecret(disk, start))
+        .or(
+            () ->
+                Optional.ofNullable(SegmentIdentity.readEnd(disk, start))
+                    .map(end -> end.stamp().secret()))
+        .or(
+            () ->
+                Optional.ofNullable(watermark)
+                    .filter(
+                        stamp ->
+                            start < stamp.syncedPosition() && stamp.syncedPosition() < nextStart)
+                    .map(RecordStamp::secret))
+        .or(
+            () ->
+                readSecret(nextStart)
+                    .filter(_ -> SegmentSecrets.findSecret(disk, nextStart).isEmpty()))
+        .or(() -> SegmentSecrets.findFirstSecret(disk))
         .or(() -> Optional.ofNullable(secret));
+  }
+
+  private Optional<Long> readSecret(long position) {
+    return Optional.ofNullable(new SegmentReader(disk).readStamp(position))
+        .map(RecordStamp::secret);
   }
 
   /** The watermark has the version at the log's end only if nothing was written after it. */

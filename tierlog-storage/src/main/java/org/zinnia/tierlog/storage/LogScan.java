@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 
@@ -23,7 +22,7 @@ final class LogScan {
   private final boolean isFromCheckpoint;
   private final TailSize tailSize = new TailSize();
 
-  private final long secret;
+  private long secret;
   private final long firstOwnPosition;
 
   private final List<Long> holeStarts = new ArrayList<>();
@@ -53,6 +52,7 @@ final class LogScan {
       SegmentReader.Result next = readOwnRecord(position);
       if (next != null) {
         state.applyRecord(position, next.record());
+        secret = next.stamp().secret();
         isSafetyLost &= !(next.record() instanceof SafetyEntry);
         tailSize.addRecord(position, next.nextPosition());
         position = next.nextPosition();
@@ -125,8 +125,7 @@ final class LogScan {
         || disk.getSize(Positions.getFileName(end)) < Positions.getOffset(end)) {
       return null;
     }
-    DerivedState restored =
-        Decoder.decodeAll(checkpoint.encodedState(), in -> new DerivedState(reporter, in));
+    DerivedState restored = checkpoint.decodeState(reporter);
     return restored.isIntact(reader) ? restored : null;
   }
 

@@ -7,8 +7,8 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 /**
  * The tag of a record's frame, and of the sync watermark.
  *
- * @param secret a random number that never leaves the store. A search for the next record after
- *     damage looks for it, so a client cannot plant a record in an instruction.
+ * @param secret a random number of the segment. A search for the next record after damage looks for
+ *     it, so a client cannot plant a record in an instruction.
  * @param syncedPosition how far the log was durable when the frame was written
  * @param safetyVersion the {@link SafetyState#version} up to and including this record
  */

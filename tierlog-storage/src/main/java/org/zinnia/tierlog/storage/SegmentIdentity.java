@@ -15,6 +15,13 @@ record SegmentIdentity(long endPosition, RecordStamp stamp) implements Encodable
 
   /** Returns null unless the segment has an intact header and end record. */
   static @Nullable SegmentIdentity readIdentity(FileSource files, long start) {
+    SegmentIdentity end = readEnd(files, start);
+    RecordStamp header = readHeaderStamp(files, start);
+    return end != null && header != null && header.secret() == end.stamp().secret() ? end : null;
+  }
+
+  /** Like {@link #readIdentity}, whatever the header is. */
+  static @Nullable SegmentIdentity readEnd(FileSource files, long start) {
     String name = Positions.getFileName(start);
     // A crash can leave a block of zeros after the end record, whose last byte is not zero.
     int maxTailBytes = AppendRing.BLOCK_BYTES + 1;
@@ -26,11 +33,7 @@ record SegmentIdentity(long endPosition, RecordStamp stamp) implements Encodable
     }
     long position = start + Math.max(0, tailOffset + length - SegmentCheck.END_RECORD_BYTES);
     SegmentReader.Result last = new SegmentReader(new ReadOnlyDisk(files)).readRecord(position);
-    RecordStamp header = readHeaderStamp(files, start);
-    return last != null
-            && last.record() instanceof LogRecord.SegmentEnd
-            && header != null
-            && header.secret() == last.stamp().secret()
+    return last != null && last.record() instanceof LogRecord.SegmentEnd
         ? new SegmentIdentity(position, last.stamp())
         : null;
   }
@@ -46,13 +49,15 @@ record SegmentIdentity(long endPosition, RecordStamp stamp) implements Encodable
 
   /**
    * Returns whether the next segment's header followed another version of this segment. It has the
-   * stamp of the end record before it, unless the store was opened between the two.
+   * synced position and version of the end record before it, unless the store was opened between
+   * the two.
    */
   boolean isContradictedBy(@Nullable RecordStamp nextHeader) {
     return nextHeader != null
-        && nextHeader.secret() == stamp.secret()
+        && SegmentSecrets.areOfOneLog(nextHeader.secret(), stamp.secret())
         && nextHeader.syncedPosition() < Positions.getNextSegmentStart(endPosition)
-        && !nextHeader.equals(stamp);
+        && (nextHeader.syncedPosition() != stamp.syncedPosition()
+            || nextHeader.safetyVersion() != stamp.safetyVersion());
   }
 
   @Override

@@ -26,7 +26,7 @@ final class SegmentWriter implements AutoCloseable {
   private final SegmentHeader header;
   private final StoreOptions options;
 
-  private final long secret;
+  private long secret;
 
   /** A record leaves the queue only after it can be read from its file. */
   private final ConcurrentNavigableMap<Long, QueuedRecord> queue = new ConcurrentSkipListMap<>();
@@ -163,6 +163,9 @@ final class SegmentWriter implements AutoCloseable {
       segment = null;
     }
     if (segment == null) {
+      if (position > 0 && Positions.getOffset(position) == 0) {
+        secret = SegmentSecrets.createSecret(disk, position, secret);
+      }
       segment = disk.openFile(Positions.getFileName(position), Disk.Access.APPEND);
       disk.syncDirectory();
     }

@@ -18,8 +18,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
  * A data directory whose oldest segments may have moved to an archive. To the store they are still
- * there. The archive has the segments below the first local one; it may also have copies of later
- * ones, which are never read.
+ * there. The archive has the segments below the first local one. Its copy of a later, sealed one is
+ * read only if the directory lacks that, as when an operator has put an old segment back.
  *
  * <p>Positions mean nothing outside one log, so each log has an archive of its own, named by a
  * random id. An empty file in the data directory, the <em>link</em>, has that id in its name. If
@@ -96,7 +96,7 @@ public final class TieredDisk extends ForwardingDisk {
     Stream<String> archivedNames =
         Stream.iterate(
                 firstArchivedPosition,
-                start -> start < firstLocalPosition,
+                start -> start < (archive == null ? firstLocalPosition : lastLocalPosition),
                 Positions::getNextSegmentStart)
             .map(Positions::getFileName);
     return Stream.concat(localNames.stream(), archivedNames).distinct().sorted().toList();
@@ -246,7 +246,7 @@ public final class TieredDisk extends ForwardingDisk {
         return result;
       }
       refreshTiers();
-      if (!isArchived(name)) {
+      if (!isArchived(name) && (archive == null || !isSealed(name) || local.hasFile(name))) {
         return result;
       }
     }
@@ -254,7 +254,8 @@ public final class TieredDisk extends ForwardingDisk {
     // An archive that fails is not damage: the replica keeps voting, and readers ask elsewhere.
     try {
       T result = archiveReads.runRead(() -> read.apply(Objects.requireNonNull(archive)));
-      if (isFound.test(result) || archiveReads.runRead(this::isArchivePresent)) {
+      if (isFound.test(result)
+          || archiveReads.runRead(() -> isArchivePresent(Positions.parseSegmentStart(name) + 1))) {
         return result;
       }
       throw HistoryUnavailableException.createForArchive(archive + " has no segments");
@@ -279,8 +280,17 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   private boolean isArchivePresent() {
+    return isArchivePresent(firstLocalPosition);
+  }
+
+  /**
+   * Returns true also if the archive can have no segment below {@code endPosition} or the first
+   * local one.
+   */
+  private boolean isArchivePresent(long endPosition) {
     Archive current = archive;
-    return firstLocalPosition <= firstArchivedPosition || (current != null && current.isPresent());
+    return Math.max(endPosition, firstLocalPosition) <= firstArchivedPosition
+        || (current != null && current.isPresent());
   }
 
   /** Catches up with another process that archives. */

@@ -11,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -66,10 +68,76 @@ class ArchiveTest {
     }
   }
 
+  /** Bug 62: a client that has read the archive puts a frame with its secret into a batch. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 62: every archived frame has the secret that marks the store's own records",
-      withExceptions = AssertionError.class)
+  void rejectsARecordThatIsPlantedWithAnArchivedSecret() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+    long secret =
+        new SegmentReader(archive)
+            .readStamp(Positions.listSegmentStarts(archive).getLast())
+            .secret();
+    long position = Positions.listSegmentStarts(local).getLast() + LogBounds.SEGMENT_HEADER_BYTES;
+    long plantedPosition = position + 1;
+    local
+        .openFile(Positions.getFileName(position))
+        .write(
+            Positions.getOffset(plantedPosition),
+            Frame.encode(
+                plantedPosition,
+                new RecordStamp(secret, 0, 0),
+                RecordCodec.encodeRecord(new LogRecord.SafetyEntry(SafetyState.INITIAL))));
+
+    assertThat(LogBounds.readBounds(local).findIntactRecord(position))
+        .isNotEqualTo(OptionalLong.of(plantedPosition));
+  }
+
+  /** Bug 62: the archive has no file of secrets, and a truncated segment no end record. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 32})
+  void findsTheRecordsOfASegmentWhoseFirstFramesAreDamaged(long start) {
+    appendSegments();
+    MemoryDisk truncated = local.copy();
+    runUntilIdle(createArchiver(local, archive));
+    String name = Positions.getFileName(start);
+    long expected =
+        new SegmentReader(archive)
+            .readRecord(start + LogBounds.SEGMENT_HEADER_BYTES)
+            .nextPosition();
+    truncated.openFile(name).truncate(truncated.getSize(name) - 1);
+
+    for (MemoryDisk disk : List.of(truncated, archive)) {
+      disk.flipByte(name, 0);
+      disk.flipByte(name, LogBounds.SEGMENT_HEADER_BYTES);
+      assertThat(LogBounds.readBounds(disk).findIntactRecord(start)).hasValue(expected);
+    }
+  }
+
+  /** Bug 186: the lowest local segment counted as the end of the archive. */
+  @Test
+  void readsTheArchiveAboveASegmentThatIsPutBack() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+    String name = Positions.getFileName(0);
+    Bytes backup = archive.read(name, 0, (int) archive.getSize(name));
+    archive.flipByte(name, 500);
+    local.openFile(name).write(0, List.of(backup));
+    VerifyFlag.setDurably(local);
+
+    try (SegmentStore store = openStore(new TieredDisk(local, _ -> new DiskArchive(archive)))) {
+      assertThat(store.getRepairReport().orElseThrow()).doesNotContain("damaged or missing");
+      new StoreChecker(model).checkLog(store);
+    }
+    runUntilIdle(createArchiver(local, archive));
+
+    assertThat(local.hasFile(name)).isFalse();
+    assertThat(archive.read(name, 0, backup.getLength())).isEqualTo(backup);
+    new StoreChecker(model)
+        .checkLog(openStore(new TieredDisk(local, _ -> new DiskArchive(archive))));
+  }
+
+  /** Bug 62. */
+  @Test
   void archivedSegmentDoesNotRevealTheSecretOfTheOpenSegment() {
     appendSegments();
     runUntilIdle(createArchiver(local, archive));

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
@@ -272,7 +271,7 @@ class DamageTest {
     MemoryDisk disk = createClosedStore();
     List<String> derivedFiles =
         disk.listFiles().stream().filter(name -> !name.endsWith(".log")).toList();
-    assertThat(derivedFiles).hasSize(11);
+    assertThat(derivedFiles).hasSize(12);
     for (String name : derivedFiles) {
       MemoryDisk damaged = disk.copy();
       damaged.deleteFile(name);
@@ -546,18 +545,6 @@ class DamageTest {
     assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
     model.appendSyncedRecords(store, 20);
     new StoreChecker(model).checkLog(store);
-  }
-
-  /** Bug 57: no index file can be repaired by itself. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 57: one damaged index file costs a replay of the whole log",
-      withExceptions = AssertionError.class)
-  void repairsATruncatedIndexWithoutReplayingTheWholeLog() {
-    MemoryDisk disk = createClosedStore();
-    disk.openFile("heights.index").truncate(disk.getSize("heights.index") - 1);
-
-    assertThat(openStore(disk).getRepairReport().orElse("")).doesNotContain("whole log");
   }
 
   /** Damages the first commit record, and appends every block again as backfill does. */
