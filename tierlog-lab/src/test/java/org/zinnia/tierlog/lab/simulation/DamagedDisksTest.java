@@ -264,17 +264,7 @@ class DamagedDisksTest {
       expected.putAll(readProvenBlocks(machine, lastHeight));
     }
     assertThat(original).containsAllEntriesOf(expected);
-    if (isWholeSegment) {
-      // A block can be copied only with the proposal of the one before it.
-      long endHeight =
-          machines.stream()
-              .skip(1)
-              .mapToLong(
-                  machine -> getStore(machine).getSalvage().listLostRanges().getLast().endHeight())
-              .min()
-              .orElseThrow();
-      expected.keySet().removeAll(List.of(endHeight + 1, endHeight + 2));
-    } else {
+    if (!isWholeSegment) {
       assertThat(expected).hasSize(original.size() - 1);
     }
 
@@ -418,6 +408,9 @@ class DamagedDisksTest {
                 forgesSpanStarts
                         && member == 0
                         && message instanceof PeerMessage.Sync(SyncMessage answer)
+                        && (answer instanceof SyncMessage.Runs
+                            || (answer instanceof SyncMessage.Leaves leaves
+                                && leaves.request().type() == SyncMessage.LeafType.LOG))
                     ? new PeerMessage.Sync(RepairCluster.forgeAnswer(answer, forgeryRandom))
                     : message);
       }
