@@ -1,7 +1,7 @@
 # Bug 57: catching up may never end
 
 **Found by** the project's own design review ([design-review.md](design-review.md), [replay.md](replay.md)), and for the heap by an independent model tester.
-**Only the heap is fixed.**
+**Two of its five parts are open.**
 
 ## A large ledger exhausted the heap during backfill
 
@@ -9,13 +9,31 @@ With 1 GiB of heap and a ledger of 183 MiB, a new disk's replica ran out of memo
 for good, beside the live one, the backfill's and a snapshot's copy. It now asks the live ledger. The same scenario then passed in two runs, which is
 weak evidence at that failure rate. `LogExecutorTest` shows that the first ledger is released. A snapshot still makes one copy. The fix costs nothing.
 
-## Open
+## A state above 768 MiB was never sent
 
-| Case | What a fix needs | Test, expected to fail |
+The limit of a snapshot record was below the largest valid ledger, 1 GiB. It is now 1.25 GiB. A transfer copies the state several times, and any peer can ask for one,
+so a replica sends or fetches a state above 768 MiB only with a heap of seven times its size. Tests: `TransferLimitsTest.sendsALargerState` and
+`doesNotCopyAStateThatWouldExhaustItsHeap`.
+
+## One damaged index replayed the whole log
+
+Rebuilding single entries was rejected on paper, since the stream index's back pointers need a search without bound. The store instead keeps an index
+checkpoint for every 16 segments, checks the index files, and replays only the intervals with damage. The result must match the next checkpoint; otherwise,
+and after a crash, the whole log is replayed. Damaged outcomes replay nothing. Test: `IndexRepairTest`. It costs one small file and two syncs for every 16 GiB.
+
+## Open: a replica without near peers
+
+A lane has one request outstanding, for 4 MiB. Answers to another region now have 7.75 MiB while the log exceeds 8 MiB/s. Simulated with seven members, one lane and a round
+trip of 140 ms, one seed, the lag in blocks 3 s and 7 s after a restart was:
+
+| Lane's rate | Before | After |
 |---|---|---|
-| Each installed snapshot adds a span for good | Merging the spans' index files while they are read | `SlowSnapshotTest.numberOfSpansDoesNotGrowWithEachSnapshot` |
-| A state above 768 MiB is never sent | A snapshot record in several parts, and a transfer that does not hold the state in one array | `TransferLimitsTest.sendsALargerState` |
-| One damaged index replays the whole log | Rebuilding single entries, which the stream index's back pointers make hard | `DamageTest.repairsATruncatedIndexWithoutReplayingTheWholeLog` |
-| A replica without near peers gains nothing at full load | Several outstanding requests for each lane | None |
+| 24 MB/s | 100, 117 | 79, 49 |
+| 48 MB/s | Not measured | 75, 95 |
 
-None of these was attempted. That replay no longer discards the ledger, so it is not followed by an execution of the whole log ([bug 30](bug-30-repair-deleted-state.md)).
+Longer answers would overflow a peer's send queue of 16 MiB. Pipelining was not tried: a request names the last batch held, which the previous answer supplies.
+Tests: `CatchUpLoadTest.replayGainsOnTheLogWithoutNearPeers`, and `replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers`, which is expected to fail.
+
+## Open: each installed snapshot adds a span for good
+
+Test: `SlowSnapshotTest.numberOfSpansDoesNotGrowWithEachSnapshot`, which is expected to fail.

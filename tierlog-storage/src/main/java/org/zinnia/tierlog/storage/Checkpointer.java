@@ -10,9 +10,11 @@ import java.util.Queue;
 final class Checkpointer {
   private final ChunkFile file;
   private final LogIndex index;
+  private final IndexHistory history;
   private final Queue<Runnable> steps = new ArrayDeque<>();
 
-  Checkpointer(Disk disk, LogIndex index) {
+  Checkpointer(Disk disk, LogIndex index, long position) {
+    this.history = new IndexHistory(disk, position);
     this.file = IndexCheckpoint.getFile(disk);
     this.index = index;
   }
@@ -29,6 +31,9 @@ final class Checkpointer {
         .forEach(indexFile -> steps.add(indexFile::sync));
     // The files of a span are created while the store is open.
     steps.add(file.disk()::syncDirectory);
+    if (history.isCheckpointDue(checkpoint.position())) {
+      steps.add(() -> history.writeCheckpoint(checkpoint));
+    }
     steps.add(() -> file.writeDraft(checkpoint.encodeChunks()));
     steps.add(file::publishDraft);
   }

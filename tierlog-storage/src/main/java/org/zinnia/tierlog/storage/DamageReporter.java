@@ -15,7 +15,7 @@ record DamageReporter(Disk disk, boolean isReadOnly) {
                 + "; the replica repairs it at its next start");
     if (!isReadOnly) {
       try {
-        VerifyFlag.setDurably(disk);
+        VerifyFlag.setForFile(disk, fileName);
       } catch (RuntimeException e) {
         exception.addSuppressed(e);
       }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -98,6 +99,23 @@ final class EntryFile {
           }
           return offset + length;
         });
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Returns whether the written entries from {@code firstIndex} on pass the scrub. */
+  boolean isIntactFrom(long firstIndex) {
+    Scrub.Part part = createScrubPart();
+    try {
+      for (long offset = firstIndex * entryBytes; offset < part.endPosition(); ) {
+        offset = part.checker().checkItem(offset);
+      }
+      return true;
+    } catch (DamagedStoreException _) {
+      return false;
+    }
   }
 
   /** Returns whether the file is long enough for the entries that should be in it. */

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -23,7 +24,9 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  */
 record Frame(long address, int payloadLength, Bytes tag, int payloadChecksum) {
   private static final int UNTAGGED_HEADER_BYTES = Integer.BYTES + 2 * Checksums.BYTES;
-  static final int MAX_PAYLOAD_BYTES = 1 << 30;
+
+  /** Has room for the largest snapshot with its boundaries. */
+  static final int MAX_PAYLOAD_BYTES = CertifiedSnapshot.MAX_STATE_BYTES + (256 << 20);
 
   /** Returns the header, followed by {@code payload} itself. */
   static List<Bytes> encode(long address, Encodable tag, List<Bytes> payload) {

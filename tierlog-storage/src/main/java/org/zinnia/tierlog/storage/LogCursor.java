@@ -11,7 +11,6 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
@@ -65,9 +64,7 @@ public final class LogCursor implements BlockSource {
     DerivedState state =
         checkpoint == null
             ? null
-            : Decoder.decodeAll(
-                checkpoint.encodedState(),
-                in -> new DerivedState(new DamageReporter(disk, /* isReadOnly= */ true), in));
+            : checkpoint.decodeState(new DamageReporter(disk, /* isReadOnly= */ true));
     this.isKnownDamage =
         start -> state != null && state.queryDamage(damage -> damage.skipHole(start)) > start;
   }

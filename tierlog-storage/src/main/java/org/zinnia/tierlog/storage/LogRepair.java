@@ -33,7 +33,15 @@ final class LogRepair {
     LogIndex index = scan.getState().getIndex();
     // Entries are overwritten and no file is truncated, which keeps what LeafSalvage needs.
 
-    scan.replayRecords(() -> index.writeBuffers(indexBufferBytes));
+    IndexHistory history = new IndexHistory(disk, scan.getPosition());
+    scan.replayRecords(
+        () -> {
+          index.writeBuffers(indexBufferBytes);
+          if (history.isCheckpointDue(scan.getPosition())) {
+            history.writeCheckpoint(
+                new IndexCheckpoint(scan.getPosition(), scan.getState().toBytes()));
+          }
+        });
     describeDamage();
     rewriteUnsyncedRecords();
 

@@ -84,11 +84,18 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     this.options = options;
     DamageReporter reporter = new DamageReporter(disk, /* isReadOnly= */ false);
     LogScan scan = new LogScan(reporter, owner);
-    findings = new ArrayList<>(new LogRepair(disk, scan).repairLog(options.indexBufferBytes()));
+    findings = new ArrayList<>();
+    boolean isVerificationDue = !scan.isFromCheckpoint();
+    IndexRepair indexRepair = new IndexRepair(reporter);
+    if (isVerificationDue && indexRepair.tryRepair()) {
+      findings.add(indexRepair.describeRepair());
+      scan = new LogScan(reporter, owner);
+    }
+    findings.addAll(new LogRepair(disk, scan).repairLog(options.indexBufferBytes()));
     state = scan.getState();
     claims = new StoredClaims(disk, state, safety -> appendRecord(new SafetyEntry(safety)));
     tailSize = scan.getTailSize();
-    checkpointer = new Checkpointer(disk, state.getIndex());
+    checkpointer = new Checkpointer(disk, state.getIndex(), scan.getPosition());
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
     log = new CommittedLog(reporter, state.getIndex(), writer, options.cachedBlockCount());
     try {
@@ -97,7 +104,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
               reporter,
               state.getIndex(),
               options.indexBufferBytes(),
-              !scan.isFromCheckpoint(),
+              isVerificationDue,
               state.getLoggedTipLag() == 0);
       snapshots = new SnapshotStore(owner.clusterId(), state.getIndex(), log, outcomes);
       state.setSnapshotHeight(snapshots.checkSnapshots(findings::add));

@@ -24,6 +24,12 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
  * share of the time.
  */
 public final class Fetcher {
+  /**
+   * The size of an answer to a replay from another region. With one more batch, it fits in a send
+   * queue.
+   */
+  public static final int LONG_ANSWER_BYTES = 2 * Limits.MAX_BATCH_BYTES - (256 << 10);
+
   private static final int NONE = -1;
   private static final int AVOIDANCE_FACTOR = 32;
 
@@ -43,8 +49,8 @@ public final class Fetcher {
   private static final int MIN_ANSWER_BYTES_PER_MS = 200;
 
   /**
-   * An answer ends with the batch that takes it past the size of the largest, so its bodies are
-   * less than twice that. The rest covers {@link #PART_OVERHEAD_BYTES} for each batch.
+   * An answer ends with the batch that takes it past {@link #LONG_ANSWER_BYTES} at most. The rest
+   * covers {@link #PART_OVERHEAD_BYTES} for each batch.
    */
   private static final long MAX_ANSWER_BYTES = 3L * Limits.MAX_BATCH_BYTES;
 
@@ -190,10 +196,13 @@ public final class Fetcher {
 
   /**
    * Returns whether the answer in progress has brought something new, and is within the request
-   * timeout.
+   * timeout, or twice that for a long answer.
    */
   public boolean hasTimelyProgress() {
-    return failureCount == 0 && context.getNowMs() - requestedMs < timing.requestTimeoutMs();
+    boolean isLong =
+        MAX_ANSWER_BYTES - allowances.getOrDefault(source, MAX_ANSWER_BYTES) >= LONG_ANSWER_BYTES;
+    return failureCount == 0
+        && context.getNowMs() - requestedMs < (isLong ? 2L : 1L) * timing.requestTimeoutMs();
   }
 
   /** A second request may duplicate a slow answer, so it waits longer once that is unaffordable. */

@@ -23,6 +23,9 @@ public record CertifiedSnapshot(
     MerkleAccumulator outcomeAccumulator,
     Map<StreamId, Long> nextSequences,
     List<Bytes> chunks) {
-  /** The limit on the size of {@code chunks}, which a store writes as one record. */
-  public static final int MAX_STATE_BYTES = 768 << 20;
+  /**
+   * The limit on the size of {@code chunks}, which a store writes as one record. No valid
+   * configuration reaches it.
+   */
+  public static final int MAX_STATE_BYTES = 1280 << 20;
 }

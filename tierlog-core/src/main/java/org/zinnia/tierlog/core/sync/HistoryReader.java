@@ -44,8 +44,14 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
    *
    * @param lastHeight the last committed height of the lane's epoch
    * @param unordered the batches that follow that block
+   * @param answerBytes the size from which the answer gets no further batch
    */
-  long sendBatches(int peer, BatchRequest request, long lastHeight, List<StoredBatch> unordered) {
+  long sendBatches(
+      int peer,
+      BatchRequest request,
+      long lastHeight,
+      List<StoredBatch> unordered,
+      int answerBytes) {
     List<StoredBatch> batches = new ArrayList<>();
     long scannedCount = listBatches(request, lastHeight, unordered, batches);
     int start =
@@ -53,7 +59,7 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
             batches.stream().map(StoredBatch::ref).toList(), request.held(), request.target());
     int end = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
     long byteCount = 0;
-    for (int index = start; index < end && byteCount < MAX_ANSWER_BYTES; index++) {
+    for (int index = start; index < end && byteCount < answerBytes; index++) {
       BatchRecord batch = store.readBatch(batches.get(index).position());
       network.send(peer, new PeerMessage.BatchDelivery(batch.proposal(), null, true, batch.body()));
       byteCount += batch.body().getLength();

@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.execution.StateTransfer;
+import org.zinnia.tierlog.core.fetch.Fetcher;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
@@ -15,8 +16,10 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -33,6 +36,12 @@ public final class HistoryServer {
 
   private static final int MAX_RUNNING_RECENT_READS = 16;
 
+  /**
+   * Below this rate of the log, ordinary answers outrun it at any distance, and links may be slow.
+   */
+  private static final int LONG_ANSWER_LOG_BYTES_PER_SECOND = 8 << 20;
+
+  private final ReplicaContext context;
   private final LogStore store;
   private final Network network;
   private final HistoryReader reader;
@@ -49,6 +58,7 @@ public final class HistoryServer {
       Parameters parameters,
       StateTransfer states,
       SyncOptions options) {
+    this.context = context;
     this.store = context.store();
     this.network = network;
     this.reader = new HistoryReader(context.store(), network, context.epochs());
@@ -89,12 +99,25 @@ public final class HistoryServer {
         epoch < boundaries.size()
             ? boundaries.get((int) epoch).checkpoint().height()
             : store.getCommittedHeight();
-    getQueue(request.blockHeight())
-        .addRead(
-            peer,
-            () -> reader.sendBatches(peer, request, lastHeight, unordered),
-            // A request that waits would time out, and be answered by two peers.
-            () -> network.send(peer, new PeerMessage.BatchResponseEnd(request.engine())));
+    ReadQueue queue = getQueue(request.blockHeight());
+    int answerBytes =
+        queue.equals(bulkReads) && needsLongAnswers(peer)
+            ? Fetcher.LONG_ANSWER_BYTES
+            : Limits.MAX_BATCH_BYTES;
+    queue.addRead(
+        peer,
+        () -> reader.sendBatches(peer, request, lastHeight, unordered, answerBytes),
+        // A request that waits would time out, and be answered by two peers.
+        () -> network.send(peer, new PeerMessage.BatchResponseEnd(request.engine())));
+  }
+
+  /** A lane has one request outstanding, so its replay gets one answer for each round trip. */
+  private boolean needsLongAnswers(int peer) {
+    Epoch epoch = context.getLatestEpoch();
+    return getLogBytesPerSecond() >= LONG_ANSWER_LOG_BYTES_PER_SECOND
+        && epoch.getValidators().contains(peer)
+        && epoch.getValidators().contains(context.getSelf())
+        && !epoch.getMember(peer).region().equals(epoch.getMember(context.getSelf()).region());
   }
 
   /** Sends committed blocks above the requester's, ending with one that has a certificate. */

@@ -261,7 +261,9 @@ public final class SnapshotFetcher {
         manifest.byteCount() == 0 || manifest.byteCount() > maxBytes
             ? "it has " + manifest.byteCount() + " bytes, expected 1 to " + maxBytes
             : manifest.findFault(verifiedEpoch);
-    if (fault == null) {
+    if (fault == null && manifest.byteCount() > options.maxStateBytes()) {
+      sources.skipSource();
+    } else if (fault == null) {
       // A snapshot leaves a gap, so a stalled replay that resumes is preferred to a near one.
       boolean isFarAhead =
           manifest.getHeight() - store.getCommittedHeight() >= options.snapshotLagBlocks();

@@ -14,7 +14,6 @@ import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
-import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -112,7 +111,7 @@ final class SnapshotSource {
     CertifiedState latest = states.getCertifiedState();
     if (latest == null
         || states.getMaxStateBytes(context.getLatestEpoch().getConfiguration())
-            > CertifiedSnapshot.MAX_STATE_BYTES) {
+            > options.maxStateBytes()) {
       return null;
     }
     Pin fresh = new Pin(latest, context.getNowMs());

@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.LaneFixture;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.execution.CertifiedState;
@@ -23,7 +22,6 @@ import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
-import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
@@ -52,20 +50,26 @@ import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 /** The largest state, and the largest outcomes of one block, that a replica sends. */
 class TransferLimitsTest {
   private final SigningCluster cluster = new SigningCluster(4, 1);
+  private long maxHeapBytes = 4L << 30;
   private final List<SyncMessage> answers = new ArrayList<>();
   private final Network network =
       (_, message) -> answers.add(((PeerMessage.Sync) message).message());
 
   @Test
   void sendsAStateOf768MiB() {
-    assertThat(requestFirstStateByte(CertifiedSnapshot.MAX_STATE_BYTES).getLength()).isOne();
+    assertThat(requestFirstStateByte(768 << 20).getLength()).isOne();
   }
 
   /** Bug 57. */
   @Test
-  @ExpectedToFail("Bug 57: a state above 768 MiB is never sent")
   void sendsALargerState() {
-    assertThat(requestFirstStateByte(CertifiedSnapshot.MAX_STATE_BYTES + 1L).getLength()).isOne();
+    maxHeapBytes = 8L << 30;
+    assertThat(requestFirstStateByte((Long.BYTES + 1L) * Limits.MAX_ACCOUNTS).getLength()).isOne();
+  }
+
+  @Test
+  void doesNotCopyAStateThatWouldExhaustItsHeap() {
+    assertThat(requestFirstStateByte(1 << 30).getLength()).isZero();
   }
 
   @Test
@@ -103,7 +107,10 @@ class TransferLimitsTest {
             (_, method, _) -> method.getName().equals("getCertifiedState") ? state : maxStateBytes);
     SnapshotSource source =
         new SnapshotSource(
-            context, network, states, SyncOptions.derive(cluster.getEpoch().getParameters()));
+            context,
+            network,
+            states,
+            SyncOptions.derive(cluster.getEpoch().getParameters(), maxHeapBytes));
 
     LongSupplier _ = source.prepareOffer(1, new SnapshotRequest(0, 1));
     long _ = source.prepareRange(1, new StateRequest(1, 0, 1)).getAsLong();

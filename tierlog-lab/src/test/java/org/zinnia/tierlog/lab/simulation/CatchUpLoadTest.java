@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -97,5 +98,55 @@ class CatchUpLoadTest {
       boolean isPaused = timeMs < PAUSE_END_MS;
       cluster.getScheduler().scheduleAfter(timeMs, () -> machine.setPaused(isPaused));
     }
+  }
+
+  /** Bug 57: answers of 4 MiB, one for each round trip, were slower than the log. */
+  @Test
+  void replayGainsOnTheLogWithoutNearPeers() {
+    assertThat(measureDistantReplayGain(24)).isPositive();
+  }
+
+  /** Bug 57. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 57: a lane replays one answer for each round trip, which a busy lane outruns",
+      withExceptions = AssertionError.class)
+  void replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers() {
+    assertThat(measureDistantReplayGain(48)).isPositive();
+  }
+
+  /**
+   * Returns how many blocks a restarted replica, 140 ms from all others, gains on the log in 4 s.
+   */
+  private static long measureDistantReplayGain(int megabytesPerS) {
+    NetworkProfile network =
+        new NetworkProfile(
+            List.of("near", "far"),
+            List.of("near", "near", "near", "near", "near", "near", "far"),
+            List.of(List.of(2.0, 140.0), List.of(140.0, 2.0)),
+            0,
+            0,
+            null);
+    LoadSimulation simulation =
+        new LoadSimulation(
+            new LoadScenario(
+                7, 1, network, megabytesPerS, 400, 10, LoadFault.parse("none"), 3, 11, 0),
+            1);
+    Cluster cluster = simulation.getCluster();
+    Machine restarted = cluster.getMachines().getLast();
+    cluster.getScheduler().scheduleAt(3000, restarted::killProcess);
+    cluster.getScheduler().scheduleAt(6500, restarted::startProcess);
+    List<Long> lags = new ArrayList<>();
+    for (int timeMs : List.of(9500, 13_500)) {
+      cluster
+          .getScheduler()
+          .scheduleAt(
+              timeMs,
+              () ->
+                  lags.add(cluster.getCommittedHeight() - restarted.getLog().getCommittedHeight()));
+    }
+    simulation.runLoad();
+
+    return lags.getFirst() - lags.getLast();
   }
 }

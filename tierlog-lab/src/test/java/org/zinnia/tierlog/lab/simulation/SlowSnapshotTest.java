@@ -29,7 +29,9 @@ class SlowSnapshotTest {
 
   /** Bug 57: spans are never merged. */
   @Test
-  @ExpectedToFail("Bug 57: each snapshot that a lagging replica installs adds a span for good")
+  @ExpectedToFail(
+      value = "Bug 57: each snapshot that a lagging replica installs adds a span for good",
+      withExceptions = AssertionError.class)
   void numberOfSpansDoesNotGrowWithEachSnapshot() {
     run = new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 32 << 20), 1);
     Machine lagging = run.getMachine(3);
