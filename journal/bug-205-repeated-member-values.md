@@ -6,6 +6,8 @@
 
 **Fix.** `MemberChecks` runs in `genesis`, and before a proposal is written, shown or signed. So no correct member signs such a record. Replicas do not check it, which keeps old logs valid, and a value that members already share blocks no other change.
 
-**Test.** Two tests in `ProposalSummaryTest`, which failed before the fix.
+**Regression.** The first version also compared removed members, so a tester could not add one again.
+
+**Test.** Three tests in `ProposalSummaryTest`, each of which failed before its fix.
 
 **Cost.** Two members can no longer choose to share a client key.

@@ -43,7 +43,8 @@ record ProposalSummary(
       MemberDescriptor.checkName(leaderRegion);
     }
     proposal.verify(epoch);
-    MemberChecks.checkChanges(current.listMembers(), current.applyProposal(proposal).listMembers());
+    MemberChecks.checkChanges(
+        listCurrentMembers(current), listCurrentMembers(current.applyProposal(proposal)));
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {
       boolean isNew = change.id() >= current.memberships().size();
@@ -83,6 +84,10 @@ record ProposalSummary(
         Instant.ofEpochMilli(proposal.expiresAtMs()).toString(),
         epoch.getValidators().getQuorum(),
         changes);
+  }
+
+  private static List<Member> listCurrentMembers(Configuration configuration) {
+    return configuration.listActiveMembers().stream().map(configuration::getMember).toList();
   }
 
   String formatText() {

@@ -84,6 +84,17 @@ class ProposalSummaryTest extends ClientCommandsTestBase {
         .withMessageContaining("invalid " + field);
   }
 
+  /** Bug 205. */
+  @Test
+  void aRemovedMembersNameCanBeUsedAgain() {
+    Member member = changeMember(getEpoch().getMember(7).name(), "region", ADDRESS);
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1, 0, List.of(new MemberChange(3, member)), List.of(7), 1, Parameters.derive(1, 2, 1));
+
+    assertThat(createSummary(proposal).changes()).contains("remove member 7, \"bank-7\"");
+  }
+
   private Epoch getEpoch() {
     return Epoch.createFirst(cluster.getGenesis(), Crypto.createNative());
   }
@@ -113,6 +124,10 @@ class ProposalSummaryTest extends ClientCommandsTestBase {
             List.of(),
             2,
             Parameters.derive(1, 2, 1).withLeaderRegion(leaderRegion));
+    return createSummary(proposal);
+  }
+
+  private ProposalSummary createSummary(GovernanceProposal proposal) {
     return ProposalSummary.create(
         new ProposalFile(getEpoch().getClusterId(), proposal, List.of()), getEpoch());
   }
