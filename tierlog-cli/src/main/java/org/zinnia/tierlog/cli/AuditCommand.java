@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
@@ -20,8 +21,10 @@ import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.s3.S3Location;
 import org.zinnia.tierlog.storage.ArchiveDirectory;
 import org.zinnia.tierlog.storage.ArchiveLocation;
@@ -181,14 +184,7 @@ final class AuditCommand implements Callable<Integer> {
       epochOptions.bootstrapEpochs(context.getEpochs());
       BoundaryFetcher.fetchLatest(context.getEpochs());
       TierlogClient client = options.newClient(context).createStatusClient();
-      // A log that has stopped can be audited too, though nothing shows where it ends.
-      Checkpoint logEnd =
-          client
-              .refreshFloor()
-              .thenApply(Optional::of)
-              .exceptionally(_ -> Optional.empty())
-              .join()
-              .orElse(null);
+      Checkpoint logEnd = fetchLogEnd(client, context.getEpochs());
       if (logEnd != null) {
         auditor.requireCheckpoint(logEnd);
       }
@@ -200,6 +196,26 @@ final class AuditCommand implements Callable<Integer> {
           firstHeight,
           logEnd != null,
           List.of());
+    }
+  }
+
+  /** Returns null for a log that has stopped. That can be audited too, but has no proven end. */
+  private static @Nullable Checkpoint fetchLogEnd(TierlogClient client, EpochChain epochs)
+      throws IOException {
+    try {
+      return client.refreshFloor().join();
+    } catch (CompletionException e) {
+      ValidatorSet validators = epochs.getLatestEpoch().getValidators();
+      Checks.checkState(
+          !Reports.collect(
+                  validators,
+                  StatusCommand.fetchAnswers(client, validators.getMembers(), END_TIMEOUT_S))
+              .selectAnswers(
+                  answer -> answer.response().getActive() && !answer.response().getLogStalled())
+              .hasCorrectAnswer(),
+          "the log commits, but no fresh checkpoint verifies: %s. Stop any replica whose log a recovery plan has discarded, and try again",
+          String.valueOf(ErrorReporter.findRootCause(e).getMessage()));
+      return null;
     }
   }
 

@@ -49,7 +49,7 @@ final class StatusCommand implements Callable<Integer> {
       BoundaryFetcher.fetchLatest(epochs);
       Epoch askedEpoch = epochs.getLatestEpoch();
       Map<Integer, ClusterStatus.Answer> answers =
-          fetchAnswers(client, askedEpoch.getValidators().getMembers());
+          fetchAnswers(client, askedEpoch.getValidators().getMembers(), clientOptions.timeoutS);
       if (answers.values().stream()
           .anyMatch(answer -> answer.response().getEpoch() > askedEpoch.getNumber())) {
         BoundaryFetcher.fetchLatest(epochs);
@@ -60,12 +60,10 @@ final class StatusCommand implements Callable<Integer> {
     return status.spareCount() >= 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
-  private Map<Integer, ClusterStatus.Answer> fetchAnswers(
-      TierlogClient client, List<Integer> members) throws IOException {
+  static Map<Integer, ClusterStatus.Answer> fetchAnswers(
+      TierlogClient client, List<Integer> members, long timeoutS) throws IOException {
     long timeoutMs =
-        Math.min(
-            clientOptions.timeoutS * 1000L,
-            BASE_TIMEOUT_MS + TIMEOUT_PER_REPLICA_MS * members.size());
+        Math.min(timeoutS * 1000, BASE_TIMEOUT_MS + TIMEOUT_PER_REPLICA_MS * members.size());
     Map<Integer, ClusterStatus.Answer> answers = new ConcurrentHashMap<>();
     try {
       CompletableFuture.allOf(

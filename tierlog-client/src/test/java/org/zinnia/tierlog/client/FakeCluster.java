@@ -101,6 +101,11 @@ public final class FakeCluster implements AutoCloseable {
     }
   }
 
+  /** Makes every replica report a healthy status, and refuse all other calls. */
+  public void refuseAllCalls() {
+    setBehaviorOfAll(FakeReplica.Behavior.REFUSING);
+  }
+
   public Genesis getGenesis() {
     return genesis;
   }
