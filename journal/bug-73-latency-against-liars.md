@@ -1,6 +1,6 @@
 # Bug 73: the 5 s and the 2 s are missed against faulty leaders
 
-**Found by** the project's own [fault runs](../docs/fault-results.md). **Open;** no fix was attempted, and nothing was measured again on real machines.
+**Found by** the project's own [fault runs](../docs/fault-results.md). **Mostly open.** Nothing was measured again on real machines.
 
 **How it shows,** as the worst second's p99 of 14 simulated members in 2 lanes:
 
@@ -18,5 +18,8 @@ The 6.0 s of `withhold_data` was not reproduced, here or with 28 members (1.8 to
 four to eight blocks a second, and is replaced only after 3.6 s. From 2 s on, the backlog saturates the busiest replica. No honest leader is deposed, and 3% of the bytes are duplicates.
 Replacing a slow leader sooner needs tighter timeouts, with the obstacle of [bug 62](bug-62-limits-against-coalitions.md).
 
+**Fixed: a new client's resends.** Behind three censoring entry replicas, a busy client without any result repeated only 1 MiB at first, and needed 7.3 s. Until its first result it now repeats at
+its offered rate, and needs under 7 s (`SubmitFailoverTest.eachCensoringReplicaCostsANewClientOneTimeout`). Its first move can thus repeat its whole window. The rest is three timeouts of 2 s.
+
 **Tests,** all expected failures: `TimeBoundTest.instructionsAreSavedWithinTwoSecondsWhileLeadersAreThrottled` and `instructionsAreSavedWithinTwoSecondsAgainstTwins`, and
-for censoring entry replicas `SubmitFailoverTest.eachCensoringReplicaCostsANewClientOneTimeout`.
+for censoring entry replicas `SubmitFailoverTest.threeCensoringReplicasCostLessThanFiveSeconds`.

@@ -77,7 +77,17 @@ class SubmitFailoverTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 73: a client without an earlier result resends only 1 MiB at first")
+  @ExpectedToFail(
+      value = "Bug 73: three timeouts in a row exceed 5 s",
+      withExceptions = AssertionError.class)
+  void threeCensoringReplicasCostLessThanFiveSeconds() {
+    transport.resultDelayMs = callIndex -> callIndex < 3 ? NEVER_MS : 500;
+
+    assertThat(offerLoad(10_000, BUSY_INTERVAL_MS)).isLessThan(5000);
+  }
+
+  /** Bug 73: a client without an earlier result resent only 1 MiB at first. */
+  @Test
   void eachCensoringReplicaCostsANewClientOneTimeout() {
     transport.resultDelayMs = callIndex -> callIndex < 3 ? NEVER_MS : 500;
 

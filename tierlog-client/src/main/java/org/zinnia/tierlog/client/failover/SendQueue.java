@@ -28,6 +28,7 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   private record WindowEntry<B>(B bundle, long enteredMs) {}
 
   private final RecentVolume resolved;
+  private final RecentVolume offered;
   private final NavigableMap<Long, WindowEntry<B>> window = new TreeMap<>();
 
   /** Its request ids are above those of the window. */
@@ -40,6 +41,7 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
   /** The window grows by what has got results in about the last {@code horizonMs}. */
   SendQueue(long horizonMs) {
     this.resolved = new RecentVolume(horizonMs);
+    this.offered = new RecentVolume(horizonMs);
   }
 
   /** A replica holds more than twice the least window only for its own member. */
@@ -58,10 +60,12 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
 
   /**
    * Returns the last request id that a new call may repeat now. That follows the rate of results,
-   * so a move does not fill a slow link with the backlog of an outage.
+   * so a move does not fill a slow link with the backlog of an outage. Until the first result, it
+   * follows the offered rate.
    */
   long findLastResendableRequestId() {
-    long room = MIN_RESEND_COST + RESEND_HORIZON_COUNT * resolved.getCost();
+    RecentVolume volume = resolved.getCost() > 0 ? resolved : offered;
+    long room = MIN_RESEND_COST + RESEND_HORIZON_COUNT * volume.getCost();
     if (room < windowCost) {
       for (Map.Entry<Long, WindowEntry<B>> entry : window.entrySet()) {
         room -= getCost(entry.getValue().bundle());
@@ -110,6 +114,7 @@ final class SendQueue<B extends SubmitFailover.QueuedBundle> {
       Map.Entry<Long, B> oldest = backlog.pollFirstEntry();
       window.put(oldest.getKey(), new WindowEntry<>(oldest.getValue(), nowMs));
       windowCost += getCost(oldest.getValue());
+      offered.addCost(getCost(oldest.getValue()), nowMs);
     }
   }
 
