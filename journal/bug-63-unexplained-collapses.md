@@ -22,8 +22,22 @@ saturates it. The pacer then shrinks the batches, which keeps them below the siz
 
 **Cost.** In a committee of 25, batches of 11 to 43 KB now take one more hop, within a region.
 
-**Open.** The fix does not rescue the run that is short of CPU, which still deposes six leaders.
-`FlowControlTest.overloadOfOneLargeCommitteeDeposesNoLeader` shows that with 40 members.
+**Why a leader that is short of CPU fell.** Its validators demanded half of the lane's initial guess, 2.5 MB/s, although the lane had never carried 1 MB/s.
+
+**Fix.** They demand half of the measured rate. A liar that holds back a risen load looks the same, so the guess still applies, with 32 times the tolerance.
+A batch may also always cost 4 KiB for each validator. Without that floor, the votes on ever smaller batches took the leader's whole CPU.
+
+| 40 members in one committee, offered twice what they carry; 12 seeds | Before | After |
+|---|---|---|
+| Honest leaders deposed | 13 | 1 |
+| Goodput, MB/s | 0.4 to 1.0 | 0.4 to 1.0 |
+
+**Tests.** `FlowControlTest.overloadOfOneLargeCommitteeDeposesNoLeader`, `ThroughputWatchTest`.
+
+**Cost.** A liar that commits the earlier load and no more stays for half a minute or longer, instead of about a second. A lasting overload below half of the guess replaces an honest leader as often.
+
+**Open.** In seed 1 the leader needs about 0.2 s for the messages of each batch, and its commits exceed their timeout. Its successor saves four times as much.
+Stopping while votes are late, and charging each batch's votes to the vote window, did not keep it. `overloadOfOneLargeCommitteeDeposesNoLeaderOnASlowMachine` is the expected failure.
 
 ## The other three
 

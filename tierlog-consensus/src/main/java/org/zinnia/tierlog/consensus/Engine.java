@@ -56,6 +56,11 @@ public final class Engine {
   private final Candidacy candidacy;
   private final DepositionRecord deposition;
 
+  /**
+   * Whether this incarnation has voted before, so that a leader that is down is not just starting.
+   */
+  private final boolean followsEarlierEpoch;
+
   /** Limits the signatures and syncs that a candidate can cause by repeating its claim. */
   private final Deadline nextRepeatedAnswer;
 
@@ -101,6 +106,7 @@ public final class Engine {
     this.nonces = new NoncePool(config, peers, clock);
     this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
     this.deposition = new DepositionRecord(config.baseTimeoutMs(), clock);
+    this.followsEarlierEpoch = stage != RecoveryStage.WAITING;
     this.highest = state.lock();
     this.voter = createVoter(state.view());
     this.handover = new Handover(config, peers, clock, state.view());
@@ -299,6 +305,9 @@ public final class Engine {
   public void onConnectionLost(int member) {
     if (member == getLeader()) {
       pacemaker.onLeaderLost(getView());
+      if (followsEarlierEpoch) {
+        pacemaker.endStartGrace();
+      }
     }
   }
 

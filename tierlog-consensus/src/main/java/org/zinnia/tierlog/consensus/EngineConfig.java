@@ -91,6 +91,11 @@ public record EngineConfig(
     return usesHubs() ? 1 : PIPELINE_DEPTH;
   }
 
+  /** Returns the time between the proposals of a leader that is short of CPU. */
+  int getMaxProposalIntervalMs() {
+    return proposalIntervalMs + Math.min(proposalIntervalMs / 2, roundTripMs() / 3);
+  }
+
   /** Returns the shortest time between the proposals of a leader with spare capacity. */
   int getMinProposalIntervalMs() {
     int reductionMs =

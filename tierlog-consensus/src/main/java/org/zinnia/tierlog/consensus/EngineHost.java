@@ -55,6 +55,11 @@ public interface EngineHost {
   /** Returns whether the leader has left out something that it should have included by now. */
   boolean isLeaderCensoring();
 
+  /** Returns whether this machine is so short of CPU that it should lead with fewer proposals. */
+  default boolean isCpuBusy() {
+    return false;
+  }
+
   /** Returns whether queues are likely to delay a correct leader, and a view change is costly. */
   default boolean isOverloaded() {
     return false;

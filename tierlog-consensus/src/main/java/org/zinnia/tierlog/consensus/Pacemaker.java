@@ -28,6 +28,9 @@ final class Pacemaker {
   /** After this many base timeouts of progress, earlier failures and complaints are forgotten. */
   private static final int STABLE_TIMEOUTS = 4;
 
+  /** Connections reopen one by one after an outage, so its first leader gets this much grace. */
+  private static final int OUTAGE_GRACE_FACTOR = 2;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EngineConfig config;
@@ -44,6 +47,7 @@ final class Pacemaker {
   private long roundStartMs;
   private long firstFailedRound;
   private long timelySinceMs;
+  private long lastProgressMs;
   private long lateSinceMs = NEVER;
 
   private @Nullable Bytes complaintSignature;
@@ -65,7 +69,7 @@ final class Pacemaker {
     ComplaintCertificate stored = safety.getState().complaints();
     round = Math.max(safety.getState().view().round(), stored == null ? 0 : stored.getNextRound());
     firstFailedRound = round;
-    startRound();
+    startRound(1);
     startGrace.restart(startDelayMs + config.getFirstTimeoutMs());
   }
 
@@ -83,15 +87,18 @@ final class Pacemaker {
       round = nextRound;
       // The rounds that a term change skips have not failed.
       firstFailedRound = Math.max(firstFailedRound, round - new View(round, 0).getRoundInTerm());
-      startRound();
+      long stallMs = clock.getNowMs() - Math.max(roundStartMs, lastProgressMs);
+      boolean followsOutage = stallMs > (long) STABLE_TIMEOUTS * config.getFirstTimeoutMs();
+      startRound(followsOutage ? OUTAGE_GRACE_FACTOR : 1);
     }
   }
 
   /** Rounds advance only by quorum, so the grace period does not grow while a quorum is absent. */
-  private void startRound() {
+  private void startRound(int minGraceFactor) {
     int baseRoundCount =
         Math.max(MIN_BASE_TIMEOUT_ROUNDS, BASE_TIMEOUT_PERIOD_MS / config.getFirstTimeoutMs());
-    long factor = Math.clamp(round - firstFailedRound - baseRoundCount + 1, 1, MAX_GRACE_FACTOR);
+    long factor =
+        Math.clamp(round - firstFailedRound - baseRoundCount + 1, minGraceFactor, MAX_GRACE_FACTOR);
     roundGrace.restart(factor * config.getFirstTimeoutMs());
     roundStartMs = clock.getNowMs();
     timelySinceMs = roundStartMs;
@@ -126,6 +133,7 @@ final class Pacemaker {
   }
 
   private void recordProgress() {
+    lastProgressMs = clock.getNowMs();
     progressTimer.restart(config.baseTimeoutMs());
     long stableSinceMs = clock.getNowMs() - (long) STABLE_TIMEOUTS * config.baseTimeoutMs();
     if (timelySinceMs <= stableSinceMs) {
@@ -137,6 +145,11 @@ final class Pacemaker {
     if (complaintsStartMs <= stableSinceMs) {
       complaints = null;
     }
+  }
+
+  /** Reports that the first leader has had the time to start. */
+  void endStartGrace() {
+    startGrace.expire();
   }
 
   void onLeaderLost(View view) {

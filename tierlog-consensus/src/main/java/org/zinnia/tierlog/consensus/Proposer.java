@@ -181,7 +181,8 @@ final class Proposer {
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
       if (payload != null) {
-        nextProposal.restart(config.proposalIntervalMs());
+        nextProposal.restart(
+            host.isCpuBusy() ? config.getMaxProposalIntervalMs() : config.proposalIntervalMs());
         nextEarlyProposal.restart(config.getMinProposalIntervalMs());
         earlyCommitDeadline.restart(config.getEarlyCommitMs());
         propose(payload, nonces.takeAll());

@@ -44,6 +44,20 @@ class PacemakerTest {
     assertThat(measureTimeUntilComplaintMs()).isEqualTo((1L + expectedTimeouts) * TIMEOUT_MS);
   }
 
+  /** Bug 72: the first leader after a split was deposed while connections were still reopening. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void onlyTheFirstLeaderAfterAnOutageGetsMoreGraceUnlessItIsSilent(
+      boolean isSilent, int expectedFactor) {
+    isLeaderSilent = isSilent;
+    fixture.clock.setTime(fixture.clock.getNowMs() + 10 * TIMEOUT_MS, 0);
+
+    pacemaker.enterRound(1);
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
+    pacemaker.enterRound(2);
+    assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
+  }
+
   @Test
   void slackPostponesAComplaintUnlessTheLeaderIsLost() {
     slackMs = TIMEOUT_MS;

@@ -120,7 +120,7 @@ final class LaneSelector {
    * several entry replicas send.
    */
   Lane chooseLane(StreamId stream) {
-    Lane home = lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
+    Lane home = getHomeLane(stream);
     if (isHealthy(home) && (hasRoom(home) || !hasBetterLane(home))) {
       return home;
     }
@@ -128,6 +128,26 @@ final class LaneSelector {
     // Room does not last in an overload, and a member has one share of a lane for all its streams.
     boolean isCrowded = flow.isClusterOverloaded() && countSiblings(stream)[other.getIndex()] > 0;
     return isHealthy(home) && isCrowded ? home : other;
+  }
+
+  Lane getHomeLane(StreamId stream) {
+    return lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
+  }
+
+  /**
+   * Returns whether, in an overload, the stream divides its member's share of {@code current} with
+   * another one, and leaves the share of its home lane unused.
+   */
+  boolean isCrowdingSibling(StreamId stream, Lane current) {
+    Lane home = getHomeLane(stream);
+    if (home.equals(current)
+        || !flow.isClusterOverloaded()
+        || !isHealthy(home)
+        || !isActive(home)) {
+      return false;
+    }
+    int[] siblingCounts = countSiblings(stream);
+    return siblingCounts[current.getIndex()] > 1 && siblingCounts[home.getIndex()] == 0;
   }
 
   /** Draws one of the best lanes, which is {@code current} only if all others are suspended. */

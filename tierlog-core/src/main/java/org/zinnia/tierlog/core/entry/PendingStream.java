@@ -48,6 +48,8 @@ final class PendingStream {
   private long assignedMs;
   private long lastBatchedMs;
   private long lastOrderedMs;
+  private long nextLossProbeMs;
+  private long backloggedSinceMs = Long.MAX_VALUE;
 
   /**
    * When the oldest bundle that is in no batch was first sent to this lane's leader, if any was.
@@ -113,6 +115,11 @@ final class PendingStream {
     return nowMs - lastOrderedMs;
   }
 
+  /** Returns for how long the window has held back bundles without a break. */
+  long getBackloggedMs(long nowMs) {
+    return Math.max(0, nowMs - backloggedSinceMs);
+  }
+
   /** Adds a bundle, unless one that starts at the same sequence covers it. */
   void addBundle(VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
@@ -146,6 +153,8 @@ final class PendingStream {
       unsent.add(bundle);
     }
 
+    backloggedSinceMs =
+        sentSequence < contiguousSequence ? Math.min(backloggedSinceMs, nowMs) : Long.MAX_VALUE;
     return unsent;
   }
 
@@ -214,6 +223,15 @@ final class PendingStream {
     boolean wasProbed = isProbed;
     isProbed = true;
     return wasProbed ? OptionalLong.empty() : OptionalLong.of(sentSequence);
+  }
+
+  /** Returns the same at most once in {@code intervalMs}, since an outage can lose probes too. */
+  OptionalLong takeRepeatedProbeSequence(long intervalMs, long nowMs) {
+    if (nowMs < nextLossProbeMs) {
+      return OptionalLong.empty();
+    }
+    nextLossProbeMs = nowMs + intervalMs;
+    return OptionalLong.of(sentSequence);
   }
 
   void recordFailure() {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.entry;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.FlowControl;
@@ -102,16 +103,20 @@ final class StreamRouter {
 
   /**
    * Sends what the stream's window allows. A burst, or the backlog of a short fault, may use half
-   * of the lane's free window. That of an outage may not, because every stream has one.
+   * of the lane's free window. That of an outage or an overload may not, because every stream has
+   * one.
    */
   void sendUnsent(PendingStream stream) {
     Lane lane = lanes.get(stream.getLane());
-    boolean followsOutage =
-        stream.getUnorderedMs(context.getNowMs())
-            > (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs();
-    long laneWindow = flow.getWindow(lane.getIndex());
+    boolean hasLongBacklog =
+        Math.max(
+                stream.getUnorderedMs(context.getNowMs()),
+                stream.getBackloggedMs(context.getNowMs()))
+            > getOutageMs();
+    long laneWindow =
+        hasLongBacklog ? flow.getMeasuredWindow(lane.getIndex()) : flow.getWindow(lane.getIndex());
     long freeCost =
-        (flow.isLaneOverloaded(lane.getIndex()) || followsOutage)
+        (flow.isLaneOverloaded(lane.getIndex()) || hasLongBacklog)
             ? 0
             : laneWindow - lane.getBacklogCost();
     long allowance = Math.max(freeCost / 2, laneWindow / MIN_ALLOWANCE_DIVISOR);
@@ -122,6 +127,10 @@ final class StreamRouter {
         sendCopies(List.of(forwarder), lane, Route.ENTRY, bundle);
       }
     }
+  }
+
+  private long getOutageMs() {
+    return (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs();
   }
 
   void onRefusal(int sender, PeerMessage.BundleRefusal refusal, PendingStream stream) {
@@ -171,7 +180,8 @@ final class StreamRouter {
         selector.limitToBatchingMs(
             Math.min(stream.getAssignedMs(nowMs), stream.getUnbatchedMs(nowMs)));
     long unorderedMs = Math.min(assignedMs, stream.getUnorderedMs(nowMs));
-    boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex());
+    // Behind queued pushes, a batch that has the bundle arrives late too.
+    boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex()) || flow.hasUploadQueue();
     boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
     long extendedTimeoutMs = 2L * flow.getBatchingTimeoutMs();
     boolean isStarved = Math.min(unbatchedMs, stream.getUnservedMs(nowMs)) > extendedTimeoutMs;
@@ -184,26 +194,31 @@ final class StreamRouter {
       onFailure(id, stream, lane);
     } else if (lane.isSuspended() || isWorthLeaving(id, stream, lane, isLate, isStarved)) {
       moveStream(id, stream, selector.chooseOtherLane(id, lane));
+    } else if (isLate && selector.isCrowdingSibling(id, lane) && tryChargeMove(stream, lane)) {
+      moveStream(id, stream, selector.getHomeLane(id));
     } else {
       sendUnsent(stream);
       // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
       long settledMs = 2L * flow.getTargetDelayMs();
       if (isLate && (assignedMs < settledMs || unbatchedMs > settledMs)) {
-        sendProbe(id, stream, lane);
+        sendProbe(id, stream.takeProbeSequence(), lane);
+      } else if (!isLate
+          && !progress.isStalled()
+          && Math.min(stream.getUnbatchedMs(nowMs), stream.getUnservedMs(nowMs)) > getOutageMs()) {
+        // An outage has just ended. If it has lost a bundle, the lane is not to blame.
+        sendProbe(id, stream.takeRepeatedProbeSequence(timing.requestTimeoutMs(), nowMs), lane);
       }
     }
   }
 
   /** A lost bundle looks like one that waits in the leader's queue. */
-  private void sendProbe(StreamId id, PendingStream stream, Lane lane) {
+  private void sendProbe(StreamId id, OptionalLong sentSequence, Lane lane) {
     EngineId engine = lane.getCommittee().getEngine();
-    stream
-        .takeProbeSequence()
-        .ifPresent(
-            sequence ->
-                context
-                    .outbox()
-                    .send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
+    sentSequence.ifPresent(
+        sequence ->
+            context
+                .outbox()
+                .send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
   }
 
   /**

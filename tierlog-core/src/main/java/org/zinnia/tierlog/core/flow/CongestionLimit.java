@@ -17,6 +17,12 @@ final class CongestionLimit {
 
   private static final double MAX_REDUCTION = 0.5;
 
+  /** After this many drain times without any queue, the congestion has ended. */
+  private static final int RECOVERY_DRAIN_TIMES = 3;
+
+  /** The estimate then grows this many times as fast, and doubles in six round trips. */
+  private static final int RECOVERY_GAIN = 8;
+
   private final double targetMs;
   private final int drainMs;
 
@@ -27,6 +33,7 @@ final class CongestionLimit {
   private double capacityPerMs = Double.POSITIVE_INFINITY;
 
   private double costPerMs = Double.POSITIVE_INFINITY;
+  private long emptyQueueMs;
 
   CongestionLimit(int roundTripMs) {
     this.targetMs = TARGET_ROUND_TRIPS * roundTripMs;
@@ -49,7 +56,9 @@ final class CongestionLimit {
     if (correction < 0) {
       capacityPerMs = Math.min(capacityPerMs, RATE_MARGIN * proposedPerMs / (1 + correction));
     }
-    capacityPerMs = Math.max(minPerMs, capacityPerMs * (1 + step * correction));
+    emptyQueueMs = queueDelayMs > 0 ? 0 : emptyQueueMs + elapsedMs;
+    double gain = emptyQueueMs > (long) RECOVERY_DRAIN_TIMES * drainMs ? RECOVERY_GAIN : 1;
+    capacityPerMs = Math.max(minPerMs, capacityPerMs * (1 + gain * step * correction));
     costPerMs = Math.max(minPerMs, capacityPerMs * (1 + correction));
   }
 }

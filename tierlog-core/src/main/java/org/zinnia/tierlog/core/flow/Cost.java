@@ -38,6 +38,11 @@ public final class Cost {
     return byteCount + OVERHEAD_BYTES;
   }
 
+  /** Returns the cost of a batch whose bytes take its leader about as long as its votes do. */
+  static long computeRoundCost(int committeeSize) {
+    return (long) committeeSize * OVERHEAD_BYTES;
+  }
+
   public static long computeBatchCost(Batch batch, int bundleCount) {
     return batch.byteCount() + (1L + bundleCount) * OVERHEAD_BYTES;
   }

@@ -44,6 +44,10 @@ final class DeliveryRate {
   private double loadPerMs;
 
   private double costPerMs;
+
+  /** The same estimate without the initial assumption. */
+  private double measuredPerMs = MIN_COST_PER_MS;
+
   private double punctualShare = 1;
 
   /** The time of an acknowledgement, and the total that had been acknowledged by then. */
@@ -68,6 +72,10 @@ final class DeliveryRate {
     return costPerMs;
   }
 
+  double getMeasuredPerMs() {
+    return measuredPerMs;
+  }
+
   /** Returns the share of the recent batches that completed within the target delay. */
   double getPunctualShare() {
     return punctualShare;
@@ -81,10 +89,15 @@ final class DeliveryRate {
     costPerMs = Math.max(rate, MIN_COST_PER_MS);
   }
 
+  void setMeasuredPerMs(double rate) {
+    measuredPerMs = Math.max(rate, MIN_COST_PER_MS);
+  }
+
   /** Continues as if {@code load} had been measured without a queue. */
   void restoreLoad(double load) {
     loadPerMs = load;
     setCostPerMs(Math.max(costPerMs, headroom * load));
+    setMeasuredPerMs(Math.max(measuredPerMs, headroom * load));
   }
 
   /** Reports a new batch, which replaces those of another branch from its height on. */
@@ -122,13 +135,15 @@ final class DeliveryRate {
     double sample = (progress.cost() - start.cost()) / sampleMs;
     double step = Math.min(gapShare, MAX_STEP_SHARE) / SMOOTHING_TARGET_DELAYS;
     punctualShare += step * ((delayMs > targetDelayMs ? 0 : 1) - punctualShare);
-    double rate = costPerMs;
     if (isSaturated || delayMs > targetDelayMs) {
-      rate += step * (sample - rate);
+      costPerMs += step * (sample - costPerMs);
+      measuredPerMs += step * (sample - measuredPerMs);
       loadPerMs -= loadPerMs * step / (delayMs > headroom * targetDelayMs ? 1 : LOAD_MEMORY_FACTOR);
     } else {
       loadPerMs += step * (sample - loadPerMs);
     }
-    setCostPerMs(Math.max(Math.max(rate, headroom * loadPerMs), flight.isOwn() ? sample : 0));
+    double minPerMs = Math.max(headroom * loadPerMs, flight.isOwn() ? sample : 0);
+    setCostPerMs(Math.max(costPerMs, minPerMs));
+    setMeasuredPerMs(Math.max(measuredPerMs, minPerMs));
   }
 }

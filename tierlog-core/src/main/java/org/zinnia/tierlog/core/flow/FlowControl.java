@@ -65,13 +65,16 @@ public final class FlowControl {
   private long cpuSampledMs;
   private long uploadQueueExpiryMs = Long.MIN_VALUE;
 
+  /** Until then, a queue on the links has refuted the initial rate. */
+  private long congestionExpiryMs = Long.MIN_VALUE;
+
   public FlowControl(ReplicaContext context, Timing timing, int maxWindow, int laneCount) {
     this.context = context;
     this.timing = timing;
     int targetDelayMs = timing.targetDelayMs();
     this.maxWindow = maxWindow;
     this.targetDelay = new TargetDelay(targetDelayMs);
-    double initialRate = Math.max(MIN_INITIAL_COST_PER_MS, INITIAL_TOTAL_COST_PER_MS / laneCount);
+    double initialRate = computeInitialRate(laneCount);
     this.rates =
         Stream.generate(() -> new DeliveryRate(initialRate, HEADROOM, context.getNowMs()))
             .limit(laneCount)
@@ -85,8 +88,11 @@ public final class FlowControl {
 
   /** Shares the previous epoch's rates equally: a reshuffle does not change the capacity. */
   public void inheritRates(FlowControl previous) {
-    double share = previous.getTotalRate() / rates.size();
+    double share =
+        previous.rates.stream().mapToDouble(DeliveryRate::getCostPerMs).sum() / rates.size();
+    double measuredShare = previous.getMeanMeasuredRate() * previous.rates.size() / rates.size();
     rates.forEach(rate -> rate.setCostPerMs(share));
+    rates.forEach(rate -> rate.setMeasuredPerMs(measuredShare));
   }
 
   /** Starts from the stored log's load. After a power cut no replica remembers the rates. */
@@ -126,6 +132,11 @@ public final class FlowControl {
     return Math.min(maxWindow, (long) (getRate(lane) * getTargetDelayMs()));
   }
 
+  /** Returns the window without the initial assumption. */
+  public long getMeasuredWindow(int lane) {
+    return Math.min(maxWindow, (long) (getMeasuredRate(lane) * getTargetDelayMs()));
+  }
+
   /** Returns how much the lane's leader may leave unordered: the window, and room to grow. */
   long getMaxUnorderedCost(int lane) {
     // One gain serves all lanes, or those with short delays would displace the others.
@@ -138,12 +149,27 @@ public final class FlowControl {
 
   /** No lane is held below the mean, so lanes with one bottleneck converge. */
   double getRate(int lane) {
-    return Math.max(rates.get(lane).getCostPerMs(), getTotalRate() / rates.size());
+    return Math.max(selectRate(rates.get(lane)), getTotalRate() / rates.size());
+  }
+
+  /** Returns the lane's rate without the initial assumption, which slow links do not carry. */
+  double getMeasuredRate(int lane) {
+    return Math.max(rates.get(lane).getMeasuredPerMs(), getMeanMeasuredRate());
   }
 
   /** Returns the cost per millisecond that a leader with a queue is expected to commit. */
   public double getMinRate(int lane) {
-    return rates.get(lane).getCostPerMs() / HEADROOM;
+    return Math.min(rates.get(lane).getCostPerMs(), getMeasuredRate(lane)) / HEADROOM;
+  }
+
+  /** Returns the same for a leader whose queue persists, whatever the lane has carried so far. */
+  public double getMinSustainedRate() {
+    return computeInitialRate(rates.size()) / HEADROOM;
+  }
+
+  /** Returns the cost per millisecond below which the relays' queues do not slow the lane. */
+  double getMinPace(int lane) {
+    return selectRate(rates.get(lane)) / HEADROOM;
   }
 
   /** Returns how long a bundle may be in no batch. It grows with the target delay. */
@@ -151,10 +177,13 @@ public final class FlowControl {
     return (long) timing.batchingTimeoutMs() * getTargetDelayMs() / timing.targetDelayMs();
   }
 
-  /** A busy leader's is shorter, or it would saturate and fall behind on the other lanes. */
+  /**
+   * A busy leader's is shorter, or it would saturate and fall behind on the other lanes. A greater
+   * reduction would leave it idle between certificates.
+   */
   int getVoteDelayMs() {
     int delayMs = targetDelay.getVoteDelayMs();
-    return cpuPercent.orElse(0) >= BUSY_CPU_PERCENT ? delayMs * 3 / 4 : delayMs;
+    return isCpuBusy() ? delayMs * 7 / 8 : delayMs;
   }
 
   public int getTargetDelayMs() {
@@ -170,6 +199,11 @@ public final class FlowControl {
     noticeExpiriesMs[lane] =
         context.getNowMs() + (long) MAX_NOTICE_TARGET_DELAYS * timing.targetDelayMs();
     noticeBatchCounts[lane] = timing.batchingTimeoutMs() / timing.laneIntervalMs();
+  }
+
+  /** Reports that the lane's leader has withdrawn the notice. */
+  public void onOverloadEnd(int lane) {
+    noticeBatchCounts[lane] = 0;
   }
 
   public boolean isLaneOverloaded(int lane) {
@@ -193,6 +227,17 @@ public final class FlowControl {
             (long) UPLOAD_QUEUE_HOLD_FACTOR * (delayMs - timing.roundTripMs()),
             (long) MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS * timing.targetDelayMs());
     uploadQueueExpiryMs = Math.max(uploadQueueExpiryMs, context.getNowMs() + holdMs);
+    onRelayQueueDelay(delayMs);
+  }
+
+  /**
+   * Reports the queue delay of this replica's pushes, or of the relays of the lane that it leads.
+   */
+  void onRelayQueueDelay(int delayMs) {
+    if (delayMs > 0) {
+      congestionExpiryMs =
+          context.getNowMs() + (long) MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS * timing.targetDelayMs();
+    }
   }
 
   /**
@@ -201,6 +246,10 @@ public final class FlowControl {
    */
   public boolean hasUploadQueue() {
     return context.getNowMs() < uploadQueueExpiryMs;
+  }
+
+  public boolean isCpuBusy() {
+    return cpuPercent.orElse(0) >= BUSY_CPU_PERCENT;
   }
 
   public boolean isCpuSaturated() {
@@ -237,6 +286,10 @@ public final class FlowControl {
         getTotalWindow(), countOverloadedLanes(), isOverloaded(), hasRepairCredit());
   }
 
+  private static double computeInitialRate(int laneCount) {
+    return Math.max(MIN_INITIAL_COST_PER_MS, INITIAL_TOTAL_COST_PER_MS / laneCount);
+  }
+
   private int countOverloadedLanes() {
     int count = 0;
     for (int lane = 0; lane < noticeBatchCounts.length; lane++) {
@@ -249,10 +302,18 @@ public final class FlowControl {
     return (long) (getTotalRate() * getTargetDelayMs());
   }
 
+  private double selectRate(DeliveryRate rate) {
+    return context.getNowMs() < congestionExpiryMs ? rate.getMeasuredPerMs() : rate.getCostPerMs();
+  }
+
+  private double getMeanMeasuredRate() {
+    return rates.stream().mapToDouble(DeliveryRate::getMeasuredPerMs).average().orElseThrow();
+  }
+
   private double getTotalRate() {
     double total = 0;
     for (DeliveryRate rate : rates) {
-      total += rate.getCostPerMs();
+      total += selectRate(rate);
     }
     return total;
   }

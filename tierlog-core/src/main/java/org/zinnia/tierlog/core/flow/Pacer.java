@@ -7,7 +7,7 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
 /**
  * The size of a lane leader's batches in one view. Besides the lane's window, it keeps a shorter
  * one over the batches that await their votes, since a leader that outran its own uplink would lose
- * its view.
+ * its view. That window starts from the measured rate, and grows with each timely certificate.
  */
 public final class Pacer {
 
@@ -33,10 +33,15 @@ public final class Pacer {
   /** The longer vote window lasts this many target delays, while a new view drains its backlog. */
   private static final int DRAIN_TARGET_DELAYS = 3;
 
+  /** Relays are assumed to carry the vote rate divided by this, whatever they report. */
+  private static final int MAX_RELAY_SLOWDOWN = 3;
+
   private final FlowControl flow;
   private final long drainEndMs;
   private final int lane;
   private final int laneIntervalMs;
+  private final int roundTripMs;
+  private final long minVoteWindow;
   private final DeliveryRate voteRate;
   private final CongestionLimit congestion;
 
@@ -46,40 +51,64 @@ public final class Pacer {
   private long uncertifiedCost;
   private long minVoteMs = Long.MAX_VALUE;
   private long lastBatchMs;
+  private long pausedUntilMs;
+
+  /** Until a certificate is late, the vote rate is only a lower bound and does not set the pace. */
+  private boolean hasLateVotes;
+
+  /** Until then, a certificate has recently taken over two round trips. */
+  private long lateVotesExpiryMs = Long.MIN_VALUE;
 
   /** When a batch was last certified, or proposed after all earlier ones had been. */
   private long awaitedSinceMs;
 
   private record ProposedBatch(long cost, long timeMs) {}
 
-  public Pacer(FlowControl flow, int lane, Timing timing, long nowMs) {
+  public Pacer(FlowControl flow, int lane, int committeeSize, Timing timing, long nowMs) {
     this.flow = flow;
     this.drainEndMs = nowMs + (long) DRAIN_TARGET_DELAYS * timing.targetDelayMs();
     this.lane = lane;
+    this.roundTripMs = timing.roundTripMs();
+    this.minVoteWindow = Cost.computeRoundCost(committeeSize);
     this.laneIntervalMs = timing.laneIntervalMs();
-    this.voteRate = new DeliveryRate(flow.getRate(lane), /* headroom= */ 1, nowMs);
+    this.voteRate = new DeliveryRate(flow.getMeasuredRate(lane), /* headroom= */ 1, nowMs);
     this.congestion = new CongestionLimit(timing.roundTripMs());
     this.lastBatchMs = nowMs - laneIntervalMs;
   }
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    long voteWindow = (long) (voteRate.getCostPerMs() * getVoteDelayMs());
+    long voteWindow = Math.max(minVoteWindow, (long) (voteRate.getCostPerMs() * getVoteDelayMs()));
     long room =
         Math.min(flow.getMaxUnorderedCost(lane) - unorderedCost, voteWindow - uncertifiedCost);
-    double costPerMs = Math.min(flow.getRate(lane), voteRate.getCostPerMs());
+    double costPerMs =
+        hasLateVotes ? Math.min(flow.getRate(lane), voteRate.getCostPerMs()) : flow.getRate(lane);
     long pacedMs = Math.min(nowMs - lastBatchMs, (long) (MAX_BATCH_INTERVALS * laneIntervalMs));
 
     long pacedCost =
-        (long) (Math.min(PACING_GAIN * costPerMs, congestion.getCostPerMs()) * pacedMs);
+        (long)
+            Math.min(
+                Math.max((double) minVoteWindow, PACING_GAIN * costPerMs * pacedMs),
+                congestion.getCostPerMs() * pacedMs);
     boolean isTooSmall =
         !uncertified.isEmpty() && voteWindow - uncertifiedCost < voteWindow / MIN_ROOM_DIVISOR;
-    return isTooSmall ? 0 : Math.min(room, pacedCost);
+    return (isTooSmall || nowMs < pausedUntilMs) ? 0 : Math.min(room, pacedCost);
   }
 
   /** Reports a batch, and for how long pushes now wait in the queues of the lane's relays. */
   public void onProposed(long height, long cost, int queueDelayMs, long nowMs) {
-    congestion.onProposed(cost, nowMs - lastBatchMs, queueDelayMs, flow.getMinRate(lane));
+    // Liars can feign the relays' queues, so only late votes confirm that the links are slow.
+    if (nowMs < lateVotesExpiryMs) {
+      flow.onRelayQueueDelay(queueDelayMs);
+    }
+    congestion.onProposed(
+        cost,
+        nowMs - lastBatchMs,
+        queueDelayMs,
+        Math.max(flow.getMinPace(lane), voteRate.getCostPerMs() / MAX_RELAY_SLOWDOWN));
+    // A batch has at least one bundle, which can exceed the pace of congested relays.
+    long relayMs = (long) (cost / congestion.getCostPerMs());
+    pausedUntilMs = relayMs > 2L * laneIntervalMs ? nowMs + Math.min(relayMs, roundTripMs) : nowMs;
     if (uncertified.isEmpty()) {
       awaitedSinceMs = nowMs;
       voteRate.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
@@ -96,6 +125,10 @@ public final class Pacer {
       ProposedBatch batch = uncertified.pollFirstEntry().getValue();
       certifiedCost += batch.cost();
       minVoteMs = Math.min(minVoteMs, nowMs - batch.timeMs());
+      if (nowMs - batch.timeMs() > 2L * roundTripMs) {
+        lateVotesExpiryMs = nowMs + (long) DRAIN_TARGET_DELAYS * flow.getTargetDelayMs();
+      }
+      hasLateVotes |= nowMs - batch.timeMs() > getVoteDelayMs();
     }
     if (certifiedCost > 0) {
       uncertifiedCost -= certifiedCost;

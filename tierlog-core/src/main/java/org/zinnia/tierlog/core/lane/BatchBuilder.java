@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.lane;
 
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -9,6 +10,7 @@ import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.flow.Pacer;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -26,6 +28,7 @@ final class BatchBuilder {
   private final LaneIntake intake;
   private final IntSupplier relayDelayMs;
   private final Deadline nextNotice;
+  private final Deadline nextWithdrawal;
   private boolean hasQuorum;
   private @Nullable View view;
   private @Nullable Pacer pacer;
@@ -45,6 +48,7 @@ final class BatchBuilder {
     this.intake = intake;
     this.relayDelayMs = relayDelayMs;
     this.nextNotice = context.createDeadline();
+    this.nextWithdrawal = context.createDeadline();
   }
 
   /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
@@ -56,7 +60,7 @@ final class BatchBuilder {
     }
 
     long limit = pacer.getBatchLimit(lane.getChain().getCost(parent), nowMs);
-    if (limit <= 0) {
+    if (limit <= 0 || isAwaitingOrder(parent)) {
       return null;
     }
 
@@ -70,11 +74,23 @@ final class BatchBuilder {
     return body;
   }
 
+  /**
+   * Returns whether the order has stalled with a measured window of batches up to {@code tip}. A
+   * leader then stops, because replicas that are cut off must fetch them all before they vote.
+   */
+  boolean isAwaitingOrder(ProposalRef tip) {
+    return lane.getWaitingMs() > flow.getTargetDelayMs()
+        && lane.getChain().getCost(tip) >= flow.getMeasuredWindow(lane.getIndex());
+  }
+
   /** Follows the view that this replica leads, and the engine's highest certificate. */
   void followVotes(View ledView, Rank certified) {
     if (pacer == null || !ledView.equals(view)) {
       view = ledView;
-      pacer = new Pacer(flow, lane.getIndex(), timing, context.getNowMs());
+      pacer =
+          new Pacer(
+              flow, lane.getIndex(), lane.getCommittee().getSize(), timing, context.getNowMs());
+      nextWithdrawal.restart(timing.batchingTimeoutMs());
     }
     hasQuorum = certified.view().equals(view);
     if (hasQuorum) {
@@ -90,19 +106,25 @@ final class BatchBuilder {
 
   /**
    * Only the leader sees its queue. Its notice arrives before any entry replica's timeout. A leader
-   * without a quorum sends none, so that its streams leave.
+   * without a quorum sends none, so that its streams leave. One without bundles withdraws the
+   * notice, or its validators would complain that it commits too little.
    */
   void announceOverload() {
-    if (pacer != null
-        && hasQuorum
-        && pacer.getVoteWaitMs(context.getNowMs()) < timing.laneTimeoutMs()
+    if (pacer == null || !hasQuorum) {
+      return;
+    }
+    EngineId engine = lane.getCommittee().getEngine();
+    List<Integer> members = epoch.getValidators().getMembers();
+    if (pacer.getVoteWaitMs(context.getNowMs()) < timing.laneTimeoutMs()
         && intake.getQueuedMs() > timing.overloadDelayMs()
         && nextNotice.restartIfExpired(timing.batchingTimeoutMs() - timing.laneIntervalMs())) {
-      context
-          .outbox()
-          .multicast(
-              epoch.getValidators().getMembers(),
-              new PeerMessage.OverloadNotice(lane.getCommittee().getEngine()));
+      nextWithdrawal.restart(timing.batchingTimeoutMs());
+      context.outbox().multicast(members, new PeerMessage.OverloadNotice(engine));
+    } else if (flow.isLaneOverloaded(lane.getIndex())
+        && lane.getLeader() == context.getSelf()
+        && intake.isEmpty()
+        && nextWithdrawal.restartIfExpired(timing.batchingTimeoutMs())) {
+      context.outbox().multicast(members, new PeerMessage.OverloadEnd(engine));
     }
   }
 }

@@ -99,6 +99,11 @@ public final class LaneRuntime {
           environment.flow().onOverloadNotice(lane.getIndex());
         }
       }
+      case PeerMessage.OverloadEnd _ -> {
+        if (sender == lane.getLeader()) {
+          environment.flow().onOverloadEnd(lane.getIndex());
+        }
+      }
       case PeerMessage.Scoped _ when validator != null ->
           validator.onMessage(sender, message, bundles);
       default -> context.reportMisbehavior(sender, "unexpected message for " + message.engine());

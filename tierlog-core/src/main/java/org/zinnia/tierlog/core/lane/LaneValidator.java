@@ -3,6 +3,7 @@ package org.zinnia.tierlog.core.lane;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
@@ -201,8 +202,10 @@ final class LaneValidator extends TierHost {
     if (flow.isLaneOverloaded(lane.getIndex())) {
       watch.extendTimeouts();
     }
-    BooleanSupplier isWindowFull = () -> lane.getBacklogCost() >= flow.getWindow(lane.getIndex());
-    boolean isTooSlow = throughput.poll(engine.getLeader(), lane::getBacklogCost);
+    LongSupplier backlogCost =
+        () -> builder.isAwaitingOrder(chain.getNewest()) ? Long.MAX_VALUE : lane.getBacklogCost();
+    BooleanSupplier isWindowFull = () -> backlogCost.getAsLong() >= flow.getWindow(lane.getIndex());
+    boolean isTooSlow = throughput.poll(engine.getLeader(), backlogCost);
     boolean isStreamOverdue =
         watch
             .getStreamWatch()
@@ -290,6 +293,11 @@ final class LaneValidator extends TierHost {
   @Override
   public boolean isOverloaded() {
     return environment.flow().isOverloaded();
+  }
+
+  @Override
+  public boolean isCpuBusy() {
+    return environment.flow().isCpuBusy();
   }
 
   @Override

@@ -195,6 +195,11 @@ public sealed interface PeerMessage extends Encodable {
    */
   record OverloadNotice(EngineId engine) implements Scoped {}
 
+  /**
+   * Withdraws the last {@link OverloadNotice}, if too few batches have followed for it to lapse.
+   */
+  record OverloadEnd(EngineId engine) implements Scoped {}
+
   /** To a neighbour: the commit certificates, unverified, of batches that the sender holds. */
   record LaneTips(EngineId engine, List<QuorumCertificate> commits) implements Scoped {
     public LaneTips {

@@ -73,6 +73,7 @@ public final class PeerMessageCodec {
   private static final int DISK_ANSWER = 32;
   private static final int TERM_NOTICE = 33;
   private static final int TERM_QUERY = 34;
+  private static final int OVERLOAD_END = 35;
 
   private PeerMessageCodec() {}
 
@@ -124,6 +125,7 @@ public final class PeerMessageCodec {
               .write(m.held())
               .write(m.target());
       case PeerMessage.OverloadNotice m -> out.writeByte(OVERLOAD_NOTICE).write(m.engine());
+      case PeerMessage.OverloadEnd m -> out.writeByte(OVERLOAD_END).write(m.engine());
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
       case BlockRequest m ->
           out.writeByte(BLOCK_REQUEST)
@@ -208,6 +210,7 @@ public final class PeerMessageCodec {
           new BatchRequest(
               EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));
       case OVERLOAD_NOTICE -> new PeerMessage.OverloadNotice(EngineId.decode(in));
+      case OVERLOAD_END -> new PeerMessage.OverloadEnd(EngineId.decode(in));
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
       case BLOCK_REQUEST ->
           new BlockRequest(EngineId.decode(in), in.readLong(), ProposalRef.decode(in));

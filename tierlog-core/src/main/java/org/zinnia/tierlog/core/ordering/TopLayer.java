@@ -368,6 +368,11 @@ public final class TopLayer extends TierHost {
   }
 
   @Override
+  public boolean isCpuBusy() {
+    return flow.isCpuBusy();
+  }
+
+  @Override
   public boolean hasSpareCapacity() {
     return flow.hasSpareCapacity();
   }

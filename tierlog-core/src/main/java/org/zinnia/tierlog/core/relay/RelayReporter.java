@@ -29,10 +29,12 @@ public final class RelayReporter {
 
   /**
    * Reports a queue twice in each round trip, and an exemption twice in each lease. It needs no
-   * timer, because a busy replica is polled often.
+   * timer, because a busy replica is polled often. An epoch's first leader always gets a report, so
+   * that the transport finds out if its process is down.
    */
   public void poll(int leader) {
     long nowMs = context.getNowMs();
+    boolean isFirstPoll = reportedLeader < 0;
     if (leader != reportedLeader) {
       reportedLeader = leader;
       exemptionRenewalMs = nowMs;
@@ -42,7 +44,7 @@ public final class RelayReporter {
     checkedMs = nowMs;
     int queueDelayMs = relay.computeQueueDelayMs();
     boolean isExempt = exemption.isExempt();
-    if (queueDelayMs > 0 || (isExempt && nowMs >= exemptionRenewalMs)) {
+    if (isFirstPoll || queueDelayMs > 0 || (isExempt && nowMs >= exemptionRenewalMs)) {
       exemptionRenewalMs = isExempt ? nowMs + Relay.getLeaseMs(parameters) / 2 : nowMs;
       context.outbox().send(leader, new PeerMessage.RelayReport(engine, queueDelayMs, isExempt));
     }

@@ -33,6 +33,16 @@ class CongestionLimitTest {
     }
   }
 
+  /** Bug 72: the limit grew by only a tenth each second, long after the queues had gone. */
+  @Test
+  void recoversWithinFiveSecondsOnceTheQueuesAreGone() {
+    runLane(15_000, 2000);
+
+    runLane(5000, 2 * OFFERED_PER_MS);
+
+    assertThat(limit.getCostPerMs()).isGreaterThan(OFFERED_PER_MS / 2.0);
+  }
+
   @Test
   void aFeignedQueueLeavesTheMinimumRate() {
     for (int count = 0; count < 1000; count++) {

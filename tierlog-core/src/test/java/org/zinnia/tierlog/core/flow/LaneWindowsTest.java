@@ -61,7 +61,7 @@ class LaneWindowsTest {
               context, Timing.derive(parameters), parameters.laneWindowBytes(), LANE_COUNT);
       this.pacers =
           IntStream.range(0, LANE_COUNT)
-              .mapToObj(lane -> new Pacer(flow, lane, Timing.derive(parameters), 0))
+              .mapToObj(lane -> new Pacer(flow, lane, 4, Timing.derive(parameters), 0))
               .toList();
       this.baseDelayMs = baseDelayMs;
     }

@@ -28,6 +28,7 @@ class PacerTest {
             new FlowControl(
                 fixture.context, Timing.derive(parameters), parameters.laneWindowBytes(), 1),
             0,
+            4,
             Timing.derive(parameters),
             0);
     pacer.onProposed(1, 10_000, 0, 0);

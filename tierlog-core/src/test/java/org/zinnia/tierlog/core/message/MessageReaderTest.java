@@ -128,6 +128,7 @@ class MessageReaderTest {
           new PeerMessage.RelayEcho(LANE, 1234),
           new BatchResponseEnd(LANE),
           new PeerMessage.OverloadNotice(LANE),
+          new PeerMessage.OverloadEnd(LANE),
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
           new PeerMessage.Status(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 
 /** Backlogs on links that are far slower than a lane's initial rate. The machines are idle. */
@@ -20,16 +19,24 @@ class SlowLinkTest {
             .average()
             .orElseThrow();
 
-    assertThat(meanDuplicatePercent).isLessThan(70);
+    assertThat(meanDuplicatePercent).isLessThan(20);
   }
 
+  /**
+   * Bug 56: the initial rate flooded the links. They carry about twice the load, so the backlog of
+   * 10 s takes about as long again.
+   */
   @Test
-  @ExpectedToFail(
-      value = "Bug 56: the initial rate floods the links, and honest leaders are deposed",
-      withExceptions = AssertionError.class)
   void backlogOfASplitDrainsWithoutALoopOfLeaders() {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
-      assertThat(runSplit(15, seed).leaderChanges())
+      LoadResult result = runSplit(15, seed);
+
+      assertThat(result.unsavedCount()).as("seed %d", seed).isZero();
+      assertThat(result.worstP99Ms()).as("seed %d", seed).isLessThan(15_000);
+      assertThat(result.seconds().getLast().latencies().p99Ms())
+          .as("seed %d", seed)
+          .isLessThan(5000);
+      assertThat(result.leaderChanges())
           .as("of four lanes and tier 2, with seed %d", seed)
           .hasSizeLessThanOrEqualTo(5);
     }

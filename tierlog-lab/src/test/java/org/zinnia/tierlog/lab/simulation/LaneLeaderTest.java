@@ -1,0 +1,116 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+/** A correct lane leader is not blamed, and a dead one is not awaited. All times are virtual. */
+class LaneLeaderTest {
+  private static final int RARE_INTERVAL_MS = 100_000_000;
+  private static final int EPOCH_DURATION_MS = 4000;
+
+  /** Bug 195: an overload notice outlived its queue, and the idle leader was found too slow. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 40, 60, 90})
+  void burstThatIsFollowedByNoLoadDeposesNoLeader(int instructionCount) {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(8, 2, Scenario.CONTINENTAL), _ -> List.of(new NoViewChange()));
+    SimulatedClient client = cluster.addClient(new StreamId(0, 0), RARE_INTERVAL_MS, 96 << 10);
+    cluster.getScheduler().runFor(3000);
+
+    for (int count = 0; count < instructionCount; count++) {
+      client.createInstruction();
+    }
+    cluster.getScheduler().runFor(8000);
+
+    assertThat(client.getSavedCount()).isEqualTo(instructionCount);
+  }
+
+  /**
+   * Bug 72: bundles that a split had lost went to the whole committee, as if they were censored.
+   */
+  @Test
+  void bundlesThatASplitHasLostAreNotEscalated() {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(8, 2, Scenario.CONTINENTAL), Invariant::createSafetyInvariants);
+    List<Integer> committee = cluster.getEpoch(0).getCommittees().getFirst().getMembers();
+    cluster.addClient(new StreamId(committee.getFirst(), 0), 100, 0);
+    // This stream's home lane is the other committee, which keeps its quorum and its leader.
+    SimulatedClient client =
+        cluster.addClient(new StreamId(committee.getFirst(), 1), RARE_INTERVAL_MS, 0);
+    List<PeerMessage.BundleForward.Route> routes = new ArrayList<>();
+    cluster.getScheduler().runFor(3000);
+    Runnable healing =
+        Fixtures.partition(cluster, committee.stream().map(cluster.getMachines()::get).toList());
+    client.createInstruction();
+    cluster.getScheduler().runFor(2400);
+
+    healing.run();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.BundleForward forward) {
+              routes.add(forward.route());
+            }
+          }
+        });
+    cluster.getScheduler().runFor(3000);
+
+    assertThat(client.getSavedCount()).isOne();
+    assertThat(routes).containsOnly(PeerMessage.BundleForward.Route.ENTRY);
+  }
+
+  /** Bug 72: an epoch's first leader had its grace period although its process was down. */
+  @Test
+  void firstLeaderOfAnEpochIsReplacedAtOnceIfItRefusesConnections() {
+    ClusterSpec spec =
+        ClusterSpec.create(7, 1, Scenario.CONTINENTAL).withEpochDurationMs(EPOCH_DURATION_MS);
+    Cluster cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants);
+    Scheduler scheduler = cluster.getScheduler();
+    assertThat(scheduler.runUntil(() -> cluster.getLatestEpoch().getNumber() == 2, 20_000))
+        .isTrue();
+    int leader = cluster.getLatestEpoch().getCommittees().getFirst().getLeader(View.FIRST);
+    Machine survivor = cluster.getMachines().get((leader + 1) % spec.memberCount());
+
+    cluster.getMachines().get(leader).killProcess();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (members.contains(leader) && message.getTrafficClass() == TrafficClass.CONTROL) {
+              scheduler.scheduleAfter(
+                  spec.parameters().roundTripMs(), () -> machine.reportConnectionLost(leader));
+            }
+          }
+        });
+    scheduler.runFor(spec.parameters().laneTimeoutMs());
+
+    ReplicaStatus status = Objects.requireNonNull(survivor.getStatus());
+    assertThat(status.epoch()).isEqualTo(2);
+    assertThat(status.laneLeaders()).doesNotContain(leader);
+  }
+}
