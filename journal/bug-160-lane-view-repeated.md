@@ -11,6 +11,6 @@ Reading the rule showed a second case. A trusted member of every quorum has comp
 
 Jumping to a fresh round that is derived from the log's time was rejected on paper. It repeats no view, but the lane would still fork from a commit that only other committees hold.
 
-**Tests.** `RecoveryTest.aLaneThatHasLostAWholeQuorumOfDisksSignsInNoRound` and `.aResumedLaneSkipsTheRoundThatItsWitnessesMayHaveAuthorised` failed before the fix. `SimulateCommandTest.aResumedLaneRepeatsNoView` runs the seed, whose plan now ends the epoch.
+**Tests.** `RecoveryTest.aLaneThatHasLostAWholeQuorumOfDisksSignsInNoRound` and `.aResumedLaneSkipsTheRoundThatItsWitnessesMayHaveAuthorised` failed before the fix. `SimulateCommandTest.aResumedLaneRepeatsNoView` runs the seed, but no longer reaches this rule, since its plan now ends the epoch.
 
 **Cost.** A lane resumes one round later. One that has lost two thirds of its disks, without a plan, stays stopped until the next epoch, and its streams use the other lanes.

@@ -189,7 +189,7 @@ public final class Replica {
     formerTipHeight = store.getCommittedHeight() + store.getSalvage().getLoggedTipLag();
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
-    context.epochs().addVerifiedBoundaries(store.getBoundaries());
+    addStoredBoundaries(store.getBoundaries());
     Epoch epoch = context.epochs().getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
     counters = new StreamCounters(recovered.tip().nextSequences());
@@ -635,7 +635,7 @@ public final class Replica {
    */
   private void startNextEpoch(OrderCertificate boundary) {
     TopLayer previous = runtime.getTopLayer();
-    context.epochs().addVerifiedBoundaries(List.of(boundary));
+    addStoredBoundaries(List.of(boundary));
     Epoch epoch = context.epochs().getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
         new EpochStart(
@@ -650,6 +650,22 @@ public final class Replica {
     entry.startEpoch(epoch, runtime.getLanes(), runtime.getFlowControl());
     applyRecoveryPlan();
     earlyMessages.takeAll().forEach(this::dispatch);
+  }
+
+  /** Throws {@link DiscardedEpochException} if the shell has fetched another log's boundary. */
+  private void addStoredBoundaries(List<OrderCertificate> stored) {
+    context.epochs().addVerifiedBoundaries(stored);
+    for (OrderCertificate boundary : stored) {
+      Checkpoint checkpoint = boundary.checkpoint();
+      if (!context
+          .epochs()
+          .getBoundaries(checkpoint.epoch() + 1)
+          .getLast()
+          .checkpoint()
+          .equals(checkpoint)) {
+        throw new DiscardedEpochException(checkpoint.epoch());
+      }
+    }
   }
 
   private void dispatch(Envelope envelope) {

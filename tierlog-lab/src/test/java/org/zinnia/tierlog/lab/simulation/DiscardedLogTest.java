@@ -3,6 +3,8 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.DiscardedLogException;
+import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -22,6 +25,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -123,6 +127,42 @@ class DiscardedLogTest {
     cluster.getScheduler().runFor(3000);
 
     submitPlan(plan);
+  }
+
+  /** Bug 213: the shell can extend the epoch chain at any time. */
+  @Test
+  void aReplicaThatFetchesADiscardedBoundaryBeforeItCommitsThePlansRecovers() {
+    Deque<OrderCertificate> fetched = new ArrayDeque<>();
+    startCluster(
+        new ServerHooks() {
+          @Override
+          public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+            if (!fetched.isEmpty()) {
+              replica.getEpochs().addBoundary(fetched.remove());
+            }
+            return replica.poll();
+          }
+
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(message.getMessage() instanceof PeerMessage.TermNotice)
+                || !getSurvivor().getLog().getBoundaries().isEmpty();
+          }
+        },
+        false);
+    Runnable healPartition = restoreBackups(1);
+    OrderCertificate discarded = getSurvivor().getLog().getBoundaries().getFirst();
+    getSurvivor().wipeDisk();
+    cluster.getScheduler().runFor(5000);
+    healPartition.run();
+    getSurvivor().startProcess();
+    cluster.getScheduler().runFor(3000);
+    fetched.add(discarded);
+
+    submitPlan(operators.signPlan(getHonestMachines()));
+
+    cluster.getScheduler().runFor(3000);
+    assertLogIsComplete(getSurvivor());
   }
 
   private Runnable startNewDiskBesideDiscardedLog() {

@@ -132,11 +132,14 @@ public final class RecoversBeforeSigning implements Invariant {
                         && hasWitnessQuorum(machine, entry.getKey(), entry.getValue()));
   }
 
-  /** A plan covers the rounds of its own term, or a later one, after the first. */
+  /** A plan covers its term's rounds after the first, up to that term's first epoch. */
   private boolean isCoveredByPlan(Machine machine, Statement statement) {
     View view = getView(statement);
+    long previousTerm =
+        cluster.getEpoch(Math.max(0, statement.engine().epoch() - 1)).getTerm().number();
     return view.getRoundInTerm() > 0
-        && getIncarnation(machine).plans().stream().anyMatch(plan -> view.getTerm() >= plan.term());
+        && getIncarnation(machine).plans().stream()
+            .anyMatch(plan -> previousTerm < plan.term() && plan.term() <= view.getTerm());
   }
 
   private boolean mayResumeLane(Machine machine, Statement statement) {
