@@ -5,17 +5,18 @@ The gateway repeated "cannot verify the key table" and answered 503.
 
 **Cause.** `TableCheck` asked only for the block 5 s after the lost record.
 
-**Fix.** It asks for a block at each second from 0 to 5, and then for the last block that the table saw.
+**Fix.** It asks for a block at each second from 0 to 5, and then for the last block that the table saw. Under protocol version 3 every recovery plan starts a
+term of the log, so the table also stores the term of its last record. If that is still the log's, no plan has dropped the record.
 
-**What cannot be fixed.** If all of those are lost, the gateway keeps its table, and waits until one is restored or the record has expired. Two histories then give the same answer to every read:
+**Still open.** If all of those blocks are lost, after a plan or under an earlier version, the gateway keeps its table, and waits until one is restored or the record has expired. Two histories can then give the same answer to every read:
 
 1. The lost range holds the table's payment under key A.
 2. Within the lost range, a recovery plan dropped that payment, and another gateway paid key B under the same identifier.
 
-A plan leaves no record that a client can verify. In the second history, trusting the table confirms the unpaid A and pays B twice; in the first, discarding it pays A twice. So only waiting is safe
+In the second history, trusting the table confirms the unpaid A and pays B twice; in the first, discarding it pays A twice. So only waiting is safe
 in general. Earlier records could decide some cases, such as a takeover that is still served and is the member's last; the gateway does not use them.
 
 **Tests.** In `KeyIndexTest`: `keepsItsTableWhenALaterBlockIsLostToo`, `keepsATableThatHasSeenABlockAfterALongLostRange`,
-and the expected failure `keepsATableThatHasSeenNoBlockAfterALongLostRange`.
+`keepsATableThatHasSeenNoBlockAfterALongLostRange`, and the expected failure `keepsATableAfterALongLostRangeOfALogWithoutTerms`.
 
 **Cost.** Up to six more reads, only when the table's last record is not served.

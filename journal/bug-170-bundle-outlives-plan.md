@@ -10,7 +10,7 @@ sending it, also after its writer had failed, until the stream reached its seque
 the next proof. That proof fails if a plan has dropped any of its records. Cancelling only on a failure would not suffice: a client reads nothing while the log is below its floor,
 and meanwhile another gateway can advance the stream. Failing the writer after every outage would cost each member 65,528 fillers.
 
-**The lead itself was not real.** A writer and a standby that ran through a plan answered 503 or 504 until the log had regrown. They then rebuilt their tables, denied the dropped keys and paid their retries once.
+**The lead itself** did not show in that run, but a tester then found [bug 175](bug-175-equal-sequences-after-plan.md). A writer and a standby that ran through a plan answered 503 or 504 until the log had regrown. They then rebuilt their tables, denied the dropped keys and paid their retries once.
 
 **Open.** A plan revokes no signature. A lying replica that has kept such a bundle can order it when the stream reaches its sequence, and so can a gateway that was paused throughout,
 within 16 s of resuming. No fence can cover it, because the highest signed sequence was lost with the blocks. Only a new client key voids it.

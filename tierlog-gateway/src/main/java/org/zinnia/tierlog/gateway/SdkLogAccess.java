@@ -15,8 +15,10 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
 final class SdkLogAccess implements LogAccess, AutoCloseable {
@@ -34,14 +36,16 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   private static final long WRITER_ID = 0;
 
   private final TierlogClient client;
+  private final EpochChain epochs;
   private final long startNs = System.nanoTime();
   private final long startTimeMs = System.currentTimeMillis();
   private volatile boolean isClosed;
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
-  SdkLogAccess(TierlogClient client) {
+  SdkLogAccess(TierlogClient client, EpochChain epochs) {
     this.client = client;
+    this.epochs = epochs;
   }
 
   @Override
@@ -114,6 +118,16 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
                   Logger.Level.WARNING, "cannot read from index " + firstIndex + ": " + failure);
               return List.of();
             });
+  }
+
+  @Override
+  public long getLogTerm() {
+    return epochs.getLatestTerm();
+  }
+
+  @Override
+  public boolean hasLogTerms() {
+    return epochs.getLatestEpoch().getConfiguration().version() >= ProtocolVersion.PLAN_TERMS;
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class KeyIndex {
 
   /** Reads the keys that other processes have saved. No writer may be using the table. */
   public void updateTable() {
+    long logTerm = log.getLogTerm();
     StreamSet streams = StreamSet.createReserved(member);
     Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);
     if (nextSequences.getOrDefault(StreamSet.ELECTION_STREAM - 1, 0L) == 0) {
@@ -78,7 +79,8 @@ public final class KeyIndex {
         isUpToDate = false;
         table.clearTable();
       }
-      new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences)).recoverKeys(clock);
+      new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences), logTerm)
+          .recoverKeys(clock);
       table.findPreviousTable().ifPresent(PreviousTable::deleteTable);
       isUpToDate = true;
     } catch (RuntimeException e) {

@@ -30,6 +30,7 @@ final class KeyRecovery {
   private final KeyTable table;
   private final Optional<PreviousTable> previousTable;
   private final MessageCipher cipher;
+  private final long logTerm;
   private final Map<Integer, Long> endSequences;
   private final Map<Integer, Long> nextSequences = new HashMap<>();
 
@@ -38,18 +39,24 @@ final class KeyRecovery {
 
   private long lastProgressNs = System.nanoTime();
 
-  /** All sequences below {@code endSequences} must be ordered, and the table must be below them. */
+  /**
+   * All sequences below {@code endSequences} must be ordered, and the table must be below them.
+   *
+   * @param logTerm the log's term before the table was last verified
+   */
   KeyRecovery(
       LogAccess log,
       StreamSet streams,
       KeyTable table,
       MessageCipher cipher,
-      Map<Integer, Long> endSequences) {
+      Map<Integer, Long> endSequences,
+      long logTerm) {
     this.log = log;
     this.streams = streams;
     this.table = table;
     this.previousTable = table.findPreviousTable();
     this.cipher = cipher;
+    this.logTerm = logTerm;
     this.endSequences = endSequences;
   }
 
@@ -139,7 +146,7 @@ final class KeyRecovery {
             .orElse(0L);
     List<Long> times = new BlockTimes(log, table).fetchTimes(records, minTimeMs).join();
     IntStream positions = IntStream.range(0, records.size());
-    table.raiseAnchor(TableAnchor.fromEntry(records.getLast(), times.getLast()));
+    table.raiseAnchor(TableAnchor.createNext(log, logTerm, records.getLast(), times.getLast()));
     table.addRows(
         (records.size() >= MIN_PARALLEL_RECORDS ? positions.parallel() : positions)
             .mapToObj(i -> createRow(records.get(i), times.get(i)))

@@ -49,6 +49,12 @@ public interface LogAccess {
   /** Returns consecutive entries from an index below the floor, or none if the read fails. */
   CompletableFuture<List<LogEntry>> readEntries(long firstIndex);
 
+  /** Returns the log's term as of the latest answer. A recovery plan starts a new one. */
+  long getLogTerm();
+
+  /** Returns false if the replicas may be of a release whose plans start no term. */
+  boolean hasLogTerms();
+
   /** Returns a size of the log that covers every earlier answer. */
   long getFloor();
 

@@ -86,6 +86,7 @@ public final class PaymentWriter {
   private final KeyLookUps lookUps;
   private final RetentionClock clock;
   private final Executor executor;
+  private final long logTerm;
   private final List<StreamState> streamStates = new ArrayList<>();
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
@@ -104,6 +105,7 @@ public final class PaymentWriter {
     this.lookUps = new KeyLookUps(table);
     this.clock = clock;
     this.executor = executor;
+    this.logTerm = log.getLogTerm();
   }
 
   /**
@@ -120,13 +122,13 @@ public final class PaymentWriter {
       MessageCipher cipher,
       RetentionClock clock,
       Executor executor) {
-    Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams, tableUpdate);
     PaymentWriter writer = new PaymentWriter(log, streams, table, clock, executor);
+    Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams, tableUpdate);
     Checks.checkState(
         TableCheck.matchesLog(
             log, table, Maps.transformValues(firstSequences, first -> first - 1), clock),
         "the key table is of another log");
-    new KeyRecovery(log, streams, table, cipher, firstSequences).recoverKeys(clock);
+    new KeyRecovery(log, streams, table, cipher, firstSequences, writer.logTerm).recoverKeys(clock);
     firstSequences.forEach(
         (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
     return writer;
@@ -219,8 +221,11 @@ public final class PaymentWriter {
               List<Long> verifiedSequences =
                   states.stream().map(state -> state.verifiedSequence).toList();
               return log.getNextSequences(streams.getStreams())
-                  .thenAcceptAsync(
-                      nextSequences -> onNextSequences(verifiedSequences, nextSequences), executor);
+                  .thenAcceptBothAsync(
+                      verifyAnchorAfterOutage(),
+                      (nextSequences, hasAnchor) ->
+                          onNextSequences(verifiedSequences, nextSequences, hasAnchor),
+                      executor);
             },
             executor);
   }
@@ -244,6 +249,16 @@ public final class PaymentWriter {
 
   private boolean isSuspended() {
     return unprovenRoundCount >= MAX_UNPROVEN_ROUNDS;
+  }
+
+  /** After a plan that starts no term, another process may have restored the same sequences. */
+  private CompletableFuture<Boolean> verifyAnchorAfterOutage() {
+    if (log.hasLogTerms() || !isSuspended()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    TableAnchor anchor = table.getAnchor().orElseThrow();
+    return log.findEntry(anchor.id())
+        .thenApply(entry -> entry.filter(anchor::matchesEntry).isPresent());
   }
 
   private void onOwnershipProven() {
@@ -368,6 +383,7 @@ public final class PaymentWriter {
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.digest());
       rows.add(new KeyTable.Row(payment.key(), times.get(i), saved));
     }
+    TableAnchor anchor = TableAnchor.createNext(log, logTerm, entries.getLast(), times.getLast());
     state.verifiedSequence += rows.size();
     state.inFlightCount -= rows.size();
     for (int i = 0; i < rows.size(); i++) {
@@ -377,7 +393,7 @@ public final class PaymentWriter {
       pending.saved().complete(rows.get(i).saved());
       waiters.completeKey(pending.payment().key(), rows.get(i).saved());
     }
-    table.raiseAnchor(TableAnchor.fromEntry(entries.getLast(), times.getLast()));
+    table.raiseAnchor(anchor);
     // The callers need not wait for this: a table that lacks the rows is completed from the log.
     lookUps.addRows(rows, Map.of(state.stream, state.verifiedSequence));
   }
@@ -386,9 +402,12 @@ public final class PaymentWriter {
    * A successor's payments start a window above its claim, and so above all that is in flight. A
    * sequence below one that was verified before the read shows that the log has dropped blocks.
    */
-  private void onNextSequences(List<Long> verifiedSequences, List<Long> nextSequences) {
+  private void onNextSequences(
+      List<Long> verifiedSequences, List<Long> nextSequences, boolean hasAnchor) {
     checkRunning();
     try {
+      TableAnchor.checkTerm(log, logTerm);
+      Checks.checkState(hasAnchor, "the log no longer returns the writer's last record");
       for (int i = 0; i < streamStates.size(); i++) {
         long nextSequence = nextSequences.get(i);
         if (nextSequence < verifiedSequences.get(i)

@@ -130,7 +130,8 @@ public final class PreviousTable {
         log.findBlock(saved.index())
             .join()
             .map(BlockBounds::timestampMs)
-            .orElseGet(log::getCertifiedTimeMs));
+            .orElseGet(log::getCertifiedTimeMs),
+        TableAnchor.UNKNOWN_TERM);
   }
 
   /** Returns a lower bound of the index of {@code id}. */

@@ -52,13 +52,14 @@ final class TableCheck {
     }
     Optional<LogEntry> entry = log.findEntry(anchor.id()).join();
     if (entry.isPresent()) {
-      return TableAnchor.fromEntry(entry.get(), anchor.timestampMs()).equals(anchor);
+      return anchor.matchesEntry(entry.get());
     }
     Optional<BlockBounds> laterBlock = findBlockSoonAfter(log, anchor);
     if (laterBlock.isPresent()) {
       return laterBlock.get().firstIndex() > anchor.index();
     }
-    if (hasBlockAfter(log, anchor, table.getCutoffMs() + tableRetention.toMillis())) {
+    if (anchor.logTerm() == log.getLogTerm()
+        || hasBlockAfter(log, anchor, table.getCutoffMs() + tableRetention.toMillis())) {
       return true;
     }
     // The table may be the only copy of a lost block's keys, so it stays until they have expired.

@@ -104,12 +104,33 @@ class KeyIndexTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 128: only blocks within 5 s, or one that the table saw, can verify it")
   void keepsATableThatHasSeenNoBlockAfterALongLostRange() {
     log.lostIndexes.add(savePayment(startProcess(table), "a"));
     loseBlocks(0, 30_000);
 
     assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 128: before protocol version 3, nothing shows that no plan dropped the record",
+      withExceptions = IllegalStateException.class)
+  void keepsATableAfterALongLostRangeOfALogWithoutTerms() {
+    log.hasTerms = false;
+    log.lostIndexes.add(savePayment(startProcess(table), "a"));
+    loseBlocks(0, 30_000);
+
+    assertThat(startProcess(table).writer.findPayment("a")).isPresent();
+  }
+
+  @Test
+  void waitsIfAPlanWithinALostRangeMayHaveDroppedItsLastRecord() {
+    savePayment(startProcess(table), "dropped");
+    log.truncateLog(0);
+    loseBlocks(-1, 30_000);
+    log.lostIndexes.add(savePayment(startProcess(new MemoryKeyTable()), "new"));
+
+    assertThatThrownBy(() -> startProcess(table)).hasMessageContaining("cannot verify");
   }
 
   @Test

@@ -26,6 +26,8 @@ final class ModelLog {
 
   final List<LogEntry> entries = new ArrayList<>();
   long timeMs = 1_000_000;
+  long term;
+  boolean hasTerms = true;
 
   /** The indexes that no replica serves. Each entry has a block of its own. */
   final Set<Long> lostIndexes = new HashSet<>();
@@ -113,5 +115,6 @@ final class ModelLog {
     entryTimes.subList(size, entryTimes.size()).clear();
     entriesByStream.values().forEach(stream -> stream.removeIf(entry -> entry.index() >= size));
     signedBundles.clear();
+    term += hasTerms ? 1 : 0;
   }
 }

@@ -173,6 +173,16 @@ final class ModelProcess implements LogAccess {
   }
 
   @Override
+  public long getLogTerm() {
+    return log.term;
+  }
+
+  @Override
+  public boolean hasLogTerms() {
+    return log.hasTerms;
+  }
+
+  @Override
   public long getFloor() {
     return log.entries.size();
   }

@@ -193,10 +193,10 @@ class RocksKeyTableTest {
   @Test
   void keepsItsAnchorAndCutoffAcrossARestartUntilItIsCleared() throws IOException {
     KeyTable.Row row = createRow(1, 2000);
-    TableAnchor anchor = new TableAnchor(row.saved().id(), 10, Hash.ZERO, 2000);
+    TableAnchor anchor = new TableAnchor(row.saved().id(), 10, Hash.ZERO, 2000, 7);
     try (RocksKeyTable table = openTable(STREAMS)) {
       table.raiseAnchor(anchor);
-      table.raiseAnchor(new TableAnchor(row.saved().id(), 9, Hash.ZERO, 2000));
+      table.raiseAnchor(new TableAnchor(row.saved().id(), 9, Hash.ZERO, 2000, 7));
       table.addRows(List.of(row), Map.of(STREAM, 2L));
       table.removeExpiredRows(500);
     }

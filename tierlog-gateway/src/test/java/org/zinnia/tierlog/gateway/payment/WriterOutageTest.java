@@ -45,8 +45,25 @@ class WriterOutageTest {
     assertSuccessorPaysOnce(() -> log.orderBundle(kept));
   }
 
-  @Test
-  void savesEachPendingPaymentOnceAfterALongOutage() {
+  /** Bug 175: a writer took another process's records for its own, by their sequences. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void provesNoOwnershipAfterAPlanDespiteEqualSequences(boolean hasTerms) {
+    log.hasTerms = hasTerms;
+    savePayments(first, "dropped", () -> {});
+    first.isLogUnavailable = true;
+    runMaintenance(hasTerms ? 0 : PaymentWriter.MAX_UNPROVEN_ROUNDS);
+    log.truncateLog(0);
+    savePayments(startProcess(), "new", () -> {});
+    first.isLogUnavailable = false;
+
+    assertThat(first.writer.checkOwnership()).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesEachPendingPaymentOnceAfterALongOutage(boolean hasTerms) {
+    log.hasTerms = hasTerms;
     CompletableFuture<SubmitResult> ordered = submitPayment(first, "ordered");
     first.resendBundles();
     CompletableFuture<SubmitResult> signed = submitPayment(first, "signed");

@@ -20,6 +20,9 @@ public final class ProtocolVersion {
   /** The first version in which an encrypted message must name a client key of its payee. */
   public static final int MESSAGE_RECIPIENTS = 3;
 
+  /** The first version under which every recovery plan starts a {@link Term}. */
+  public static final int PLAN_TERMS = 3;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 3;
 
