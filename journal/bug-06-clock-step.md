@@ -38,6 +38,7 @@ a new governance record was accepted and never ordered. The same run now passes,
 | Keys expired early | `RetentionClock` counts a jump between two blocks only as far as the gateway's clock confirms it. A writer whose table has dropped keys by a wrong time ends its term, and the table is rebuilt | `RetentionClockTest` |
 | Governance stopped | `propose` counts the validity from the epoch's certified start if that is later than the clock. A replica refuses an expired record, and names the log's time | `GovernanceCommandsTest.aRecordIsOrderedAfterAQuorumHasStartedWithAWrongTime` |
 
+A gateway that starts with the replicas' wrong time has no witness against it. A retry can pay twice until its next check, seconds after its clock is corrected.
 A jump within an epoch's first 16 blocks starts no epoch. The proposer then has to raise `--valid-hours`, which allows a year.
 
 **Cost.** A true forward step of nearly all clocks stops the log for its own size, instead of a hundredth of it, unless more than `f` replicas restart.

@@ -1,6 +1,6 @@
 # Bug 160: a resumed lane could repeat a view
 
-**Found by** `simulate --seed 200146 --disk-loss`, as the only safety violation of 4,900 seeds on `2136ec43` (1,200 with `--disk-loss`, 1,200 with `--governance`). Member 0 voted in view (2, 1) of its lane, lost its disk with two others of that committee, and later voted in view (1, 0). Two other seeds, both with liars, resumed late and were not traced: 210639 with `--governance` (7.2 s) and 220035 (6.3 s).
+**Found by** `simulate --seed 200146 --disk-loss`, as the only safety violation of 4,900 seeds on `2136ec43` (1,200 with `--disk-loss`, 1,200 with `--governance`). Member 0 voted in view (2, 1) of its lane, lost its disk with two others of that committee, and later voted in view (1, 0). Two other seeds, both with liars, resumed late: bugs [161](bug-161-slow-boundary-discovery.md) and [162](bug-162-pace-recovers-slowly.md).
 
 **Cause.** A lane [resumed](../docs/recovery.md#lanes) once all its members had answered, even if the lost disks were a whole quorum. The fourth member had been down during round 2, so nobody knew of it.
 That can fork the lane, which tier 2 contains, and can name honest members as double signers. It was not shown on real processes.

@@ -94,6 +94,15 @@ class StarvedStreamTest {
     return new ProgressResumes(cluster).waitUntilSaved();
   }
 
+  /** Bug 162: liars have feigned relay queues, and the lane's pace must recover after them. */
+  @Test
+  void aLaneDrainsItsBacklogAfterFeignedRelayQueues() {
+    RunResult result =
+        new Simulation(Scenario.draw(220_035, Scenario.Overrides.NONE), null).runScenario();
+
+    assertThat(result.failure()).isNull();
+  }
+
   /** The liar commits one bundle every 380 ms, and the only other lane is idle. */
   @Test
   void aStreamLeavesASlowLeaderForAnIdleLane() {
