@@ -36,4 +36,7 @@ Tests: `CatchUpLoadTest.replayGainsOnTheLogWithoutNearPeers`, and `replayGainsOn
 
 ## Open: each installed snapshot adds a span for good
 
+A prototype merged each closed span into the first by appending its commit records again. It left 3 spans after four snapshots, and passed `RandomRepairTest`.
+It was dropped: all 32 files of the later spans stayed, and the records and indexes doubled. Freeing them means deleting outcomes and a base state under concurrent readers,
+and above a block that is lost later those are the only source of outcomes ([bug 30](bug-30-repair-deleted-state.md)).
 Test: `SlowSnapshotTest.numberOfSpansDoesNotGrowWithEachSnapshot`, which is expected to fail.

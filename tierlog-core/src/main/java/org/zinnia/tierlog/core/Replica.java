@@ -581,6 +581,7 @@ public final class Replica {
           SyncMessage.HashedBatch _,
           SyncMessage.BatchesEnd _,
           SyncMessage.Runs _,
+          SyncMessage.Orphans _,
           SyncMessage.Codes _,
           SyncMessage.Leaves _ ->
           backfill.onAnswer(sender, message);

@@ -179,6 +179,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
       }
 
       @Override
+      public List<ProposalRef> listOrphans() {
+        return List.of();
+      }
+
+      @Override
       public LogLeaves findLeaves(Span gap) {
         throw new UnsupportedOperationException();
       }
@@ -272,6 +277,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
 
   @Override
   public void appendRuns(BlockRuns runs) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void appendOrphan(Proposal proposal, Bytes body) {
     throw new UnsupportedOperationException();
   }
 

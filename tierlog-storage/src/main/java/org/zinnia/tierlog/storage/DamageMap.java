@@ -178,7 +178,16 @@ final class DamageMap implements Encodable {
     return orphans.get(ref);
   }
 
-  private void addOrphans(List<StoredProposal> proposals) {
+  List<ProposalRef> listOrphanBatches() {
+    return orphans.values().stream()
+        .filter(
+            orphan ->
+                !orphan.engine().isTopLayer() && skipHole(orphan.position()) == orphan.position())
+        .map(StoredProposal::ref)
+        .toList();
+  }
+
+  void addOrphans(List<StoredProposal> proposals) {
     proposals.forEach(proposal -> orphans.put(proposal.ref(), proposal));
   }
 

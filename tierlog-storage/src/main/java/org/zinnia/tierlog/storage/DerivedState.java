@@ -106,6 +106,7 @@ final class DerivedState implements Encodable {
       case SpanStartEntry(SpanStart start) -> index.insertSpan(position, start);
       case LogRecord.RunsEntry(BlockRuns runs) ->
           damage.getRunsRecords().put(runs.leafIndex(), position);
+      case LogRecord.OrphanEntry(StoredProposal batch) -> damage.addOrphans(List.of(batch));
       case LeavesEntry(LogLeaves leaves) -> index.addLeaves(leaves);
       case SnapshotEntry(CertifiedSnapshot snapshot) -> applySnapshot(position, snapshot);
     }

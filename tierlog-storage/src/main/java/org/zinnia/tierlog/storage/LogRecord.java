@@ -36,5 +36,8 @@ sealed interface LogRecord {
 
   record RunsEntry(BlockRuns runs) implements LogRecord {}
 
+  /** Marks an earlier batch as a copy of a peer's orphan. */
+  record OrphanEntry(UncommittedState.StoredProposal batch) implements LogRecord {}
+
   record SafetyEntry(SafetyState state) implements LogRecord {}
 }

@@ -39,6 +39,11 @@ record LogSalvage(Disk disk, DerivedState state, CommittedLog log, SnapshotStore
   }
 
   @Override
+  public List<ProposalRef> listOrphans() {
+    return state.queryDamage(DamageMap::listOrphanBatches);
+  }
+
+  @Override
   public long getTipLag() {
     return state.getTipLag();
   }

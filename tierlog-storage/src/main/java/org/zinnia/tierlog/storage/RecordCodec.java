@@ -48,6 +48,7 @@ final class RecordCodec {
   private static final int SPAN_START = 8;
   private static final int LEAVES = 9;
   private static final int RUNS = 10;
+  private static final int ORPHAN = 11;
 
   private RecordCodec() {}
 
@@ -72,6 +73,7 @@ final class RecordCodec {
               .writeLong(runs.leafIndex())
               .writeList(runs.batches(), RecordCodec::encodeBatch)
               .writeList(runs.runs(), RecordCodec::encodeRun);
+      case LogRecord.OrphanEntry orphan -> out.writeByte(ORPHAN).write(orphan.batch());
       case BlockEntry(Proposal proposal) -> out.writeByte(BLOCK).write(proposal);
       case CommitEntry(CommittedBlock block) -> encodeCommit(out.writeByte(COMMIT), block);
       case SafetyEntry(SafetyState state) -> out.writeByte(SAFETY_STATE).write(state);
@@ -98,8 +100,9 @@ final class RecordCodec {
                   in.readLong(),
                   in.readList(Integer.MAX_VALUE, RecordCodec::decodeBatch),
                   in.readList(Integer.MAX_VALUE, RecordCodec::decodeRun)));
+      case ORPHAN -> new LogRecord.OrphanEntry(UncommittedState.StoredProposal.decode(in));
       case SPAN_START -> new SpanStartEntry(SpanStart.decode(in));
-      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + RUNS);
+      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + ORPHAN);
     };
   }
 

@@ -326,6 +326,14 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public void appendOrphan(Proposal proposal, Bytes body) {
+    appendRecord(
+        new LogRecord.OrphanEntry(
+            new UncommittedState.StoredProposal(
+                proposal.getEngine(), proposal.getRef(), appendBatch(proposal, body))));
+  }
+
+  @Override
   public void appendLeaves(LogLeaves leaves) {
     appendRecord(new LeavesEntry(leaves));
   }

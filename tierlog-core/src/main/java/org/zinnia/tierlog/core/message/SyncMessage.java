@@ -185,6 +185,14 @@ public sealed interface SyncMessage extends Encodable {
     public static final int MAX_LENGTH = Limits.MAX_BATCH_BYTES;
   }
 
+  /** Asks which intact batches the receiver has whose commit records may be lost. */
+  record OrphansRequest() implements Request {}
+
+  /**
+   * Answers an {@link OrphansRequest}. A {@link ListedBatchRequest} of any height gets each batch.
+   */
+  record Orphans(List<ProposalRef> batches) implements SyncMessage {}
+
   /** A run, and whether the sender has the batch with its bundle. */
   record OfferedRun(Run run, boolean hasBatch) {}
 

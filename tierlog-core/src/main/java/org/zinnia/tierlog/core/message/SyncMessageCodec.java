@@ -46,6 +46,8 @@ final class SyncMessageCodec {
   private static final int LISTED_BATCH_REQUEST = 15;
   private static final int CODES_REQUEST = 16;
   private static final int CODES = 17;
+  private static final int ORPHANS_REQUEST = 18;
+  private static final int ORPHANS = 19;
 
   private SyncMessageCodec() {}
 
@@ -89,6 +91,8 @@ final class SyncMessageCodec {
               .writeList(m.leaves())
               .writeOptional(m.proof())
               .writeLong(m.nextOutcomesIndex());
+      case SyncMessage.OrphansRequest _ -> out.writeByte(ORPHANS_REQUEST);
+      case SyncMessage.Orphans m -> out.writeByte(ORPHANS).writeList(m.batches());
       case HashedBatch m -> encode(m.batch(), out);
       case BatchesEnd m -> writeFields(out.writeByte(BATCHES_END), m.request());
     }
@@ -127,6 +131,8 @@ final class SyncMessageCodec {
               in.readList(Runs.MAX_BATCHES, ProposalRef::decode));
       case LISTED_BATCH_REQUEST ->
           new SyncMessage.ListedBatchRequest(in.readLong(), ProposalRef.decode(in));
+      case ORPHANS_REQUEST -> new SyncMessage.OrphansRequest();
+      case ORPHANS -> new SyncMessage.Orphans(in.readList(Runs.MAX_BATCHES, ProposalRef::decode));
       case CODES_REQUEST -> readCodesRequest(in);
       case CODES ->
           new SyncMessage.Codes(readCodesRequest(in), in.readBytes(SyncMessage.Codes.MAX_LENGTH));

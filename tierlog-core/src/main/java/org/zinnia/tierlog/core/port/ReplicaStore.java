@@ -53,6 +53,9 @@ public interface ReplicaStore extends LogStore {
   /** Appends verified runs of a missing block. They replace earlier ones of the same leaf. */
   void appendRuns(BlockRuns runs);
 
+  /** Appends a batch that then is one of the {@link Salvage#listOrphans orphans}. */
+  void appendOrphan(Proposal proposal, Bytes body);
+
   void appendEngineState(EngineState state);
 
   void appendRecoveryMarker(RecoveryMarker marker);

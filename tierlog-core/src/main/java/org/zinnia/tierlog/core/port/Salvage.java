@@ -63,6 +63,9 @@ public interface Salvage {
    */
   @Nullable BlockRuns findNextRuns(long leafIndex);
 
+  /** Returns the <em>orphans</em>: intact batches whose commit record may have been in a hole. */
+  List<ProposalRef> listOrphans();
+
   /** Returns false if {@code batch} is absent or known to be damaged. */
   boolean isIntact(StoredBatch batch);
 

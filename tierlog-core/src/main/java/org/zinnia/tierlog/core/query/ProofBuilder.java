@@ -195,7 +195,11 @@ public final class ProofBuilder {
         return proveByEmbeddedCertificate(chain);
       }
       chain.add(block.proposal());
-      block = blocks.getBlock(height + chain.size()).getBlock();
+      try {
+        block = blocks.getBlock(height + chain.size()).getBlock();
+      } catch (HistoryUnavailableException _) {
+        return proveByEmbeddedCertificate(chain);
+      }
     }
     if (!chain.isEmpty()) {
       chain.add(block.proposal());
@@ -204,7 +208,10 @@ public final class ProofBuilder {
     return new CheckpointProof(Objects.requireNonNull(block.getOrderCertificate()), chain);
   }
 
-  /** An interrupted backfill of release 0.2.0 stored long chains without any certificate. */
+  /**
+   * An interrupted backfill of release 0.2.0 stored long chains without any certificate, and a hole
+   * may end a chain.
+   */
   private static CheckpointProof proveByEmbeddedCertificate(List<Proposal> chain) {
     Map<ProposalRef, QuorumCertificate> certificates =
         CommittedBlock.findEmbeddedCertificates(chain);

@@ -453,7 +453,7 @@ final class BlockCopy {
     Proposal proposal = hashed.batch().proposal();
     if (block == null
         || !(request instanceof RunBatchRequest requested)
-        || !(isAlias() ? isOrdered(proposal) : isWithinCut(proposal, block))) {
+        || !(isAlias() ? isOrdered(proposal, store, reads) : isWithinCut(proposal, block))) {
       return false;
     }
     Map<BundleHeader, HeldBatch.Slot> slots = new HashMap<>();
@@ -461,10 +461,8 @@ final class BlockCopy {
     if (!slots.containsKey(runs.get(requested.runIndex()).run().bundle())) {
       return false;
     }
-    try {
-      // No trusted hash may name this batch, and a run does not cover its bundle's signature.
-      BatchBody.verify(hashed.batch().body(), epochs.getEpoch(proposal.getEngine().epoch()));
-    } catch (InvalidBundleException _) {
+    // No trusted hash may name this batch, and a run does not cover its bundle's signature.
+    if (!hasValidBundles(hashed.batch(), epochs)) {
       return false;
     }
     long position = store.appendBatch(proposal, hashed.batch().body());
@@ -481,11 +479,21 @@ final class BlockCopy {
     return true;
   }
 
-  private boolean isOrdered(Proposal batch) {
+  /** Returns whether the committed log has passed the height of {@code batch} in its lane. */
+  static boolean isOrdered(Proposal batch, ReplicaStore store, DeferredReads reads) {
     CommittedBlock last =
         Objects.requireNonNull(
             reads.runRead(() -> store.readTip(store.getCommittedHeight()), "last tip").lastBlock());
     return batch.getEngine().epoch() < last.getCheckpoint().epoch() || isWithinCut(batch, last);
+  }
+
+  static boolean hasValidBundles(SyncMessage.OrderedBatch batch, EpochChain epochs) {
+    try {
+      BatchBody.verify(batch.body(), epochs.getEpoch(batch.proposal().getEngine().epoch()));
+      return true;
+    } catch (InvalidBundleException _) {
+      return false;
+    }
   }
 
   /** A batch above the cut would count as an uncommitted one after a restart. */

@@ -160,6 +160,7 @@ public final class HistoryServer {
           case SyncMessage.ListedBatchRequest batch ->
               () -> sweepReader.sendListedBatch(peer, batch);
           case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
+          case SyncMessage.OrphansRequest _ -> () -> sweepReader.sendOrphans(peer);
           case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
           case SyncMessage.BatchesRequest batches ->
               () -> reader.sendBackfillBatches(peer, batches);

@@ -68,12 +68,16 @@ final class PeerSweep {
   private final Deadline idlePause;
   private final Map<Integer, Cursor> cursorsByPeer = new HashMap<>();
   private final Set<Integer> exhaustedPeers = new HashSet<>();
+  private final Map<Integer, OrphanCopy> orphanCopiesByPeer = new HashMap<>();
   private Cursor cursor = new Cursor();
   private long damageCount;
   private int remainingTurns;
   private long turnEndMs;
   private @Nullable BlockCopy copy;
   private @Nullable CodesDownload download;
+
+  /** The one whose request is outstanding. */
+  private @Nullable OrphanCopy orphanCopy;
 
   /** An answer that waits for one of {@link #reads}. */
   private @Nullable Answer deferredAnswer;
@@ -205,6 +209,16 @@ final class PeerSweep {
         return true;
       }
     }
+    OrphanCopy orphans =
+        orphanCopiesByPeer.computeIfAbsent(
+            peer, _ -> new OrphanCopy(context.store(), context.epochs(), reads));
+    SyncMessage.Request request = orphans.getRequest();
+    if (request != null && !ranges.isEmpty()) {
+      orphanCopy = orphans;
+      sendRequest(request);
+      return true;
+    }
+    orphans.resetPass();
     cursorsByPeer.remove(peer);
     if (!cursor.hasOfferedData && !exhaustedPeers.add(peer)) {
       // It is asked again only because it may restore a backup.
@@ -240,6 +254,15 @@ final class PeerSweep {
 
   private void applyAnswer(int sender, SyncMessage answer) {
     SyncMessage.Request request = sources.getRequestTo(sender);
+    OrphanCopy orphans = orphanCopy;
+    if (orphans != null) {
+      if (request != null && orphans.addAnswer(answer)) {
+        cursor.hasOfferedData |= orphans.hasOfferedData();
+        orphanCopy = null;
+        acceptAnswer(answer);
+      }
+      return;
+    }
     BlockCopy current = copy;
     if (current == null) {
       if (answer instanceof Leaves leaves && leaves.request().equals(request)) {
@@ -381,6 +404,10 @@ final class PeerSweep {
 
   /** Keeps what has arrived. The peer's next turn starts at the same item. */
   private void failTurn() {
+    if (orphanCopy != null) {
+      orphanCopy.resetPass();
+      orphanCopy = null;
+    }
     if (download != null) {
       cursor.leafIndex = download.previous().leafCount();
       download = null;

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
@@ -85,8 +86,19 @@ record SweepReader(ReplicaStore store, Network network) {
         .flatMap(block -> block.batches().stream())
         .filter(batch -> batch.ref().equals(request.batch()))
         .findAny()
+        .or(
+            () ->
+                Optional.ofNullable(
+                    store.getSalvage().findBatch(request.height(), request.batch())))
         .map(batch -> sendStoredBatch(peer, batch))
         .orElse((long) HistoryReader.RECORD_COST_BYTES);
+  }
+
+  long sendOrphans(int peer) {
+    return sendAnswer(
+        peer,
+        new SyncMessage.Orphans(
+            store.getSalvage().listOrphans().stream().limit(Runs.MAX_BATCHES).toList()));
   }
 
   long sendCodes(int peer, SyncMessage.CodesRequest request) {

@@ -173,6 +173,8 @@ class MessageReaderTest {
           new PeerMessage.Sync(
               new SyncMessage.Codes(new SyncMessage.CodesRequest(5, 2), body.getEncoding())),
           new PeerMessage.Sync(new RunBatchRequest(5, 2)),
+          new PeerMessage.Sync(new SyncMessage.OrphansRequest()),
+          new PeerMessage.Sync(new SyncMessage.Orphans(List.of(batch.getRef()))),
           new PeerMessage.Sync(new LeavesRequest(SyncMessage.LeafType.LOG, 1, 3, 8)),
           new PeerMessage.Sync(
               new Leaves(

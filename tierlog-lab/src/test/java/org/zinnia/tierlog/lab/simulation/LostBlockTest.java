@@ -396,6 +396,38 @@ class LostBlockTest {
         .toList();
   }
 
+  /** Bug 188: a source offered only the batches that an intact commit record listed. */
+  @Test
+  void newDisksKeepAnIntactBatchWhoseBlockIsLost() {
+    RepairCluster cluster = new RepairCluster(18);
+    Machine first = cluster.machines.getFirst();
+    long height = first.getLog().findHeightByIndex(LOST_INDEX).orElseThrow();
+    BatchRecord expected =
+        first.getLog().readBatch(RepairCluster.findBatchPosition(first, LOST_INDEX));
+    cluster.machines.forEach(
+        machine -> cluster.damageRecordsBetween(machine, LOST_INDEX, LOST_INDEX + 10));
+    cluster.waitUntilCurrent();
+
+    for (Machine wiped : cluster.machines) {
+      wiped.wipeDisk();
+      wiped.startProcess();
+      cluster.run.waitUntilActive(wiped);
+      cluster.waitUntil(
+          () -> wiped.getStatus().possibleSources().isEmpty(), wiped + " needs no other disk");
+      RepairCluster.getStore(wiped).sync();
+      RepairCluster.requestVerification(wiped);
+      wiped.startProcess();
+      cluster.waitUntilCurrent();
+
+      SegmentStore store = RepairCluster.getStore(wiped);
+      assertThat(store.getSalvage().findBlock(height)).isNull();
+      assertThat(store.getSalvage().findBatch(height, expected.proposal().getRef()))
+          .isNotNull()
+          .extracting(batch -> store.readBatch(batch.position()))
+          .isEqualTo(expected);
+    }
+  }
+
   /** Bug 185: backfill read archived records on the protocol thread, which the cluster refuses. */
   @Test
   void restoresArchivedBlocksWithoutReadingThemOnTheProtocolThread() {

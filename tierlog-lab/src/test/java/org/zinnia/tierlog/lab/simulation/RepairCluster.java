@@ -57,6 +57,7 @@ import org.zinnia.tierlog.storage.memory.MemoryDisk;
  */
 final class RepairCluster {
   private static final int ANY_MEMBER = -1;
+  private static final int FRAME_HEADER_BYTES = 36;
   private static final int LOCAL_SEGMENTS = 8;
 
   /** What a replica can serve for one log index. */
@@ -405,6 +406,25 @@ final class RepairCluster {
   void loseBatchEverywhere(long index) {
     machines.forEach(machine -> flipLogByte(machine, findBatchPosition(machine, index)));
     machines.forEach(this::scrubStore);
+  }
+
+  /** Zeroes the records between the batches of two entries, and scrubs. */
+  void damageRecordsBetween(Machine machine, long firstIndex, long lastIndex) {
+    MemoryDisk disk = getDisk(machine);
+    long first = findBatchPosition(machine, firstIndex);
+    long end = findBatchPosition(machine, lastIndex);
+    long start =
+        first
+            + FRAME_HEADER_BYTES
+            + disk.read(getSegmentName(first), first & 0xffff_ffffL, Integer.BYTES)
+                .asByteBuffer()
+                .getInt();
+    for (; start < end; start = ((start >>> 32) + 1) << 32) {
+      String name = getSegmentName(start);
+      int length = (int) Math.min(end - start, disk.getSize(name) - (int) start);
+      disk.openFile(name).write(start & 0xffff_ffffL, List.of(Bytes.wrap(new byte[length])));
+    }
+    scrubStore(machine);
   }
 
   /** Deletes the segment with that batch on every running replica, and scrubs. */

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -210,6 +211,54 @@ class BlockCopyTest {
             expected.proveRun(expected.locateRun(STREAM, HEIGHT - 1).orElseThrow(), checkpoint));
     assertThatThrownBy(() -> actual.proveBlockAt(HEIGHT - 1))
         .isInstanceOf(HistoryUnavailableException.class);
+  }
+
+  /** Bug 188: nothing proves that an orphan was ordered, so a liar can make up any number. */
+  @Test
+  void copiesOrphansOnlyWithinThePeersBudget() {
+    BatchBody body = BatchBody.concatenate(List.of(cluster.createBundle(STREAM, 0, 1, 1 << 20)));
+    List<Proposal> batches =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index ->
+                    cluster.createBatch(
+                        0, new ProposalRef(1, SigningCluster.createHash(index)), body.getBatch()))
+            .toList();
+    OrphanCopy copy = new OrphanCopy(target, epochs, new DeferredReads(null, null));
+
+    copy.addAnswer(new SyncMessage.Orphans(batches.stream().map(Proposal::getRef).toList()));
+    batches.forEach(
+        batch ->
+            copy.addAnswer(
+                new SyncMessage.HashedBatch(
+                    new SyncMessage.OrderedBatch(batch, body.getEncoding()), List.of())));
+
+    assertThat(target.getSalvage().listOrphans()).hasSize(OrphanCopy.PEER_BUDGET_BYTES >> 20);
+    assertThat(copy.hasOfferedData()).isTrue();
+  }
+
+  /** Bug 189: the search for a stored certificate failed at the hole. */
+  @Test
+  void provesABlockBelowAHoleByTheCertificateThatALaterOneCarries() {
+    CommittedBlock second = source.readBlock(2);
+    target.appendCommit(
+        new CommittedBlock(
+            second.proposal(), null, List.of(), List.of(StoredBatch.ABSENT), second.runs()));
+    target.appendCommit(
+        CommittedBlock.createFromProposal(
+            new Proposal(
+                View.FIRST,
+                second.proposal().getRef(),
+                second.certificate(),
+                List.of(),
+                second.proposal().getBlock())));
+
+    assertThat(
+            new ProofBuilder(target, target, new BlockCache(target))
+                .proveBlockAt(1)
+                .current()
+                .verifyChain())
+        .isEqualTo(second.getCheckpoint());
   }
 
   private void checkNoSpanStarts(UnaryOperator<SyncMessage> forgery) {

@@ -135,6 +135,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
+  public void appendOrphan(Proposal proposal, Bytes body) {
+    store.appendOrphan(proposal, body);
+  }
+
+  @Override
   public void appendLeaves(LogLeaves leaves) {
     store.appendLeaves(leaves);
   }
