@@ -42,7 +42,7 @@ A gateway that starts with the replicas' wrong time has no witness against it. A
 A jump within an epoch's first 16 blocks starts no epoch. The proposer then has to raise `--valid-hours`, which allows a year.
 
 **Cost.** A true forward step of nearly all clocks stops the log for its own size, instead of a hundredth of it, unless more than `f` replicas restart.
-After a true outage, a gateway with a slow clock keeps keys longer by its error. It searches for the jump with about 260 reads at most.
+After a true outage, a gateway with a slow clock keeps keys longer by its error. It searches for the jump with about 180 reads at most, and [can miss small ones](bug-190-several-time-jumps.md).
 
 ### Why the log's time itself cannot be protected
 

@@ -18,8 +18,11 @@ final class RetentionClock {
 
   private static final long SEARCH_INTERVAL_MS = 600_000;
 
-  /** A search misses jumps below the retention divided by this. */
-  private static final int MAX_PROBES_PER_RETENTION = 256;
+  /** Keeps a search below the SDK's 200 concurrent reads. It can miss jumps between its probes. */
+  private static final int MAX_PROBES_PER_RETENTION = 160;
+
+  /** The probes between the host's time and the log's. */
+  private static final int PROBES_PER_DIFFERENCE = 16;
 
   private final LogAccess log;
   private final Duration retention;
@@ -84,29 +87,29 @@ final class RetentionClock {
   }
 
   /**
-   * Returns whether a jump within the retention explains half of the difference between the two
-   * times. A block that no replica serves may follow one.
+   * Returns whether the log has a jump within the retention, of any size above the drift. A block
+   * that no replica serves may follow one.
    */
   private CompletableFuture<Boolean> searchJump(long hostTimeMs, long logTimeMs) {
-    long minJumpMs = (logTimeMs - hostTimeMs) / 2;
-    long stepMs = Math.max(minJumpMs, retention.toMillis() / MAX_PROBES_PER_RETENTION);
+    long stepMs =
+        Math.max(
+            (logTimeMs - hostTimeMs) / PROBES_PER_DIFFERENCE,
+            retention.toMillis() / MAX_PROBES_PER_RETENTION);
     List<CompletableFuture<Boolean>> probes =
         LongStream.iterate(
                 hostTimeMs - retention.toMillis(),
                 timeMs -> timeMs < logTimeMs,
                 timeMs -> timeMs + stepMs)
             .mapToObj(log::findBlockAfter)
-            .map(
-                read ->
-                    read.thenApply(block -> block.isEmpty() || followsJump(block.get(), minJumpMs)))
+            .map(read -> read.thenApply(block -> block.isEmpty() || followsJump(block.get())))
             .toList();
     return CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))
         .thenApply(_ -> probes.stream().anyMatch(CompletableFuture::join));
   }
 
   /** The genesis has the timestamp 0. */
-  private static boolean followsJump(BlockBounds block, long minJumpMs) {
+  private static boolean followsJump(BlockBounds block) {
     return block.previousTimestampMs() > 0
-        && block.timestampMs() - block.previousTimestampMs() >= minJumpMs;
+        && block.timestampMs() - block.previousTimestampMs() > MAX_DRIFT_MS;
   }
 }

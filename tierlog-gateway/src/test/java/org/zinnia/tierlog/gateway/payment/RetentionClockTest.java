@@ -51,6 +51,27 @@ class RetentionClockTest {
     assertKeyPresence(-2 * HOUR_MS, false);
   }
 
+  /** Bug 190: no single jump explained half of the difference. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 840})
+  void keepsAKeyThroughSeveralJumps(int jumpCount) {
+    for (int count = 0; count < jumpCount; count++) {
+      log.skipTime(42 * HOUR_MS / jumpCount);
+      log.timeMs += 2000;
+    }
+
+    assertKeyPresence(-42 * HOUR_MS, true);
+  }
+
+  /** Bug 190. */
+  @Test
+  void keepsAKeyThroughAJumpThatIsSmallerThanTheHostsError() {
+    log.skipTime(2 * HOUR_MS);
+    log.timeMs += 23 * HOUR_MS;
+
+    assertKeyPresence(-8 * HOUR_MS, true);
+  }
+
   @Test
   void countsAnOutageThatTheHostConfirms() {
     log.skipTime(48 * HOUR_MS);
