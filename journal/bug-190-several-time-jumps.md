@@ -10,5 +10,6 @@
 They are at least 1/160 of the retention apart, nine minutes by default. Jumps that all fall between probes still shorten the retention by their sum.
 
 **Tests.** `RetentionClockTest.keepsAKeyThroughSeveralJumps` and `.keepsAKeyThroughAJumpThatIsSmallerThanTheHostsError` fail without the fix.
+`.keepsAKeyForItsLastMinuteAfterAShortJump` is expected to fail.
 
 **Cost.** A slow host can keep keys longer after shorter outages than before.

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bug 6: a jump of the log's time expired keys early, so a retry paid twice. */
 class RetentionClockTest {
@@ -70,6 +71,18 @@ class RetentionClockTest {
     log.timeMs += 23 * HOUR_MS;
 
     assertKeyPresence(-8 * HOUR_MS, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 190: a jump of a few minutes can fall between two probes",
+      withExceptions = AssertionError.class)
+  void keepsAKeyForItsLastMinuteAfterAShortJump() {
+    log.timeMs += 2 * HOUR_MS / 60;
+    log.skipTime(HOUR_MS / 12);
+    log.timeMs += RETENTION.minusMinutes(3).toMillis();
+
+    assertKeyPresence(-HOUR_MS / 12, true);
   }
 
   @Test
