@@ -5,8 +5,8 @@
 **Cause.** `FF01` has no rejection record, because it should depend on the transaction alone. But every `IllegalArgumentException` became `FF01`: also for a negative expiry, and for a
 message that exceeded an instruction only with its group header.
 
-**Fix.** Only checks of the transaction itself give `FF01`, including a size limit that leaves room for any header. An expiry before 1970 counts as 1970, so the ledger rejects the payment like any other late one.
+**Fix.** Only checks of the transaction itself give `FF01`; for sizes, see [bug 178](bug-178-layout-dependent-ff01.md). An expiry before 1970 counts as 1970, so the ledger rejects the payment like any other late one.
 
-**Tests.** `IsoRetryTest.repeatsTheStatusOfARequestThatExpiredBefore1970` and `.repeatsTheStatusOfALargeTransactionUnderAShorterHeader`.
+**Test.** `IsoRetryTest.repeatsTheStatusOfARequestThatExpiredBefore1970`.
 
-**Cost.** A transaction that grows to between 768 KiB and 1 MiB in UTF-8 is now rejected.
+**Cost.** Such a payment uses up its key.

@@ -20,7 +20,7 @@ had seen, and a gateway that was killed right after a payment had seen none.
 
 **The fix of bug 16 destroyed such keys.** It discarded the table at an upgrade or a changed retention. The table is now kept as a RocksDB checkpoint until the rebuild is
 complete and synced. The rebuild copies from it only around records that no replica serves, after verifying it against the log. Keeping the whole table instead would bring back bug 16, and
-the rows that 0.2.0 kept after a recovery plan. A table of 0.2.0 does not state its retention, so a lost key that it had already forgotten stays forgotten.
+the rows that 0.2.0 kept after a recovery plan. See also bugs 176 and 177.
 With one lost payment, an upgrade and two changes of the retention took 77 to 82 s each, of which 60 s were the timeout of one page.
 
 **What cannot be fixed.** If a lost block within the retention holds a record of the member that the table lacks, that record may be

@@ -101,21 +101,19 @@ class IsoRetryTest {
     assertThat(postFile(fixture.gateway, file)).isEqualTo(first);
   }
 
-  /** Bug 172: so did the size of the group header. Each '>' is stored as four bytes. */
+  /** Bugs 172 and 178: a size depends on the header and the layout, so it is no final status. */
   @Test
-  void repeatsTheStatusOfALargeTransactionUnderAShorterHeader() {
-    for (int length : List.of(196_000, 258_000)) {
-      String file =
-          createFile(
-              "run",
-              createKeyedTransaction("key" + length, "").replace("Dupont", ">".repeat(length)));
-      String first =
-          postFile(fixture.gateway, file.replace("run", "€".repeat(32_000))).getFirst().getTxSts();
+  void refusesAFileWhoseTransactionGrowsTooLargeWithItsEscapes() {
+    String file = createFile("€".repeat(32_000), createKeyedTransaction("key", ""));
+    byte[] oversized = file.replace("Dupont", ">".repeat(258_000)).getBytes(UTF_8);
 
-      assertThat(postFile(fixture.gateway, file).getFirst().getTxSts())
-          .isEqualTo(first)
-          .isEqualTo(length < 200_000 ? "ACSC" : "RJCT");
-    }
+    assertThat(new HttpCaller(fixture.gateway).postXml(oversized).body())
+        .contains("\"status\":400", "transaction 1 exceeds");
+    assertThat(
+            postFile(fixture.gateway, file.replace("Dupont", ">".repeat(196_000)))
+                .getFirst()
+                .getTxSts())
+        .isEqualTo("ACSC");
   }
 
   /** Bug 173: a repeated rejection by the ledger lasted only as long as the payment's key. */

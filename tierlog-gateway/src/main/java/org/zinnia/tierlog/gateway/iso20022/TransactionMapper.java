@@ -82,13 +82,12 @@ final class TransactionMapper {
         throw new Rejection(
             Reason.INVALID_FORMAT, "PmtId needs UETR or TxId, by which a retry is recognised");
       }
-      if (Utf8.encodedLength(xml) > MAX_TRANSACTION_BYTES) {
-        throw new Rejection(
-            Reason.INVALID_FORMAT,
-            "the transaction exceeds "
-                + MAX_TRANSACTION_BYTES
-                + " bytes in UTF-8 with its escapes");
-      }
+      // The size depends on the layout, which a retry may change, so this is no rejection.
+      Checks.checkArgument(
+          Utf8.encodedLength(xml) <= MAX_TRANSACTION_BYTES,
+          "transaction %d exceeds %d bytes in UTF-8 with its escapes",
+          position,
+          MAX_TRANSACTION_BYTES);
       payment = context.cipher().encryptPayment(key, createTransfer(xml, parsed), rejectionId);
     } catch (Rejection e) {
       rejection = e;

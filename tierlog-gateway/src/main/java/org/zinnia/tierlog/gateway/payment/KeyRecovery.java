@@ -25,6 +25,8 @@ final class KeyRecovery {
   /** An ISO 20022 record costs a decryption. For fewer records, waking other threads costs more. */
   private static final int MIN_PARALLEL_RECORDS = 256;
 
+  private static final int MIN_SINGLE_READS = 256;
+
   private final LogAccess log;
   private final StreamSet streams;
   private final KeyTable table;
@@ -37,6 +39,10 @@ final class KeyRecovery {
   /** The last look-up of each stream, which stays valid until the stream advances. */
   private final Map<InstructionId, CompletableFuture<Optional<LogEntry>>> lookUps = new HashMap<>();
 
+  /** A page fails only after a timeout, so this many records are then looked up singly. */
+  private long singleReadsAfterFailure = MIN_SINGLE_READS;
+
+  private long remainingSingleReads;
   private long lastProgressNs = System.nanoTime();
 
   /**
@@ -121,11 +127,22 @@ final class KeyRecovery {
   /** Reads pages of the log until one has no missing record, each while it stores the last. */
   private void readRecordsFrom(LogEntry firstRecord) {
     long index = firstRecord.index();
-    // A page also fails for a lost block that holds none of the member's records.
-    CompletableFuture<List<LogEntry>> nextPage =
-        log.readEntries(index).thenApply(page -> page.isEmpty() ? List.of(firstRecord) : page);
+    if (remainingSingleReads > 0) {
+      remainingSingleReads--;
+      storeRecords(takeMissingRecords(List.of(firstRecord)));
+      reportProgress(index, countMissingRecords());
+      return;
+    }
+    CompletableFuture<List<LogEntry>> nextPage = log.readEntries(index);
     while (nextPage != null) {
       List<LogEntry> entries = nextPage.join();
+      if (entries.isEmpty()) {
+        // A page also fails for a lost block that holds none of the member's records.
+        remainingSingleReads = singleReadsAfterFailure;
+        singleReadsAfterFailure *= 2;
+        return;
+      }
+      singleReadsAfterFailure = MIN_SINGLE_READS;
       index += entries.size();
       List<LogEntry> records = takeMissingRecords(entries);
       long missingCount = countMissingRecords();

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -21,6 +22,9 @@ public final class PreviousTable {
   /** The keys of consecutive records of one stream, which end before {@code endSequence}. */
   record RecordRange(List<KeyTable.Row> rows, long endSequence, TableAnchor anchor) {}
 
+  /** The shortest retention that version 0.2.0 accepts. */
+  private static final Duration MIN_RETENTION = Duration.ofHours(1);
+
   private final RocksKeyTable current;
 
   PreviousTable(RocksKeyTable current) {
@@ -38,8 +42,10 @@ public final class PreviousTable {
       checkKnown(firstId, endSequence);
       TableAnchor anchor = verifyTable(log, table, firstId.member(), clock);
       NavigableMap<Long, KeyTable.Row> rows = new TreeMap<>();
+      LongSummaryStatistics rowIndexes = new LongSummaryStatistics();
       table.scanRows(
           (key, saved) -> {
+            rowIndexes.accept(saved.index());
             InstructionId id = saved.id();
             if (id.stream() == firstId.stream()
                 && id.sequence() >= firstId.sequence() - 1
@@ -51,7 +57,9 @@ public final class PreviousTable {
       long minIndex =
           precedingRow == null ? findMinIndex(log, firstId) : precedingRow.saved().index() + 1;
       long knownEnd =
-          hasAllRowsFrom(log, table, minIndex, clock) ? endSequence : firstId.sequence();
+          hasAllRowsFrom(log, table, rowIndexes.getMin(), minIndex, clock)
+              ? endSequence
+              : firstId.sequence();
       while (rows.containsKey(knownEnd)) {
         knownEnd++;
       }
@@ -146,9 +154,14 @@ public final class PreviousTable {
 
   /** Under a raised retention, a record without a row may be a payment that had expired. */
   private static boolean hasAllRowsFrom(
-      LogAccess log, KeyTable table, long minIndex, RetentionClock clock) {
-    return table.getCutoffMs() <= clock.fetchCutoffMs()
-        || log.findBlockAfter(table.getCutoffMs() - 1)
+      LogAccess log, RocksKeyTable table, long firstRowIndex, long minIndex, RetentionClock clock) {
+    // A table of 0.2.0 states no cutoff, but it has removed the oldest rows first.
+    boolean hasCutoff = !table.getRetention().isZero();
+    long maxCutoffMs =
+        hasCutoff ? table.getCutoffMs() : log.getCertifiedTimeMs() - MIN_RETENTION.toMillis();
+    return (!hasCutoff && firstRowIndex < minIndex)
+        || maxCutoffMs <= clock.fetchCutoffMs()
+        || log.findBlockAfter(maxCutoffMs - 1)
             .join()
             .filter(block -> block.firstIndex() <= minIndex)
             .isPresent();

@@ -170,6 +170,24 @@ class KeyIndexTest {
     assertThat(writer.findPayment("b")).isPresent();
   }
 
+  /** Bug 177: each record before a lost block waited for the timeouts of two pages. */
+  @Test
+  void requestsOnlyOnePageThatEndsInALostBlock() {
+    for (int i = 0; i < 10; i++) {
+      savePaymentAndStop("key" + i);
+    }
+    log.lostIndexes.add((long) log.entries.size());
+    log.orderForeignInstruction(STREAMS.createId(256, 0), Bytes.EMPTY);
+    ModelProcess process = new ModelProcess(log, new MemoryKeyTable(), new Random(1));
+    process.hasExactSequences = true;
+    process.minPageEntries = log.entries.size();
+
+    new KeyIndex(process, STREAMS, process.table, Payments.CIPHER, RETENTION).updateTable();
+
+    assertThat(process.table.findPayments(List.of("key0", "key9"))).hasSize(2);
+    assertThat(process.failedPageCount).isEqualTo(1);
+  }
+
   @Test
   void startsWithoutALostKeyOnlyOnceItHasExpired() {
     log.lostIndexes.add(savePaymentAndStop("a"));

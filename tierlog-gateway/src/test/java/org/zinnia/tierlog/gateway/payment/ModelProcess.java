@@ -31,6 +31,8 @@ final class ModelProcess implements LogAccess {
   boolean hasExactSequences;
   boolean isLogUnavailable;
   int readEntryCount;
+  int failedPageCount;
+  int minPageEntries = 1;
   long clockErrorMs;
 
   /** Runs during the start, between signing a bundle and ordering it. */
@@ -164,12 +166,12 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public CompletableFuture<List<LogEntry>> readEntries(long firstIndex) {
-    int end = (int) Math.min(log.entries.size(), firstIndex + 1 + random.nextInt(6));
+    int end = (int) Math.min(log.entries.size(), firstIndex + minPageEntries + random.nextInt(6));
     readEntryCount += end - (int) firstIndex;
+    boolean isLost = LongStream.range(firstIndex, end).anyMatch(log.lostIndexes::contains);
+    failedPageCount += isLost ? 1 : 0;
     return CompletableFuture.completedFuture(
-        LongStream.range(firstIndex, end).anyMatch(log.lostIndexes::contains)
-            ? List.of()
-            : List.copyOf(log.entries.subList((int) firstIndex, end)));
+        isLost ? List.of() : List.copyOf(log.entries.subList((int) firstIndex, end)));
   }
 
   @Override

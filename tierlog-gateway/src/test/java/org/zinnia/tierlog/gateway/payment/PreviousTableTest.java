@@ -83,6 +83,20 @@ class PreviousTableTest {
     assertThat(savePayments(4, "a", "b")).isEqualTo(indexes);
   }
 
+  /** Bug 176: a table of 0.2.0 states no cutoff, and was taken to have removed no row. */
+  @Test
+  void waitsForALostKeyThatThePreviousVersionHadExpired() throws Exception {
+    Map<String, Long> indexes = savePayments(1, "expired");
+    log.timeMs += 2 * HOUR_MS;
+    savePayments(1, "a");
+    convertToPreviousVersion();
+    log.lostIndexes.addAll(indexes.values());
+
+    assertThatThrownBy(() -> savePayments(4, "expired")).hasMessageContaining("table lacks it");
+    log.lostIndexes.clear();
+    assertThat(savePayments(4, "expired")).isEqualTo(indexes);
+  }
+
   @Test
   void waitsForALostKeyThatHadExpiredAndKeepsTheOthersMeanwhile() throws IOException {
     log.lostIndexes.addAll(savePayments(1, "expired").values());
