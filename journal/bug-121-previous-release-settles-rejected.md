@@ -24,4 +24,4 @@ started and rejected a transaction, it can settle a waiting attempt before it ex
 **Tests.** `PeerListenerTest.refusesAMessageWithoutARejectionId`; `WriterElectionTest.stopsGatewaysOfThePreviousVersionOnceAnyGatewayAcceptsMessages`.
 `IsoRetryTest.keepsARejectionThatAWriterOfThePreviousVersionIgnores` is expected to fail.
 
-**Cost.** A member's first rejection after the upgrade waits for an announcement, or at a standby for a takeover. Its remaining gateways of 0.2.0 exit at the next change of the writer, and it cannot return to 0.2.0.
+**Cost.** A member's first rejection after the upgrade waits for an announcement, or at a standby for a takeover. Its remaining gateways of 0.2.0 then exit, and it cannot return to 0.2.0.

@@ -29,6 +29,8 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   /** Null on a standby, and incomplete while the process is becoming the writer. */
   private volatile @Nullable CompletableFuture<PaymentStore> writer;
 
+  private volatile boolean requiresUpgrade;
+
   PeerService(Supplier<Optional<String>> unreadyReason, Duration retention) {
     this.unreadyReason = unreadyReason;
     this.retention = retention;
@@ -38,9 +40,14 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     this.writer = writer;
   }
 
+  /** Makes standbys of 0.2.0, whose pings are empty, read the last announcement again. */
+  void requireUpgrade() {
+    requiresUpgrade = true;
+  }
+
   @Override
   public void ping(BytesValue request, StreamObserver<BytesValue> responses) {
-    boolean isWriter = writer != null;
+    boolean isWriter = writer != null && !(requiresUpgrade && request.getValue().isEmpty());
     Optional<String> reason = unreadyReason.get();
     if (isWriter && reason.isPresent()) {
       responses.onError(Status.FAILED_PRECONDITION.withDescription(reason.get()).asException());

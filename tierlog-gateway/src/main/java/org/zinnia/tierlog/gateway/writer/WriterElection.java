@@ -94,6 +94,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
     this.peerService = new PeerService(this::findFailure, keys.getRetention());
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
+    var _ = upgradeEnforcement.thenRun(peerService::requireUpgrade);
     thread.start();
   }
 
