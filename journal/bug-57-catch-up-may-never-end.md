@@ -6,14 +6,15 @@
 ## A large ledger exhausted the heap during backfill
 
 With 1 GiB of heap and a ledger of 183 MiB, a new disk's replica ran out of memory in 3 of 5 runs. A method reference kept `LogExecutor`'s first ledger
-for good, beside the live one, the backfill's and a snapshot's copy. It now asks the live ledger. The same scenario then passed in two runs, which is
+for good, beside the live one, the backfill's and a snapshot's copy. It now asks the live ledger. The same scenario then passed in three runs, which is
 weak evidence at that failure rate. `LogExecutorTest` shows that the first ledger is released. A snapshot still makes one copy. The fix costs nothing.
 
 ## A state above 768 MiB was never sent
 
 The limit of a snapshot record was below the largest valid ledger, 1 GiB. It is now 1.25 GiB. A transfer copies the state several times, and any peer can ask for one,
 so a replica sends or fetches a state above 768 MiB only with a heap of seven times its size. Tests: `TransferLimitsTest.sendsALargerState` and
-`doesNotCopyAStateThatWouldExhaustItsHeap`.
+`doesNotCopyAStateThatWouldExhaustItsHeap`. A record of 1.04 GiB was written at the end of a full segment on a real disk, and read back after a rebuild.
+A whole transfer of that size was not observed: with eight real replicas and the largest ledger, the new disk caught up by replay first. The factor of seven is counted from the code.
 
 ## One damaged index replayed the whole log
 

@@ -148,7 +148,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   network,
                   workers,
                   workers.getStateTransfer(),
-                  SyncOptions.derive(configuration.computeEffectiveParameters()),
+                  SyncOptions.derive(
+                      configuration.computeEffectiveParameters(), Runtime.getRuntime().maxMemory()),
                   new SecureRandom(),
                   nowMs,
                   wallClockMs));

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -20,10 +19,17 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 final class DeferredReads {
   private static final int COMPLETION_POLL_MS = 2;
 
+  private static final class Read {
+    /**
+     * Null until a read thread has finished. It returns the value, or throws the read's exception.
+     */
+    volatile @Nullable Supplier<?> result;
+  }
+
   private final ReplicaListener listener;
   private final StepClock clock;
-  private final Map<List<Object>, CompletableFuture<Supplier<?>>> resultsByKey = new HashMap<>();
-  private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
+  private final Map<List<Object>, Read> readsByKey = new HashMap<>();
+  private @Nullable Read lastRead;
 
   DeferredReads(ReplicaListener listener, StepClock clock) {
     this.listener = listener;
@@ -35,14 +41,15 @@ final class DeferredReads {
    */
   @SuppressWarnings("unchecked") // Equal keys name the same read.
   <T> T runRead(Supplier<T> read, Object... key) {
-    CompletableFuture<Supplier<?>> result = resultsByKey.get(List.of(key));
-    if (result != null && result.isDone()) {
-      return (T) result.resultNow().get();
+    Read submitted = readsByKey.get(List.of(key));
+    Supplier<?> result = submitted == null ? null : submitted.result;
+    if (result != null) {
+      return (T) result.get();
     }
     try {
       return FastReads.callFastOnly(read);
     } catch (FastReads.SlowReadException e) {
-      if (lastResult.isDone() && result == null) {
+      if (submitted == null && (lastRead == null || lastRead.result != null)) {
         submitRead(read, List.of(key));
       }
       clock.schedulePoll(clock.getNowMs() + COMPLETION_POLL_MS);
@@ -57,26 +64,26 @@ final class DeferredReads {
 
   /** Discards the results once a step is complete, since it may have changed the store. */
   void discardResults() {
-    resultsByKey.clear();
+    readsByKey.clear();
   }
 
   private void submitRead(Supplier<?> read, List<Object> key) {
-    CompletableFuture<Supplier<?>> result = new CompletableFuture<>();
+    Read submitted = new Read();
     Runnable task =
         () -> {
           try {
             Object value = read.get();
-            result.complete(() -> value);
+            submitted.result = () -> value;
           } catch (HistoryUnavailableException e) {
-            result.complete(
+            submitted.result =
                 () -> {
                   throw e;
-                });
+                };
           }
         };
     if (listener.submitRead(task)) {
-      resultsByKey.put(key, result);
-      lastResult = result;
+      readsByKey.put(key, submitted);
+      lastRead = submitted;
     }
   }
 }

@@ -41,12 +41,13 @@ public record SyncOptions(
     Checks.checkRange("totalBytesPerSecond", totalBytesPerSecond, 1, Integer.MAX_VALUE);
   }
 
-  /** Returns the production values. */
+  /** Returns the production values for a small heap. */
   public static SyncOptions derive(Parameters parameters) {
-    return derive(parameters, Runtime.getRuntime().maxMemory());
+    return derive(parameters, 0);
   }
 
-  static SyncOptions derive(Parameters parameters, long maxHeapBytes) {
+  /** Returns the production values for a heap of {@code maxHeapBytes}. */
+  public static SyncOptions derive(Parameters parameters, long maxHeapBytes) {
     return new SyncOptions(
         Math.max(64, SNAPSHOT_LAG_MS / parameters.blockIntervalMs()),
         SyncMessage.StateRequest.MAX_LENGTH,
