@@ -263,6 +263,12 @@ public final class Engine {
     if (!peers.isAccepted(sender)) {
       return false;
     }
+    if (!proposal.getEngine().isTopLayer()
+        && sender == validators.getLeader(proposal.getView())
+        && (getView().isAbove(proposal.getView())
+            || handover.isLeaderSilent(proposal.getView().round()))) {
+      overloadSlack.onLateBatch(proposal.getBatch().byteCount());
+    }
     if (getView().isAbove(proposal.getView())) {
       answerLowerLeader(sender, proposal.getView());
       return false;

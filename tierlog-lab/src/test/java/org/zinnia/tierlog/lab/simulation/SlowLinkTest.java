@@ -2,9 +2,19 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** Backlogs on links that are far slower than a lane's initial rate. The machines are idle. */
 class SlowLinkTest {
@@ -53,6 +63,34 @@ class SlowLinkTest {
 
       assertThat(result.worstP99Ms()).as("seed %d", seed).isLessThan(5000);
     }
+  }
+
+  /** Bug 196: each leader looked silent while it sent the batch, and earned no backoff. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 15})
+  void instructionsWhoseBatchOutlastsTheTimeoutAreSaved(int bandwidthMbitS) {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, createNetwork(bandwidthMbitS)),
+            Invariant::createSafetyInvariants);
+    List<SimulatedClient> clients =
+        Stream.of(0, 1)
+            .map(member -> cluster.addClient(new StreamId(member, 0), 100_000_000, 1_000_000))
+            .toList();
+    cluster.getScheduler().runFor(3000);
+
+    clients.forEach(SimulatedClient::createInstruction);
+    cluster.getScheduler().runFor(40_000);
+
+    assertThat(clients).allMatch(client -> client.getSavedCount() == 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 196: batches that take several timeouts to send are not committed",
+      withExceptions = AssertionError.class)
+  void instructionsWhoseBatchOutlastsFourTimeoutsAreSaved() {
+    instructionsWhoseBatchOutlastsTheTimeoutAreSaved(7);
   }
 
   private static LoadResult runSplit(int recoveryS, long seed) {
