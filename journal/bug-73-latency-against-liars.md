@@ -18,6 +18,20 @@ The 6.0 s of `withhold_data` was not reproduced, here or with 28 members (1.8 to
 four to eight blocks a second, and is replaced only after 3.6 s. From 2 s on, the backlog saturates the busiest replica. No honest leader is deposed, and 3% of the bytes are duplicates.
 Replacing a slow leader sooner needs tighter timeouts, with the obstacle of [bug 62](bug-62-limits-against-coalitions.md).
 
+At 48 MB/s with 60 members (seed 1, with the fixes of [bug 56](bug-56-overload-feeds-itself.md); in brackets, before them):
+
+| Fault | Worst second | Where the time goes |
+|---|---|---|
+| `pause:even` | 2.2 s (2.2) | The timeout takes 0.8 s and the view change 0.1 s. Instructions that were 0.4 s old then start again, with a quorum that needs the most distant members |
+| `twin:even` | 4.9 s (4.2) | Two lying leaders in a row stop tier 2 for 1.7 s. The busiest member leaves its lying replica only after 3 s, and bundles are then forwarded at twice the load |
+| `throttle_upload:leaders` | 3.8 s (4.4) | Not traced at this size |
+| `delay_proposals:even` | 5.1 s (10.4) | Fourteen lying leaders are replaced |
+| `withhold_data:even` | 2.6 s (2.5) | No regression shows. With 120 members it is 1.8 s |
+| `end_epoch` | 1.1 s (1.1) | The 2.2 s of 300 real machines does not show |
+
+**Attempt: tighter limits.** The order deadline was 716 ms instead of 1,178, and a commit was slow after 408 ms instead of 562. With 14 members and three seeds, throttled leaders
+then cost 3.6 to 4.0 s instead of 3.9 to 4.0 s. Twins and a paused third cost the same as before, and each deposed an honest leader once. It was not kept.
+
 **Fixed: a new client's resends.** Behind three censoring entry replicas, a busy client without any result repeated only 1 MiB at first, and needed 7.3 s. Until its first result it now repeats at
 its offered rate, and needs under 7 s (`SubmitFailoverTest.eachCensoringReplicaCostsANewClientOneTimeout`). Its first move can thus repeat its whole window. The rest is three timeouts of 2 s.
 
