@@ -41,5 +41,5 @@ and a payee that had lost its earlier key could never read whom to credit.
 
 - **A revoked key decrypts the messages that were encrypted for it,** including such a rejected one. Every replica has the ciphertext, and any of them may have copied it
   before the record. Decryption needs only that copy and the key, so no later step of the log can prevent it. Keys that are erased after use would limit the exposure,
-  but a payee with a new disk, and an auditor, must read old messages from the log and the key alone.
+  but a payee with a new disk, and an auditor, must read old messages from the log and the key alone. `IsoEncryptionTest` records this as an expected failure.
 - **Under protocol versions 1 and 2 such a payment settles.** Their outcomes are those of the released builds, and history must replay.

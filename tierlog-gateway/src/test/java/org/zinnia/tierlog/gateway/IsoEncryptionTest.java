@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
@@ -92,6 +93,24 @@ class IsoEncryptionTest {
   @Test
   void exposesToTheLedgerThatAKeyWasReplacedAfterThePaymentWasSigned() throws Exception {
     List<Bytes> earlierKeys = getPayeeKeys();
+    replaceKeyAfterSigning();
+
+    Bytes attachment = Transfer.parse(readInstruction()).attachment();
+    assertThat(MessageRecipients.excludesKeys(attachment, earlierKeys)).isFalse();
+    assertThat(MessageRecipients.excludesKeys(attachment, getPayeeKeys())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 17: a revoked key decrypts a message that was signed before its revocation",
+      withExceptions = AssertionError.class)
+  void encryptsForAKeyThatIsReplacedAfterThePaymentIsSigned() throws Exception {
+    replaceKeyAfterSigning();
+
+    assertOnlyNewKeyDecrypts();
+  }
+
+  private void replaceKeyAfterSigning() throws InterruptedException {
     fixture.cluster.setRefusingBundles(true);
     int arrivalCount = fixture.cluster.countArrivals();
     var statuses =
@@ -104,10 +123,6 @@ class IsoEncryptionTest {
     fixture.cluster.replaceClientKey(1, NEW_SECRET);
     fixture.cluster.setRefusingBundles(false);
     statuses.join();
-
-    Bytes attachment = Transfer.parse(readInstruction()).attachment();
-    assertThat(MessageRecipients.excludesKeys(attachment, earlierKeys)).isFalse();
-    assertThat(MessageRecipients.excludesKeys(attachment, getPayeeKeys())).isTrue();
   }
 
   private List<Bytes> getPayeeKeys() {
