@@ -161,16 +161,34 @@ class FoundingCommandsTest {
         runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
     runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
         .assertSuccess();
-    Path copy = Files.createDirectories(directory.resolve("new-host/data"));
-    try (Stream<Path> files = Files.list(directory.resolve("data"))) {
-      for (Path file : files.toList()) {
-        Files.copy(file, copy.resolve(file.getFileName()));
-      }
-    }
+    copyDataDirectory("new-host/data");
 
     assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
     assertThat(readRecoveryMarker(directory.resolve("new-host"), clusterId))
         .isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  /** Bug 215: a replica with read-only keys could never invalidate a mark beside them. */
+  @Test
+  void formatLeavesNoMarkThatVouchesForARestoredBackup() throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
+        .assertSuccess();
+    copyDataDirectory("backup");
+    Files.move(directory.resolve("data"), directory.resolve("lost-disk"));
+    Files.move(directory.resolve("backup"), directory.resolve("data"));
+
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  private void copyDataDirectory(String targetName) throws IOException {
+    Path target = Files.createDirectories(directory.resolve(targetName));
+    try (Stream<Path> files = Files.list(directory.resolve("data"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
   }
 
   private static RecoveryMarker readRecoveryMarker(Path host, String clusterId) throws IOException {

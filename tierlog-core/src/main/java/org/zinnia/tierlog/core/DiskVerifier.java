@@ -38,7 +38,7 @@ final class DiskVerifier {
   private final DiskTrust trust;
   private final ClaimStore store;
   private final PeerClaims peerClaims;
-  private final Runnable onSuperseded;
+  private final Runnable restartRecovery;
 
   private final Deadline nextQuery;
 
@@ -53,6 +53,7 @@ final class DiskVerifier {
 
   private boolean isNonceCommitted;
   private boolean isClaiming;
+  private boolean isClaimStored;
   private boolean isCoveredByPlan;
   private long queryCount;
   private Nonce nonce;
@@ -60,12 +61,12 @@ final class DiskVerifier {
   /** The {@link DiskTrust#getRecheckCount} when {@link #nonce} was drawn. */
   private long recheckCount;
 
-  DiskVerifier(ReplicaContext context, Runnable onSuperseded) {
+  DiskVerifier(ReplicaContext context, Runnable restartRecovery) {
     this.context = context;
     this.trust = context.diskTrust();
     this.store = context.store().getClaimStore();
     this.peerClaims = new PeerClaims(context);
-    this.onSuperseded = onSuperseded;
+    this.restartRecovery = restartRecovery;
     this.nonce = Nonce.draw(context.random());
     this.nextQuery = context.createDeadline();
   }
@@ -155,12 +156,16 @@ final class DiskVerifier {
     if (claim == null) {
       return;
     }
-    if (isCoveredByPlan ? hasQuorumOfAnswers() : countConfirmers(false) >= getThreshold()) {
+    if (isCoveredByPlan ? !hasQuorumOfAnswers() : countConfirmers(false) < getThreshold()) {
+      pollQuery(Long.MAX_VALUE, member -> !diskTrustByConfirmer.containsKey(member));
+    } else if (isClaimStored ? isNonceCommitted : isCoveredByPlan) {
       isClaiming = false;
       setStatus(DiskStatus.CONFIRMED);
       trust.setTrusted(TOP_LAYER, true);
-    } else {
-      pollQuery(Long.MAX_VALUE, member -> !diskTrustByConfirmer.containsKey(member));
+    } else if (!isClaimStored) {
+      // An earlier host may have cleared the first nonce before any peer had this claim.
+      isClaimStored = true;
+      restartRecovery.run();
     }
   }
 
@@ -174,7 +179,8 @@ final class DiskVerifier {
     setStatus(DiskStatus.REPLACEMENT);
     claim = null;
     isCoveredByPlan = false;
-    onSuperseded.run();
+    context.listener().onDiskSuperseded();
+    restartRecovery.run();
   }
 
   /** Stores an identity above {@code previous}, and then announces it. */
@@ -185,6 +191,7 @@ final class DiskVerifier {
             Math.max(context.store().getCommittedHeight(), previous.generation() + 1),
             context.random().nextLong());
     isClaiming = true;
+    isClaimStored = false;
     claim = null;
     diskTrustByConfirmer.clear();
     store.appendIdentity(identity, false);

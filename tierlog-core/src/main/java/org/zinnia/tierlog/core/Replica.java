@@ -165,7 +165,7 @@ public final class Replica {
     this.replySigner = new ReplySigner(context);
     this.replyCollector = new ReplyCollector(context);
     this.nonceRequester = new NonceRequester(context);
-    this.diskVerifier = new DiskVerifier(context, this::onDiskSuperseded);
+    this.diskVerifier = new DiskVerifier(context, this::restartRecovery);
     epochs.addVerifiedBoundaries(store.getBoundaries());
     this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
     this.termExchange = new TermExchange(context, discardedLogFilter);
@@ -376,8 +376,7 @@ public final class Replica {
     engine.onRecoveryPlan(plan);
   }
 
-  private void onDiskSuperseded() {
-    context.listener().onDiskSuperseded();
+  private void restartRecovery() {
     Nonce nonce = context.diskTrust().selectNonce(getEpoch().getNumber(), context.random());
     runtime.getTopLayer().getEngine().restartRecovery(nonce);
   }

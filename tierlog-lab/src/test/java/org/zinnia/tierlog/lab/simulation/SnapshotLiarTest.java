@@ -65,6 +65,8 @@ class SnapshotLiarTest {
     Machine wiped = run.getMachine(WIPED_MEMBER);
     run.commitBlocks(300);
     run.waitUntil(() -> run.cluster.getLatestEpoch().getNumber() > 0, "a boundary to falsify");
+    // An offer includes the boundary only once a later state is certified.
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
 
     // The order of sources is drawn at each start, and the honest one may come first.
     for (int attempt = 0; attempt < 5 && lieCount == 0; attempt++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,38 @@ class SupersededDiskTest {
     assertThat(frozen).noneMatch(machine -> machine.getStatus().isActive());
     Fixtures.getMachines(cluster, 0, 3).forEach(Machine::startProcess);
     frozen.forEach(this::startAndWaitUntilActive);
+  }
+
+  /**
+   * Bug 214: an earlier host that has cleared the first nonce must meet another after the claim.
+   */
+  @Test
+  void aReplacementVotesOnlyAfterANonceThatFollowsItsClaim() {
+    AtomicLong claimHeight = new AtomicLong();
+    ServerHooks hooks =
+        Fixtures.rewriteMessages(
+            message -> {
+              if (message instanceof PeerMessage.DiskQuery query
+                  && query.senderClaim().identity().generation() > 0) {
+                claimHeight.compareAndSet(0, cluster.getCommittedHeight());
+              }
+              return message;
+            });
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, NetworkProfile.LOCAL)
+                .withMachine(3, new ClusterSpec.MachineSpec(3, hooks, true)),
+            Invariant::createSafetyInvariants);
+    Machine machine = cluster.getMachines().get(3);
+    commitBlocks(8);
+    machine.wipeDisk();
+
+    startAndWaitUntilActive(machine);
+
+    LogStore log = machine.getLog();
+    assertThat(claimHeight).hasPositiveValue();
+    assertThat(LongStream.rangeClosed(claimHeight.get() + 1, log.getCommittedHeight()))
+        .anyMatch(height -> !log.readBlock(height).proposal().getNonces().isEmpty());
   }
 
   /** Bug 183: otherwise one liar could make every running replica ask all others in each block. */

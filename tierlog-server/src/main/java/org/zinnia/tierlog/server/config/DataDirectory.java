@@ -35,9 +35,7 @@ public final class DataDirectory {
     SegmentStore.format(new FileDisk(dataDirectory), genesis.computeClusterId(), member);
   }
 
-  /**
-   * Also writes the first high-water mark, so that no copy of the directory is trusted elsewhere.
-   */
+  /** Also writes the first high-water mark, so that no copy of the directory is trusted. */
   public static void formatWithMark(ReplicaConfig config, Genesis genesis) throws IOException {
     Hash clusterId = genesis.computeClusterId();
     format(config.dataDirectory(), genesis, config.member());
@@ -47,7 +45,7 @@ public final class DataDirectory {
             clusterId,
             config.member(),
             StoreOptions.DEFAULT)) {
-      store.attachMark(new MarkFile(config, clusterId), ProtocolVersion.LATEST);
+      store.attachMark(MarkFile.createInDataDirectory(config, clusterId), ProtocolVersion.LATEST);
     }
   }
 }

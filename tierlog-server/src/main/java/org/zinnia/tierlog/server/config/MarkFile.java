@@ -26,6 +26,7 @@ import org.zinnia.tierlog.storage.MarkStorage;
  */
 public final class MarkFile implements MarkStorage {
   private final Path path;
+  private final Path dataDirectoryPath;
 
   /** The latest mark in any of the possible locations, when this object was created. */
   private final @Nullable Content found;
@@ -112,6 +113,7 @@ public final class MarkFile implements MarkStorage {
     } else {
       path = canWriteBeside(data, isWritable) ? data.resolveSibling(name) : data.resolve(name);
     }
+    dataDirectoryPath = data.resolve(name);
     Content latest = null;
     Path latestPath = null;
     for (Path file :
@@ -125,6 +127,13 @@ public final class MarkFile implements MarkStorage {
     found = latest;
     lastGeneration = latest == null ? 0 : latest.generation();
     isOverwritable = path.equals(latestPath);
+  }
+
+  /**
+   * Returns the mark for {@code format}, which cannot tell where the replica will be able to write.
+   */
+  static MarkFile createInDataDirectory(ReplicaConfig config, Hash clusterId) throws IOException {
+    return new MarkFile(config, clusterId, _ -> false, true);
   }
 
   public Path getPath() {
@@ -157,6 +166,7 @@ public final class MarkFile implements MarkStorage {
       if (!hasWritten) {
         SmallFiles.syncParentDirectory(path);
         hasWritten = true;
+        deleteSupersededMark();
       }
       if (identity.creationTimeNs() < 0) {
         touchFile(resolveAnchor(path, generation - 1));
@@ -169,6 +179,14 @@ public final class MarkFile implements MarkStorage {
   @Override
   public long drawId() {
     return new SecureRandom().nextLong();
+  }
+
+  private void deleteSupersededMark() throws IOException {
+    if (Files.exists(dataDirectoryPath) && !Files.isSameFile(path, dataDirectoryPath)) {
+      Files.delete(dataDirectoryPath);
+      Files.deleteIfExists(resolveAnchor(dataDirectoryPath, 0));
+      Files.deleteIfExists(resolveAnchor(dataDirectoryPath, 1));
+    }
   }
 
   private Identity createDraft(long generation) throws IOException {
