@@ -30,6 +30,7 @@ has 1.2 to 2.1 s instead of 1.1 to 2.0 s, since the vote window starts smaller.
 
 None of this shortens a full backlog. 36 members in 4 lanes at 48 MB/s need 12.6, 8.9 and 11.6 s after a split of 10 s (seeds 1 to 3; seed 1 had 11.9 s). Their leaders' CPU
 limits the drain to about 100 MB/s, so the 480 MB alone take 4.8 s. The fair queue also serves the others' new instructions before the busiest member's old ones.
+120 members in 12 lanes need 9.3, 8.9 and 7.4 s, against 8.7, 7.8 and 7.7 s before these fixes. Three seeds do not show whether that is a cost.
 
 | Attempt, on an intermediate build | Worst second, s |
 |---|---|
