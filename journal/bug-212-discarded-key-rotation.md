@@ -6,7 +6,10 @@
 
 **Cause.** Peers refused its certificate, so they could not tell it, and it asked their client API only for later boundaries.
 
-**Fix.** A replica whose certificate comes from a record, and that has committed nothing since its start, compares all its boundaries with its peers' after eight block timeouts, and then at doubling intervals. It exits with 2 if a later term has discarded one.
+**Fix.** A replica whose certificate comes from a record compares all its boundaries with its peers' after eight block timeouts without a commit, and then at doubling intervals. It exits with 2 if a later term has discarded one.
+
+The first version did so only in a process that had never committed, and a second tester showed that a paused one kept running.
+That tester once saw `status` print a false `NO QUORUM` meanwhile. By reading, the command had taken that replica's boundaries first. That is not fixed, and remains possible until the replica exits.
 
 **Test.** `GovernanceCommandsTest.aReplicaStopsIfAPlanHasDiscardedTheRotationOfItsKeys` failed before the fix.
 

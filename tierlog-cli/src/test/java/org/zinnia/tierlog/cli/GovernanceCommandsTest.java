@@ -145,11 +145,9 @@ class GovernanceCommandsTest {
     cluster.updateMember(0, "--rotate replica");
     cluster.waitUntilActive(0);
     cluster.stopReplica(0);
-    others.forEach(cluster::stopReplica);
-    for (int member : others) {
-      FileTrees.deleteTree(cluster.getDataDirectory(member));
-      cluster.startReplica(member);
-    }
+    long discardedHeight = cluster.getServer(1).getStatus().checkpoint().height() + 4;
+    waitForHeight(1, discardedHeight + 2);
+    swapDataDirectories(others);
     Path plan = directory.resolve("plan.json");
     runRecovery("propose", 1, "client", "--out " + plan).assertSuccess();
     String files = plan.toString();
@@ -159,14 +157,38 @@ class GovernanceCommandsTest {
       files += " " + signature;
     }
     runRecovery("submit", 1, "client", files).assertSuccess();
-
+    // Its process commits discarded blocks first, like one that was only paused.
+    swapDataDirectories(others);
     cluster.startReplica(0);
+    waitForHeight(0, discardedHeight);
+
+    swapDataDirectories(others);
 
     assertThatThrownBy(
             () ->
                 assertTimeoutPreemptively(
                     Duration.ofSeconds(60), cluster.getServer(0)::awaitTermination))
         .hasCauseInstanceOf(DiscardedLogException.class);
+  }
+
+  /** Restarts each replica on its other data directory, which is empty at first. */
+  private void swapDataDirectories(List<Integer> members) throws IOException {
+    members.forEach(cluster::stopReplica);
+    for (int member : members) {
+      Path other = Files.createDirectories(directory.resolve("other-data-" + member));
+      Path moved = Files.move(cluster.getDataDirectory(member), directory.resolve("moved-data"));
+      Files.move(other, cluster.getDataDirectory(member));
+      Files.move(moved, other);
+      cluster.startReplica(member);
+    }
+  }
+
+  private void waitForHeight(int member, long height) throws Exception {
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(60),
+                () -> cluster.getServer(member).getStatus().checkpoint().height() >= height))
+        .isTrue();
   }
 
   private CommandResult runRecovery(String command, int member, String keyKind, String arguments) {

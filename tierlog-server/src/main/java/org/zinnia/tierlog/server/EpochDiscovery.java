@@ -38,18 +38,18 @@ final class EpochDiscovery {
    * replica has been removed, it waits until no peer needs the boundary from here.
    */
   void watchProgress(ReplicaHandle replica) throws InterruptedException {
-    long startHeight = replica.getStatus().checkpoint().height();
-    for (long periodCount = 1; !isRemoved(); periodCount++) {
+    long periodCount = 0;
+    while (!isRemoved()) {
       long height = replica.getStatus().checkpoint().height();
       Thread.sleep(getPeriodMs());
       if (replica.getStatus().checkpoint().height() == height) {
         BoundaryFetcher.fetchFromPeers(epochs, self);
         // A comparison verifies every boundary, so the interval doubles.
-        if (height == startHeight
-            && periodCount >= FIRST_COMPARISON_PERIODS
-            && Long.bitCount(periodCount) == 1) {
+        if (++periodCount >= FIRST_COMPARISON_PERIODS && Long.bitCount(periodCount) == 1) {
           compareBoundaries(height);
         }
+      } else {
+        periodCount = 0;
       }
     }
     while (!isRemovalComplete()) {
