@@ -15,3 +15,10 @@ thread, and backfill repeats its step once the result is there. Local reads stay
 **Test.** `LostBlockTest.restoresArchivedBlocksWithoutReadingThemOnTheProtocolThread`. `RepairCluster` refuses such a read in every test that uses it.
 
 **Cost.** Each such read waits for a poll, at intervals of 2 ms. Not measured.
+
+**Still open.** Once a cluster has had a recovery plan, `DiscardedLogFilter.checkOwnLog` runs on the protocol thread after each start and at each new term. It reads
+each plan's boundary block and each span's last block without `FastReads`, and those may be archived.
+`LostBlockTest.followsASecondPlanWithoutReadingTheArchiveOnTheProtocolThread` shows it, and is expected to fail. In a copy of that test with a failing archive,
+`HistoryUnavailableException` escaped from `Replica.poll`. Neither was run on real servers, and no fix was attempted.
+
+`StoredLoad` and `BatchReceiver.restoreBatch` also read without `FastReads`, but only the newest 64 blocks and uncommitted batches, when a replica restores its state.

@@ -10,3 +10,6 @@ replica; clients ask another. No other approach was tried.
 **Test.** `BlockCopyTest.provesABlockBelowAHoleByTheCertificateThatALaterOneCarries`.
 
 **Cost.** None.
+
+**Still open.** The sweep asks only for missing blocks, so it never fetches a certificate for an intact one, even from a peer that can prove the block.
+`LostBlockTest.provesTheLastReplayedBlockBelowALostOneIfAPeerDoes` shows it, and is expected to fail.

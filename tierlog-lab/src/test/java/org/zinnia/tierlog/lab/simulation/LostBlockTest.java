@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
@@ -27,7 +28,10 @@ import org.zinnia.tierlog.core.sync.Backfill;
 import org.zinnia.tierlog.lab.simulation.RepairCluster.Item;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Repair and disk replacement after every replica has lost the same part of the log. */
 class LostBlockTest {
@@ -443,6 +447,93 @@ class LostBlockTest {
     cluster.runFor(200);
 
     cluster.checkWholeOnceReady(machine, expected);
+  }
+
+  /** Bug 185: a new term makes a replica read the boundary block of every earlier plan. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 185: the check for a discarded log reads the archive on the protocol thread",
+      withExceptions = RepairCluster.BlockingArchiveReadError.class)
+  void followsASecondPlanWithoutReadingTheArchiveOnTheProtocolThread() {
+    RepairCluster cluster = new RepairCluster(16);
+    cluster.machines.getLast().killProcess();
+    List<Machine> survivors = cluster.machines.subList(0, 3);
+    moveToNewHosts(cluster, survivors);
+    resumeByPlan(cluster, survivors);
+    cluster.run.commitBlocks(200);
+    moveToNewHosts(cluster, survivors);
+    cluster.archiveSegments(survivors.getFirst());
+    assertThatNoException().isThrownBy(() -> cluster.runFor(1000));
+
+    resumeByPlan(cluster, survivors);
+  }
+
+  private static void moveToNewHosts(RepairCluster cluster, List<Machine> machines) {
+    machines.forEach(Machine::copyMark);
+    cluster.runFor(2000);
+    machines.forEach(Machine::startProcess);
+    cluster.runFor(3000);
+  }
+
+  private static void resumeByPlan(RepairCluster cluster, List<Machine> machines) {
+    RecoveryCertificate plan = new SimulatedOperators(cluster.run.cluster).signPlan(machines);
+    machines.forEach(machine -> machine.submitRecoveryPlan(plan));
+    cluster.run.commitBlocks(20);
+  }
+
+  /** Bug 189: a replica that replayed a block has its certificate only in the blocks above it. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 189: no certificate is fetched for an intact block below a lost one",
+      withExceptions = HistoryUnavailableException.class)
+  void provesTheLastReplayedBlockBelowALostOneIfAPeerDoes() {
+    RepairCluster cluster = new RepairCluster(16);
+    Machine peer = cluster.machines.getFirst();
+    Machine replayer = cluster.machines.getLast();
+    long firstHeight = cluster.run.cluster.getCommittedHeight();
+    replayer.killProcess();
+    cluster.run.commitBlocks(12);
+    replayer.startProcess();
+    cluster.run.commitBlocks(100);
+    LogStore log = replayer.getLog();
+    CommittedBlock block =
+        LongStream.range(firstHeight, log.getCommittedHeight())
+            .mapToObj(log::readBlock)
+            .filter(stored -> stored.certificate() == null && !stored.runs().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    long height = block.getHeight();
+    long index = block.runs().getFirst().run().firstIndex();
+    assertThatNoException().isThrownBy(() -> proveBlockAt(replayer, index));
+
+    Bytes nextProposal = peer.getLog().readBlock(height + 1).proposal().toBytes();
+    cluster.machines.forEach(machine -> damageCopies(cluster.getDisk(machine), nextProposal));
+    cluster.machines.forEach(cluster::scrubStore);
+    cluster.runFor(10_000);
+    assertThatNoException().isThrownBy(() -> proveBlockAt(peer, index));
+    assertThatNoException().isThrownBy(() -> replayer.getLog().readBlock(height));
+
+    assertThat(proveBlockAt(replayer, index)).isEqualTo(proveBlockAt(peer, index));
+  }
+
+  private static Checkpoint proveBlockAt(Machine machine, long index) {
+    SegmentStore store = RepairCluster.getStore(machine);
+    return new ProofBuilder(store, store, new BlockCache(store))
+        .proveBlockAt(index)
+        .current()
+        .verifyChain();
+  }
+
+  /** Flips one byte of each occurrence of {@code content} in the segments of {@code disk}. */
+  private static void damageCopies(MemoryDisk disk, Bytes content) {
+    for (String name : disk.listFiles().stream().filter(file -> file.endsWith(".log")).toList()) {
+      Bytes segment = disk.read(name, 0, (int) disk.getSize(name));
+      for (int offset = 0; offset + content.getLength() <= segment.getLength(); offset++) {
+        if (segment.slice(offset, content.getLength()).equals(content)) {
+          disk.flipByte(name, offset);
+        }
+      }
+    }
   }
 
   private static void deleteEverywhere(RepairCluster cluster, List<String> fileNames) {

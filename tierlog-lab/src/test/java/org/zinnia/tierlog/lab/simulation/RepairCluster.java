@@ -68,6 +68,14 @@ final class RepairCluster {
 
   record Item(ItemKind kind, long index) {}
 
+  static final class BlockingArchiveReadError extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    BlockingArchiveReadError() {
+      super("a protocol step reads the archive");
+    }
+  }
+
   final SnapshotCluster run;
   final List<Machine> machines;
   private final RandomGenerator random;
@@ -384,9 +392,9 @@ final class RepairCluster {
         frames.stream().anyMatch(frame -> frame.getClassName().equals(Replica.class.getName()));
     boolean isStartOrClient =
         frames.stream().anyMatch(frame -> frame.getMethodName().matches("startProcess|onSaved"));
-    assertThat(isProtocolStep && !isStartOrClient)
-        .as("a protocol step reads the archive")
-        .isFalse();
+    if (isProtocolStep && !isStartOrClient) {
+      throw new BlockingArchiveReadError();
+    }
   }
 
   MemoryDisk getArchive(Machine machine) {
