@@ -6,6 +6,8 @@
 
 **Fix.** `FeedLagMonitor` compares the time of the reads with the log time that they cover, and leaves the replica once the excess is one timeout. It does not count the wait for a recent block's execution. Concurrent reads were rejected on paper: sixteen at once would still be slower than the log.
 
-**Test.** `CallCompletionTest.aFeedLeavesAReplicaThatDelaysTheReadsOfEachBlock` failed before the fix.
+**Regression.** The first limit was half of the log time. A tester's feed then left a replica at 60 ms, on which it gained, for ones at 140 ms, and fell behind. The limit is now 90%.
 
-**Cost.** A feed that catches up over a distant or slow link changes its replica, though no read is cancelled.
+**Test.** `aFeedStaysWithAReplicaOnWhichItGainsOnTheLog` failed with the first limit. `CallCompletionTest.aFeedLeavesAReplicaThatDelaysTheReadsOfEachBlock` failed before the fix.
+
+**Cost.** A feed that gains under 10% on the log changes its replica, perhaps for a slower one. No read is cancelled.

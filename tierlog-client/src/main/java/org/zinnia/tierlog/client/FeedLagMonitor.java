@@ -12,7 +12,7 @@ public final class FeedLagMonitor {
   private final TierlogClient client;
   private long lastBlockTimeMs;
 
-  /** By how much the reads have taken longer than half of the log time that they covered. */
+  /** By how much the reads have taken longer than 90% of the log time that they covered. */
   private long excessMs;
 
   public FeedLagMonitor(TierlogClient client) {
@@ -35,7 +35,7 @@ public final class FeedLagMonitor {
 
   private void updateExcess(LogReader reader, long blockTimeMs, long durationMs) {
     long delayMs = Math.min(durationMs, reader.computeOverdueMs(blockTimeMs));
-    excessMs = Math.max(0, excessMs + delayMs - (blockTimeMs - lastBlockTimeMs) / 2);
+    excessMs = Math.max(0, excessMs + delayMs - (blockTimeMs - lastBlockTimeMs) * 9 / 10);
     lastBlockTimeMs = blockTimeMs;
     if (reader.leaveIfSlow(excessMs)) {
       excessMs = 0;

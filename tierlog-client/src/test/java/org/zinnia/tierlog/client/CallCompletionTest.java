@@ -106,6 +106,25 @@ class CallCompletionTest extends ClientTestBase {
     assertThat(getOwnReplica().readCount).hasValueLessThan(2 * blockCount);
   }
 
+  /** Bug 202. The reads take 70% of the log's time, and another replica may be slower. */
+  @Test
+  void aFeedStaysWithAReplicaOnWhichItGainsOnTheLog() throws Exception {
+    cluster.commitBundle("1:0:0", "a");
+    cluster.getLog().timeOffsetMs = 3_600_000;
+    TierlogClient client = connectFifoClient();
+    FeedLagMonitor monitor = new FeedLagMonitor(client);
+    for (int index = 1; index <= 20; index++) {
+      monitor.recordRead(
+          new BlockBounds(index, index + 1L, index, 100_000L * index),
+          System.nanoTime() - TimeUnit.SECONDS.toNanos(70));
+    }
+    getOwnReplica().readCount.set(0);
+
+    client.getOutcome(0).get();
+
+    assertThat(getOwnReplica().readCount).hasPositiveValue();
+  }
+
   /** Bug 151. */
   @Test
   void findBlockAfterDoesNotWaitForASlowLocalClock() throws Exception {
