@@ -48,7 +48,8 @@ class MessagesTest {
 
   @Test
   @ExpectedToFail(
-      "Bug 48: only StreamPayments fits the largest answer into a default client's limit")
+      value = "Bug 48: only StreamPayments fits the largest answer into a default client's limit",
+      withExceptions = AssertionError.class)
   void fitsTheLargestUnaryAnswerIntoOneMessage() {
     PaymentState state =
         new PaymentState("k".repeat(36), new InstructionId(0, 256, 2), 17, Outcome.SETTLED);

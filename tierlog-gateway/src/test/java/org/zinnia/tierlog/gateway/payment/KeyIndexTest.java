@@ -200,7 +200,9 @@ class KeyIndexTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 46: a lost record that no table has may be a payment under any key")
+  @ExpectedToFail(
+      value = "Bug 46: a lost record that no table has may be a payment under any key",
+      withExceptions = CompletionException.class)
   void rebuildsDespiteALostPaymentWithinTheRetention() {
     log.lostIndexes.add(savePaymentAndStop("a"));
 

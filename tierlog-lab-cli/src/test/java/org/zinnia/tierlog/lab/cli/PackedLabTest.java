@@ -34,7 +34,7 @@ class PackedLabTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 74: a packed lab is late")
+  @ExpectedToFail(value = "Bug 74: a packed lab is late", withExceptions = AssertionError.class)
   void threeHundredProcessesSaveALightLoadWithinTwoSeconds() {
     JsonNode result =
         runCommand("bench --lab %s --rate 1000 --warm-up-s 20 --duration-s 30 --json", lab)

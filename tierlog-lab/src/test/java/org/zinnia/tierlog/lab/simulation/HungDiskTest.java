@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.InvariantViolation;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -143,7 +144,9 @@ class HungDiskTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 117: a receipt waits for several syncs of a slow disk that the quorum needs")
+  @ExpectedToFail(
+      value = "Bug 117: a receipt waits for several syncs of a slow disk that the quorum needs",
+      withExceptions = InvariantViolation.class)
   void aQuorumThatNeedsASlowDiskMeetsTheTimeBound() {
     follower.setMinSyncMs(3000);
     cluster.getScheduler().runFor(30_000);

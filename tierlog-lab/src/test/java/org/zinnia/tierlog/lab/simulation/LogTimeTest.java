@@ -127,7 +127,9 @@ class LogTimeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 6: a quorum that starts with a wrong time sees what an outage would show")
+  @ExpectedToFail(
+      value = "Bug 6: a quorum that starts with a wrong time sees what an outage would show",
+      withExceptions = AssertionError.class)
   void aQuorumThatStartsWithAWrongTimeDoesNotMoveTheLogsTime() {
     machines.forEach(Machine::killProcess);
     setAllSkewsMs(HOUR_MS);
@@ -138,7 +140,9 @@ class LogTimeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 114: a pause that the monotonic clocks do not count looks like a step")
+  @ExpectedToFail(
+      value = "Bug 114: a pause that the monotonic clocks do not count looks like a step",
+      withExceptions = AssertionError.class)
   void theLogResumesAtOnceAfterHypervisorsHavePausedAllHosts() {
     setAllSkewsMs(3 * MINUTE_MS);
     SimulatedClient client = addClient(leader);

@@ -113,7 +113,9 @@ class StarvedStreamTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 55: a fifth member needs all four, so one that does not confirm blocks it")
+  @ExpectedToFail(
+      value = "Bug 55: a fifth member needs all four, so one that does not confirm blocks it",
+      withExceptions = AssertionError.class)
   void aRecordIsOrderedAlthoughOneMemberDoesNotConfirmIt() {
     ServerHooks silence =
         new ServerHooks() {

@@ -219,7 +219,9 @@ class SupersededDiskTest {
 
   /** The restarted three cannot tell this from a power cut at the time of the snapshots. */
   @Test
-  @ExpectedToFail("Bug 2: a rollback of whole machines leaves no trace on any reachable replica")
+  @ExpectedToFail(
+      value = "Bug 2: a rollback of whole machines leaves no trace on any reachable replica",
+      withExceptions = AssertionError.class)
   void rolledBackMachinesAndALaggingReplicaDoNotForkTheLog() {
     cluster =
         Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 0);
