@@ -9,4 +9,19 @@ Twelve replicas in three committees ran on one 32-core AMD EPYC guest with `netw
 | `9ef4d95c` | 373, 350, 358 | 515, 735, 929 | 568, 571, 580 |
 
 The fixes take 7% more CPU time. The host delayed the guest's CPUs in five of the six runs, so the p99 shows neither a gain nor a loss.
+
+## Through faults
+
+The same kind of guest ran 28 replicas in four committees. After 9 s at 10,000/s, `bench` offered 20,000/s for 20 s, with `crash leader:top_layer` at 3 s for 1 s
+and `pause third:even` at 14 s for 5 s. Each pair of commits ran alternately on its own guest, and all 398,561 instructions were saved in each run.
+
+| Commit | p50, ms | p99, ms | CPU time of the whole run, s |
+|---|---|---|---|
+| `fff5327` | 497, 459, 475 | 1,599, 1,504, 1,641 | 942, 855, 872 |
+| `d05e2218` | 531, 506, 520 | 1,680, 1,513, 1,981 | 911, 921, 913 |
+| `fff5327` | 488, 457, 486 | 1,786, 1,739, 1,793 | 927, 842, 897 |
+| `cb540218` | 534, 495, 490 | 1,798, 1,918, 1,793 | 907, 883, 873 |
+
+By the medians, the later commit's p50 is 2% higher and its p99 1%; the earlier one's were 10% and 5% higher. The CPU times overlap.
+
 Nothing was measured again on many machines.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -55,6 +56,19 @@ class DiscardedCertificateTest {
     verifier.verifyOrder(resumed);
 
     assertLatestIsRefused();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 221: a client keeps the boundary that it has fetched first",
+      withExceptions = AssertionError.class)
+  void aPlansBoundaryReplacesADiscardedOne() {
+    cluster.getLog().endEpoch();
+    cluster.getLog().getBoundaries().forEach(verifier.getEpochs()::addBoundary);
+
+    verifier.getEpochs().addBoundary(planBoundary);
+
+    assertThat(verifier.getEpochs().getLatestTerm()).isEqualTo(TERM.number());
   }
 
   /** Bug 211. */
