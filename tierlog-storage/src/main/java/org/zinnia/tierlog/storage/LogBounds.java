@@ -90,9 +90,7 @@ record LogBounds(
    */
   private Optional<Long> findSegmentSecret(long start) {
     long nextStart = Positions.getNextSegmentStart(start);
-    return readSecret(start)
-        .or(() -> readSecret(start + SEGMENT_HEADER_BYTES))
-        .or(() -> SegmentSecrets.findSecret(disk, start))
+    return findRecordedSecret(start)
         .or(
             () ->
                 Optional.ofNullable(SegmentIdentity.readEnd(disk, start))
@@ -110,6 +108,13 @@ record LogBounds(
                     .filter(_ -> SegmentSecrets.findSecret(disk, nextStart).isEmpty()))
         .or(() -> SegmentSecrets.findFirstSecret(disk))
         .or(() -> Optional.ofNullable(secret));
+  }
+
+  /** Returns the secret with which the segment at {@code start} was begun. */
+  Optional<Long> findRecordedSecret(long start) {
+    return readSecret(start)
+        .or(() -> readSecret(start + SEGMENT_HEADER_BYTES))
+        .or(() -> SegmentSecrets.findSecret(disk, start));
   }
 
   private Optional<Long> readSecret(long position) {

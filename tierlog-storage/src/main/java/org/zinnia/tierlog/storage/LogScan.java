@@ -72,7 +72,12 @@ final class LogScan {
 
   /** Returns the stamp of the log once it is durable up to {@link #getPosition}. */
   RecordStamp getEndStamp() {
-    return new RecordStamp(secret, position, state.getSafetyState().version());
+    // The watermark, or the last intact record, may be of an earlier segment.
+    long endSecret =
+        Positions.getOffset(position) == 0
+            ? secret
+            : bounds.findRecordedSecret(Positions.getSegmentStart(position)).orElse(secret);
+    return new RecordStamp(endSecret, position, state.getSafetyState().version());
   }
 
   /** Returns where this scan found synced records damaged or missing. */

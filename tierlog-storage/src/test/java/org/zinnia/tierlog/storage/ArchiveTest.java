@@ -113,6 +113,25 @@ class ArchiveTest {
     }
   }
 
+  /** Bug 222: a power cut can keep the watermark of an earlier segment. */
+  @Test
+  void continuesASegmentWithItsOwnSecretAfterAStaleWatermark() {
+    appendSegments();
+    RecordStamp stale = SyncWatermark.readStamp(local);
+    Bytes staleFile = local.read("synced", 0, (int) local.getSize("synced"));
+    appendSegments();
+    local.openFile("synced").write(0, List.of(staleFile));
+    long start = Positions.listSegmentStarts(local).getLast();
+    long end = start + local.getSize(Positions.getFileName(start));
+
+    appendSegments();
+
+    SegmentReader reader = new SegmentReader(local);
+    assertThat(reader.readStamp(end).secret())
+        .isEqualTo(reader.readStamp(start).secret())
+        .isNotEqualTo(stale.secret());
+  }
+
   /** Bug 186: the lowest local segment counted as the end of the archive. */
   @Test
   void readsTheArchiveAboveASegmentThatIsPutBack() {
