@@ -182,6 +182,20 @@ class FoundingCommandsTest {
     assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 223: a snapshot keeps the identity of each file, so only the restored keys differ. */
+  @Test
+  void aSnapshotOfAFormattedVolumeIsUntrustedOnAnotherHost() throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
+        .assertSuccess();
+    Path newHost = directory.resolve("new-host");
+    Files.createDirectories(newHost.resolve("a"));
+    Files.move(directory.resolve("data"), newHost.resolve("data"));
+
+    assertThat(readRecoveryMarker(newHost, clusterId)).isEqualTo(RecoveryMarker.BOTH);
+  }
+
   private void copyDataDirectory(String targetName) throws IOException {
     Path target = Files.createDirectories(directory.resolve(targetName));
     try (Stream<Path> files = Files.list(directory.resolve("data"))) {

@@ -45,7 +45,9 @@ public final class DataDirectory {
             clusterId,
             config.member(),
             StoreOptions.DEFAULT)) {
-      store.attachMark(MarkFile.createInDataDirectory(config, clusterId), ProtocolVersion.LATEST);
+      MarkFile mark = MarkFile.createInDataDirectory(config, clusterId);
+      store.attachMark(mark, ProtocolVersion.LATEST);
+      mark.bindToKeys(config.keyDirectory());
     }
   }
 }

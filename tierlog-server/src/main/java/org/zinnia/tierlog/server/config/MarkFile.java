@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -124,6 +125,9 @@ public final class MarkFile implements MarkStorage {
         latestPath = file;
       }
     }
+    if (latest != null && dataDirectoryPath.equals(latestPath) && isBoundToOtherKeys(keys)) {
+      latest = new Content(latest.generation(), latest.identity(), Mark.INVALID);
+    }
     found = latest;
     lastGeneration = latest == null ? 0 : latest.generation();
     isOverwritable = path.equals(latestPath);
@@ -134,6 +138,32 @@ public final class MarkFile implements MarkStorage {
    */
   static MarkFile createInDataDirectory(ReplicaConfig config, Hash clusterId) throws IOException {
     return new MarkFile(config, clusterId, _ -> false, true);
+  }
+
+  /**
+   * Makes the mark of {@code format} valid only beside this very key directory, since a snapshot of
+   * the data volume keeps the mark's own identity. The next process that writes a mark ends that.
+   */
+  void bindToKeys(Path keyDirectory) throws IOException {
+    SmallFiles.replaceFile(resolveBinding(), encodeIdentity(keyDirectory));
+  }
+
+  private boolean isBoundToOtherKeys(Path keyDirectory) throws IOException {
+    return !Files.notExists(resolveBinding())
+        && (Files.notExists(keyDirectory)
+            || !Arrays.equals(Files.readAllBytes(resolveBinding()), encodeIdentity(keyDirectory)));
+  }
+
+  private static byte[] encodeIdentity(Path file) throws IOException {
+    Identity identity = Identity.read(file);
+    return ByteBuffer.allocate(2 * Long.BYTES)
+        .putLong(identity.inode())
+        .putLong(identity.creationTimeNs())
+        .array();
+  }
+
+  private Path resolveBinding() {
+    return dataDirectoryPath.resolveSibling(dataDirectoryPath.getFileName() + ".keys");
   }
 
   public Path getPath() {
@@ -187,6 +217,7 @@ public final class MarkFile implements MarkStorage {
       Files.deleteIfExists(resolveAnchor(dataDirectoryPath, 0));
       Files.deleteIfExists(resolveAnchor(dataDirectoryPath, 1));
     }
+    Files.deleteIfExists(resolveBinding());
   }
 
   private Identity createDraft(long generation) throws IOException {
