@@ -111,6 +111,11 @@ public final class ReceiptVerifier {
     return epochs.getEpoch(number);
   }
 
+  /** Returns the highest verified term, also if the known boundaries are of a discarded log. */
+  public long getLatestTerm() {
+    return Math.max(epochs.getLatestTerm(), foreignTerm.get());
+  }
+
   private synchronized ReceiptVerifier getOtherLogVerifier() {
     if (otherLogVerifier == null) {
       Epoch epoch = epochs.getLatestEpoch();

@@ -55,6 +55,7 @@ class DiscardedCertificateTest {
 
     verifier.verifyOrder(resumed);
 
+    assertThat(verifier.getLatestTerm()).as("bug 224").isEqualTo(TERM.number());
     assertLatestIsRefused();
   }
 

@@ -65,7 +65,7 @@ public final class Gateway implements AutoCloseable {
       TierlogClient client = clientBuilder.setStreams(0, 0).connect().join();
       closeSteps.push(client::close);
 
-      SdkLogAccess log = new SdkLogAccess(client, context.getEpochs());
+      SdkLogAccess log = new SdkLogAccess(client, context);
       // Recovery skips expired keys by the certified time.
       log.refreshFloor().join();
       MemberIdentity identity =

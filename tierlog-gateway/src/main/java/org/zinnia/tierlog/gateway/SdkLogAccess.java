@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -18,7 +19,6 @@ import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
 final class SdkLogAccess implements LogAccess, AutoCloseable {
@@ -36,16 +36,16 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   private static final long WRITER_ID = 0;
 
   private final TierlogClient client;
-  private final EpochChain epochs;
+  private final ClientContext context;
   private final long startNs = System.nanoTime();
   private final long startTimeMs = System.currentTimeMillis();
   private volatile boolean isClosed;
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
-  SdkLogAccess(TierlogClient client, EpochChain epochs) {
+  SdkLogAccess(TierlogClient client, ClientContext context) {
     this.client = client;
-    this.epochs = epochs;
+    this.context = context;
   }
 
   @Override
@@ -122,12 +122,13 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   @Override
   public long getLogTerm() {
-    return epochs.getLatestTerm();
+    return context.getVerifier().getLatestTerm();
   }
 
   @Override
   public boolean hasLogTerms() {
-    return epochs.getLatestEpoch().getConfiguration().version() >= ProtocolVersion.PLAN_TERMS;
+    return context.getEpochs().getLatestEpoch().getConfiguration().version()
+        >= ProtocolVersion.PLAN_TERMS;
   }
 
   @Override

@@ -39,6 +39,9 @@ public final class PaymentWriter {
   /** Sending is suspended after this many calls of {@link #runMaintenance} without a proof. */
   static final int MAX_UNPROVEN_ROUNDS = 8;
 
+  /** No recovery plan is drafted, signed and applied within this time. */
+  private static final long MIN_OUTAGE_MS = 8000;
+
   /** The result of {@link #preparePayments}. */
   public static final class PreparedPayments {
     private final List<EncodedPayment> payments;
@@ -87,6 +90,7 @@ public final class PaymentWriter {
   private final RetentionClock clock;
   private final Executor executor;
   private final long logTerm;
+  private long lastProofStartMs;
   private final List<StreamState> streamStates = new ArrayList<>();
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
@@ -106,6 +110,7 @@ public final class PaymentWriter {
     this.clock = clock;
     this.executor = executor;
     this.logTerm = log.getLogTerm();
+    this.lastProofStartMs = log.getHostTimeMs();
   }
 
   /**
@@ -220,12 +225,15 @@ public final class PaymentWriter {
             states -> {
               List<Long> verifiedSequences =
                   states.stream().map(state -> state.verifiedSequence).toList();
-              return log.getNextSequences(streams.getStreams())
-                  .thenAcceptBothAsync(
-                      verifyAnchorAfterOutage(),
-                      (nextSequences, hasAnchor) ->
-                          onNextSequences(verifiedSequences, nextSequences, hasAnchor),
-                      executor);
+              long startMs = log.getHostTimeMs();
+              CompletableFuture<List<Long>> read = log.getNextSequences(streams.getStreams());
+              return read.thenAcceptBothAsync(
+                  read.thenComposeAsync(_ -> verifyAnchorAfterOutage(), executor),
+                  (nextSequences, hasAnchor) -> {
+                    onNextSequences(verifiedSequences, nextSequences, hasAnchor);
+                    lastProofStartMs = startMs;
+                  },
+                  executor);
             },
             executor);
   }
@@ -253,7 +261,8 @@ public final class PaymentWriter {
 
   /** After a plan that starts no term, another process may have restored the same sequences. */
   private CompletableFuture<Boolean> verifyAnchorAfterOutage() {
-    if (log.hasLogTerms() || !isSuspended()) {
+    boolean wasPaused = Math.abs(log.getHostTimeMs() - lastProofStartMs) >= MIN_OUTAGE_MS;
+    if (log.hasLogTerms() || !(isSuspended() || wasPaused)) {
       return CompletableFuture.completedFuture(true);
     }
     TableAnchor anchor = table.getAnchor().orElseThrow();

@@ -83,6 +83,18 @@ class WriterOutageTest {
     assertThat(first.writer.getTermination()).isNotDone();
   }
 
+  /** Bug 225: a paused process runs no maintenance, so it had not noticed the outage. */
+  @Test
+  void provesNoOwnershipAfterAPauseThroughAPlanWithoutTerms() {
+    log.hasTerms = false;
+    savePayments(first, "dropped", () -> {});
+    log.truncateLog(0);
+    log.skipTime(60_000);
+    savePayments(startProcess(), "new", () -> {});
+
+    assertThat(first.writer.checkOwnership()).isCompletedExceptionally();
+  }
+
   private void assertSuccessorPaysOnce(Runnable afterEachPayment) {
     ModelProcess successor = startProcess();
     var _ = submitPayment(successor, "pending");
