@@ -44,6 +44,18 @@ class FlowControlTest {
     assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 56: at five times the capacity, fair members can wait over 2 s",
+      withExceptions = AssertionError.class)
+  void fairMembersSkipAFivefoldBacklogWithAnotherSeed() {
+    LoadScenario scenario =
+        createScenario(
+            100, 5 * SUSTAINABLE_MEGABYTES_PER_S, CAPACITY_MEGABYTES_PER_S, "none", 10, 0);
+
+    assertThat(new LoadSimulation(scenario, 6).runLoad().fairP99Ms()).isBetween(1L, 2000L);
+  }
+
   /** Bug 63: validators held a leader to a rate that its lane had never carried. */
   @ParameterizedTest
   @ValueSource(longs = {2, 3, 4, 5, 6})
@@ -70,18 +82,30 @@ class FlowControlTest {
       String fault,
       int faultS,
       int recoveryS) {
-    LoadScenario scenario =
-        new LoadScenario(
-            memberCount,
-            4,
-            Scenario.CONTINENTAL,
-            loadMegabytesPerS,
-            capacityMegabytesPerS,
-            CAPACITY_SPREAD_PERCENT,
-            LoadFault.parse(fault),
-            WARM_UP_S,
-            faultS,
-            recoveryS);
-    return new LoadSimulation(scenario, Fixtures.SEED).runLoad();
+    return new LoadSimulation(
+            createScenario(
+                memberCount, loadMegabytesPerS, capacityMegabytesPerS, fault, faultS, recoveryS),
+            Fixtures.SEED)
+        .runLoad();
+  }
+
+  private static LoadScenario createScenario(
+      int memberCount,
+      double loadMegabytesPerS,
+      double capacityMegabytesPerS,
+      String fault,
+      int faultS,
+      int recoveryS) {
+    return new LoadScenario(
+        memberCount,
+        4,
+        Scenario.CONTINENTAL,
+        loadMegabytesPerS,
+        capacityMegabytesPerS,
+        CAPACITY_SPREAD_PERCENT,
+        LoadFault.parse(fault),
+        WARM_UP_S,
+        faultS,
+        recoveryS);
   }
 }

@@ -151,16 +151,18 @@ class LogTimeTest {
     assertThat(client.getSavedCount()).isPositive();
   }
 
-  @Test
-  void aLastingStepIsAcceptedAndSoIsItsCorrection() {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 60})
+  void aLastingStepIsAcceptedAndSoIsItsCorrection(int stepMinutes) {
     addClient(leader);
-    setAllSkewsMs(7 * MINUTE_MS);
-    runFor(7 * MINUTE_MS - 1000);
+    setAllSkewsMs(stepMinutes * MINUTE_MS);
+    runFor(stepMinutes * MINUTE_MS - 1000);
     assertThat(getLogTimeOffsetMs()).isNegative();
 
     runFor(2000);
     new ProgressResumes(cluster).measureRecoveryMs();
-    assertThat(getLogTimeOffsetMs()).isBetween(7 * MINUTE_MS - MAX_DRIFT_MS, 7 * MINUTE_MS);
+    assertThat(getLogTimeOffsetMs())
+        .isBetween(stepMinutes * MINUTE_MS - MAX_DRIFT_MS, stepMinutes * MINUTE_MS);
 
     setAllSkewsMs(0);
     new ProgressResumes(cluster).measureRecoveryMs();

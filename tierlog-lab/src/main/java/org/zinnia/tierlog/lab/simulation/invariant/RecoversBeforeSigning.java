@@ -139,6 +139,10 @@ public final class RecoversBeforeSigning implements Invariant {
         cluster.getEpoch(Math.max(0, statement.engine().epoch() - 1)).getTerm().number();
     return view.getRoundInTerm() > 0
         && getIncarnation(machine).plans().stream()
+            .filter(
+                plan ->
+                    statement.engine().isTopLayer()
+                        || statement.engine().epoch() > plan.engine().epoch())
             .anyMatch(plan -> previousTerm < plan.term() && plan.term() <= view.getTerm());
   }
 
