@@ -194,3 +194,10 @@ at the median, and from 5.1 to 4.0 s at most.
 
 That rule first required the other lane to be taking bundles. Seed 6013 of `--disk-loss` then took 5,044 ms: a restarted leader without
 a quorum announced its queue while every other lane was idle. An idle lane now qualifies.
+
+## An invariant that read injected damage
+
+`RandomRepairTest` failed with seed 3 after other changes had moved its run. The test had flipped a byte of an index, and `SavedKeepsIndex` read that
+byte at the next start. The store refused, which is right, but the refusal ended the simulation. An exemption in the invariant had earlier been
+removed as too weak. Such a start now opens the store again, as the server does after any damaged read, and the whole check runs on the
+repaired store. On a machine without injected damage the refusal is still a failure.

@@ -38,6 +38,7 @@ public final class Machine {
   private final MemoryMarkStorage mark = new MemoryMarkStorage();
   private MarkStorage.@Nullable Mark backupMark;
   private @Nullable ReplicaProcess process;
+  private boolean hasInjectedDamage;
   private @Nullable Processor processor;
   private boolean hasLostDisk;
   private boolean isDiskHung;
@@ -116,11 +117,17 @@ public final class Machine {
               getMember(),
               cluster.getSpec().storeOptions());
       store.attachMark(mark, cluster.getEpoch(0).getConfiguration().version());
-      observer.onStarted(this, store);
+      boolean isChecked = false;
       try {
+        observer.onStarted(this, store);
+        isChecked = true;
         process = new ReplicaProcess(cluster, this, store);
         process.startThreads();
-      } catch (DamagedStoreException _) {
+      } catch (DamagedStoreException e) {
+        // An invariant's read may find injected damage first. It then checks the repaired store.
+        if (!isChecked && !hasInjectedDamage) {
+          throw e;
+        }
         // Like the server, it opens the store again, which repairs it.
         disk.killProcess();
         startProcess();
@@ -208,6 +215,7 @@ public final class Machine {
   public void damageDisk(Consumer<MemoryDisk> damage) {
     killProcess();
     damage.accept(disk);
+    hasInjectedDamage = true;
     observer.onDiskDamaged(this);
   }
 
