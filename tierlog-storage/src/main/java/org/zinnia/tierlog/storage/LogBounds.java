@@ -85,8 +85,8 @@ record LogBounds(
   }
 
   /**
-   * An adopted segment has no recorded secret. Up to release 0.2.0, all segments of a log had the
-   * same one.
+   * Of an adopted segment only the identity is recorded. Up to release 0.2.0, all segments of a log
+   * had the same one.
    */
   private Optional<Long> findSegmentSecret(long start) {
     long nextStart = Positions.getNextSegmentStart(start);
@@ -102,6 +102,10 @@ record LogBounds(
                         stamp ->
                             start < stamp.syncedPosition() && stamp.syncedPosition() < nextStart)
                     .map(RecordStamp::secret))
+        .or(
+            () ->
+                Optional.ofNullable(OwnSegments.findRecordedIdentity(disk, start))
+                    .map(end -> end.stamp().secret()))
         .or(
             () ->
                 readSecret(nextStart)

@@ -44,7 +44,7 @@ final class OwnSegments {
 
   /** Reads both ends of a sealed segment. One that is only damaged or missing is not foreign. */
   boolean checkIfForeign(long start) {
-    SegmentIdentity expected = findRecordedIdentity(start);
+    SegmentIdentity expected = findRecordedIdentity(local, start);
     SegmentIdentity actual = SegmentIdentity.readIdentity(segments, start);
     boolean isForeign = false;
     if (actual != null && expected != null) {
@@ -77,7 +77,7 @@ final class OwnSegments {
 
   /** Returns null if the identity is neither recorded nor readable. */
   @Nullable SegmentIdentity findIdentity(long start) {
-    SegmentIdentity recorded = findRecordedIdentity(start);
+    SegmentIdentity recorded = findRecordedIdentity(local, start);
     return recorded == null ? SegmentIdentity.readIdentity(segments, start) : recorded;
   }
 
@@ -91,7 +91,7 @@ final class OwnSegments {
     }
   }
 
-  private @Nullable SegmentIdentity findRecordedIdentity(long start) {
+  static @Nullable SegmentIdentity findRecordedIdentity(Disk local, long start) {
     Frame frame =
         Frame.readHeader(local, FILE_NAME, getOffset(start), start, SegmentIdentity.BYTES);
     return frame == null ? null : Decoder.decodeAll(frame.tag(), SegmentIdentity::decode);

@@ -113,6 +113,29 @@ class ArchiveTest {
     }
   }
 
+  /** Bug 226: the file of secrets has no entry for an adopted segment. */
+  @Test
+  void findsTheRecordsOfASegmentWithDamageAtBothEndsByItsRecordedIdentity() {
+    appendSegments();
+    TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(archive));
+    try (SegmentStore _ = openStore(disk)) {
+      runUntilIdle(new Archiver(disk, LOCAL_SEGMENTS, 1 << 16));
+    }
+    local.deleteFile("segment-secrets");
+    long start = Positions.getNextSegmentStart(0);
+    String name = Positions.getFileName(start);
+    long expected =
+        new SegmentReader(archive)
+            .readRecord(start + LogBounds.SEGMENT_HEADER_BYTES)
+            .nextPosition();
+
+    archive.flipByte(name, 0);
+    archive.flipByte(name, LogBounds.SEGMENT_HEADER_BYTES);
+    archive.flipByte(name, archive.getSize(name) - 1);
+
+    assertThat(LogBounds.readBounds(disk).findIntactRecord(start)).hasValue(expected);
+  }
+
   /** Bug 222: a power cut can keep the watermark of an earlier segment. */
   @Test
   void continuesASegmentWithItsOwnSecretAfterAStaleWatermark() {
