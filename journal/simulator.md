@@ -200,4 +200,4 @@ a quorum announced its queue while every other lane was idle. An idle lane now q
 `RandomRepairTest` failed with seed 3 after other changes had moved its run. The test had flipped a byte of an index, and `SavedKeepsIndex` read that
 byte at the next start. The store refused, which is right, but the refusal ended the simulation. An exemption in the invariant had earlier been
 removed as too weak. Such a start now opens the store again, as the server does after any damaged read, and the whole check runs on the
-repaired store. On a machine without injected damage the refusal is still a failure.
+repaired store. That happens once for each injected change, and only while that index file still has it; any other refusal is a failure.

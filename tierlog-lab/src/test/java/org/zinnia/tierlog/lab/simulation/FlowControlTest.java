@@ -2,6 +2,8 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +17,20 @@ class FlowControlTest {
 
   /** 100 members of that capacity keep up with 16 MB/s, and fall behind at 17 MB/s. */
   private static final int SUSTAINABLE_MEGABYTES_PER_S = 16;
+
+  private static final Supplier<LoadResult> FIVEFOLD_SEED_6 =
+      Suppliers.memoize(
+          () ->
+              new LoadSimulation(
+                      createScenario(
+                          100,
+                          5 * SUSTAINABLE_MEGABYTES_PER_S,
+                          CAPACITY_MEGABYTES_PER_S,
+                          "none",
+                          10,
+                          0),
+                      6)
+                  .runLoad());
 
   @ParameterizedTest
   @ValueSource(strings = {"crash:lane_leaders", "end_epoch"})
@@ -49,11 +65,16 @@ class FlowControlTest {
       value = "Bug 56: at five times the capacity, fair members can wait over 2 s",
       withExceptions = AssertionError.class)
   void fairMembersSkipAFivefoldBacklogWithAnotherSeed() {
-    LoadScenario scenario =
-        createScenario(
-            100, 5 * SUSTAINABLE_MEGABYTES_PER_S, CAPACITY_MEGABYTES_PER_S, "none", 10, 0);
+    assertThat(FIVEFOLD_SEED_6.get().fairP99Ms()).isBetween(1L, 2000L);
+  }
 
-    assertThat(new LoadSimulation(scenario, 6).runLoad().fairP99Ms()).isBetween(1L, 2000L);
+  /** Keeps bug 56 from getting worse while the previous test is an expected failure. */
+  @Test
+  void fivefoldOverloadCostsNoThroughputWithAnotherSeed() {
+    LoadResult result = FIVEFOLD_SEED_6.get();
+
+    assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
+    assertThat(result.fairP99Ms()).isBetween(1L, 2500L);
   }
 
   /** Bug 63: validators held a leader to a rate that its lane had never carried. */

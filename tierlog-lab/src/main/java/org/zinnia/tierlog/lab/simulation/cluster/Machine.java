@@ -38,7 +38,7 @@ public final class Machine {
   private final MemoryMarkStorage mark = new MemoryMarkStorage();
   private MarkStorage.@Nullable Mark backupMark;
   private @Nullable ReplicaProcess process;
-  private boolean hasInjectedDamage;
+  private final InjectedIndexDamage injectedDamage = new InjectedIndexDamage();
   private @Nullable Processor processor;
   private boolean hasLostDisk;
   private boolean isDiskHung;
@@ -125,7 +125,7 @@ public final class Machine {
         process.startThreads();
       } catch (DamagedStoreException e) {
         // An invariant's read may find injected damage first. It then checks the repaired store.
-        if (!isChecked && !hasInjectedDamage) {
+        if (!isChecked && !injectedDamage.tryExplainError(disk, e)) {
           throw e;
         }
         // Like the server, it opens the store again, which repairs it.
@@ -214,8 +214,7 @@ public final class Machine {
   /** Ends the process, and lets {@code damage} change its disk. */
   public void damageDisk(Consumer<MemoryDisk> damage) {
     killProcess();
-    damage.accept(disk);
-    hasInjectedDamage = true;
+    injectedDamage.applyDamage(disk, damage);
     observer.onDiskDamaged(this);
   }
 

@@ -15,14 +15,15 @@ public interface Invariant extends Observer {
     return List.of(
         new LogsAgree(),
         new ExactlyOnceInOrder(cluster),
-        new SavedKeepsIndex(cluster),
         new StatesAgree(),
         new NoConflictingVotes(),
         new SyncedBeforeSent(),
         new SignaturesFollowRules(cluster),
         new RecoversBeforeSigning(cluster),
         new NoFalseAccusation(),
-        new NoBusyLoop());
+        new NoBusyLoop(),
+        // Last, since its read at a start can cause a repair before the others have run.
+        new SavedKeepsIndex(cluster));
   }
 
   /**
