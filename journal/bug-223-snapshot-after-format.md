@@ -4,8 +4,10 @@
 
 **Cause.** That fix had moved the first mark into the data directory. A snapshot keeps its inode and creation time, so it vouched for itself on any host.
 
-**Fix.** `format` also records the identity of the key directory, and the mark is valid only beside that one. The first start deletes the record.
+**Fix.** `format` also records the identity of `vote.key`, and the mark is valid only with that file. The first start deletes the record.
 
-**Test.** `FoundingCommandsTest.aSnapshotOfAFormattedVolumeIsUntrustedOnAnotherHost` failed before the fix.
+**Regression.** The first version recorded the key directory. Where no creation times exist, a tester's founders became untrusted by moving `client.key` away.
+
+**Test.** `FoundingCommandsTest.aSnapshotOfAFormattedVolumeIsUntrustedOnAnotherHost` failed before the fix, and `aFormattedDirectoryStaysTrustedIfOnlyTheKeyDirectoryChanges` with its first version.
 
 **Cost.** A directory is also untrusted if its keys are copied between `format` and the first start.

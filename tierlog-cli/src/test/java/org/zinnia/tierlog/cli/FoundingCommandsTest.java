@@ -190,10 +190,27 @@ class FoundingCommandsTest {
     runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
         .assertSuccess();
     Path newHost = directory.resolve("new-host");
-    Files.createDirectories(newHost.resolve("a"));
+    Files.copy(
+        directory.resolve("a/vote.key"),
+        Files.createDirectories(newHost.resolve("a")).resolve("vote.key"));
     Files.move(directory.resolve("data"), newHost.resolve("data"));
 
     assertThat(readRecoveryMarker(newHost, clusterId)).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  /** Bug 223: without creation times, any removed entry changes a directory's identity. */
+  @Test
+  void aFormattedDirectoryStaysTrustedIfOnlyTheKeyDirectoryChanges() throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
+        .assertSuccess();
+    Path earlier = Files.move(directory.resolve("a"), directory.resolve("earlier"));
+    Files.move(
+        earlier.resolve("vote.key"),
+        Files.createDirectory(directory.resolve("a")).resolve("vote.key"));
+
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
   }
 
   private void copyDataDirectory(String targetName) throws IOException {

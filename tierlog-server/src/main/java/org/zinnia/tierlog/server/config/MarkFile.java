@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.storage.MarkStorage;
 
 /**
@@ -141,17 +142,20 @@ public final class MarkFile implements MarkStorage {
   }
 
   /**
-   * Makes the mark of {@code format} valid only beside this very key directory, since a snapshot of
-   * the data volume keeps the mark's own identity. The next process that writes a mark ends that.
+   * Makes the mark of {@code format} valid only with this very file of the vote key, since a
+   * snapshot of the data volume keeps the mark's own identity. The next process that writes a mark
+   * ends that.
    */
   void bindToKeys(Path keyDirectory) throws IOException {
-    SmallFiles.replaceFile(resolveBinding(), encodeIdentity(keyDirectory));
+    SmallFiles.replaceFile(
+        resolveBinding(), encodeIdentity(KeyFile.Kind.VOTE.resolveFile(keyDirectory)));
   }
 
   private boolean isBoundToOtherKeys(Path keyDirectory) throws IOException {
+    Path voteKey = KeyFile.Kind.VOTE.resolveFile(keyDirectory);
     return !Files.notExists(resolveBinding())
-        && (Files.notExists(keyDirectory)
-            || !Arrays.equals(Files.readAllBytes(resolveBinding()), encodeIdentity(keyDirectory)));
+        && (Files.notExists(voteKey)
+            || !Arrays.equals(Files.readAllBytes(resolveBinding()), encodeIdentity(voteKey)));
   }
 
   private static byte[] encodeIdentity(Path file) throws IOException {
