@@ -98,6 +98,7 @@ class GovernanceCommandsTest {
     assertThat(runRecovery("show", 0, "client", "--ignore-member 3 " + plan).err())
         .contains("member 3 does not confirm");
     runRecovery("submit", 0, "client", "--ignore-member 2 " + files).assertSuccess();
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
 
     Receipt last = pay(client, 0, 1).join();
     assertThat(last.getIndex()).isEqualTo(first.getIndex() + 1);

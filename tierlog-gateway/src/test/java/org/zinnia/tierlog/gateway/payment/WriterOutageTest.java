@@ -95,6 +95,22 @@ class WriterOutageTest {
     assertThat(first.writer.checkOwnership()).isCompletedExceptionally();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 225: a resumed writer signs a waiting retry before its next proof",
+      withExceptions = AssertionError.class)
+  void paysNoKeyAgainAfterAPauseThroughAPlan() {
+    savePayments(first, "dropped", () -> {});
+    log.truncateLog(0);
+    log.skipTime(60_000);
+    savePayments(startProcess(), "new", () -> {});
+
+    var _ = submitPayment(first, "new0");
+    first.drainSubmissions();
+
+    assertThat(listKeys()).containsOnlyOnce("new0");
+  }
+
   private void assertSuccessorPaysOnce(Runnable afterEachPayment) {
     ModelProcess successor = startProcess();
     var _ = submitPayment(successor, "pending");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.cli.ExitCodes;
 import org.zinnia.tierlog.cli.Tierlog;
 import org.zinnia.tierlog.protocol.json.Json;
@@ -23,6 +24,16 @@ class SimulateCommandTest {
     assertThat(summary.get("run_count").intValue()).isOne();
     assertThat(summary.get("saved_count").intValue()).isPositive();
     assertThat(err.toString()).contains("e0.top Propose", "* healed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 227: large instructions are late after a fault",
+      withExceptions = AssertionError.class)
+  void largeInstructionsAreSavedInTimeAfterAFault() {
+    runCommand("simulate --seed 410001 --governance");
+
+    assertThat(out.toString() + err).doesNotContain("late: new instructions");
   }
 
   /** Bug 160. */
