@@ -91,11 +91,6 @@ public interface EngineHost {
     return false;
   }
 
-  /** Returns whether a proposal that is not held yet could still cast doubt on the disk. */
-  default boolean canProposalsCastDoubt() {
-    return false;
-  }
-
   /** Durably marks the disk as old: this replica signed something that the disk does not show. */
   void onDiskRollback();
 

@@ -83,17 +83,22 @@ final class Recovery {
    * rounds fail, and their timeout grow, without a quorum of voters.
    */
   boolean mayComplain() {
-    return host.isDiskTrusted() || needsEndorsements || isCertificateAssumed();
+    return !isLaneAwaitingDiskCheck()
+        && (host.isDiskTrusted() || needsEndorsements || isCertificateAssumed());
   }
 
   boolean mayLead() {
-    return isRecovered() || (isCertificateAssumed() && getRound() >= firstAssumedRound);
+    return !isLaneAwaitingDiskCheck()
+        && (isRecovered() || (isCertificateAssumed() && getRound() >= firstAssumedRound));
   }
 
   /**
    * Returns whether the safety rules may be asked to sign {@code statement}, of the current view.
    */
   boolean maySign(Statement statement) {
+    if (isLaneAwaitingDiskCheck()) {
+      return false;
+    }
     return isRecovered()
         || (isCertificateAssumed() && safety.getState().view().round() >= firstAssumedRound)
         || endorsements.isEndorsed(statement);
@@ -118,6 +123,14 @@ final class Recovery {
    */
   long getResumedMs() {
     return resumedMs;
+  }
+
+  /**
+   * Returns whether another disk may be the member's latest, which would take any signature from
+   * here for its own rollback. Only tier 2 may need a signature to complete the check.
+   */
+  private boolean isLaneAwaitingDiskCheck() {
+    return !config.validators().getEngine().isTopLayer() && host.isDiskCheckPending();
   }
 
   private boolean isCertificateAssumed() {
@@ -186,6 +199,7 @@ final class Recovery {
   void restart(Nonce nextNonce) {
     nonce = nextNonce;
     stage = RecoveryStage.WAITING;
+    witnesses.clearAnswers();
     nextRequest.expire();
     clock.requestPoll();
   }
@@ -201,6 +215,7 @@ final class Recovery {
 
   /**
    * Looks in a verified certificate for a signature of this validator that its disk does not show.
+   * A disk that is untrusted in this tier is expected to lack some.
    */
   void checkForRollback(Certificate certificate) {
     EngineState state = safety.getState();
@@ -211,6 +226,7 @@ final class Recovery {
           default -> false;
         };
     if (isUnknown
+        && host.isDiskTrusted()
         && !isNonceCommitted()
         && config.validators().hasSigned(config.self(), certificate)) {
       host.onDiskRollback();
@@ -233,10 +249,6 @@ final class Recovery {
   /** Advances the recovery. {@code isCaughtUp} is whether the highest known commit is held. */
   void poll(int leader, QuorumCertificate highest, boolean isCaughtUp) {
     if (isNonceCommitted()) {
-      // The other tier can find the disk old after this one has recovered, and marks both.
-      if (!host.isDiskTrusted()) {
-        host.onNonceCommitted();
-      }
       return;
     }
     boolean isStalled = isStalled();

@@ -118,8 +118,7 @@ final class Voter {
   void poll(Supplier<Progress> progress, QuorumCertificate highest) {
     // Like a vote, an answer waits for the proposals that could cast doubt on the disk.
     if (requestedBase != null
-        && (!host.canProposalsCastDoubt()
-            || chain.hasReached(requestedBase.getProposal())
+        && (chain.hasReached(requestedBase.getProposal())
             || chain.hasReached(highest.getProposal()))) {
       answerView(requestedBase, progress);
     }

@@ -28,6 +28,10 @@ final class Witnesses {
     diskTrustByMember.put(sender, isDiskTrusted);
   }
 
+  void clearAnswers() {
+    diskTrustByMember.clear();
+  }
+
   boolean hasAnswered(int member) {
     return diskTrustByMember.containsKey(member);
   }

@@ -93,10 +93,15 @@ class RecoveryTest {
   }
 
   @Test
-  void clearsAMarkerThatTheOtherTierSetsAfterItsNonceHasCommitted() {
-    commitNonce(fixture.genesis, ValidatorFixture.NONCE);
+  void clearsAMarkerThatTheOtherTierSetsOnlyByANewNonce() {
+    QuorumCertificate commit = commitNonce(fixture.genesis, ValidatorFixture.NONCE);
+
     fixture.host.onDiskRollback();
     fixture.pollUntilIdle();
+    assertThat(fixture.host.isDiskTrusted).isFalse();
+
+    fixture.engine.restartRecovery(new Nonce(8, 9));
+    commitNonce(commit, new Nonce(8, 9));
     assertThat(fixture.host.isDiskTrusted).isTrue();
   }
 

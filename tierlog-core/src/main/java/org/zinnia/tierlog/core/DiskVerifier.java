@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.governance.DiskIdentity;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 
 /**
  * Asks peers whether another disk of this member has superseded this one, has them store a
@@ -55,6 +56,7 @@ final class DiskVerifier {
   private boolean isClaiming;
   private boolean isClaimStored;
   private boolean isCoveredByPlan;
+  private long planHeight;
   private long queryCount;
   private Nonce nonce;
 
@@ -100,8 +102,9 @@ final class DiskVerifier {
   }
 
   /** A plan stands in for the trusted disks that are gone, so any quorum's answers then suffice. */
-  void onRecoveryPlan() {
+  void onRecoveryPlan(RecoveryPlan plan) {
     isCoveredByPlan = true;
+    planHeight = plan.certificate().getProposal().height();
   }
 
   /** Returns whether the disk is in doubt, and fewer than a quorum have answered. */
@@ -113,11 +116,12 @@ final class DiskVerifier {
   void poll(RecoveryStage stage) {
     isNonceCommitted = stage == RecoveryStage.NONCE_COMMITTED;
     DiskStatus status = trust.getStatus();
-    if (status == DiskStatus.CONFIRMED) {
+    if (status != DiskStatus.REPLACEMENT && !trust.isTrusted(TOP_LAYER)) {
+      // An engine has found a signature that the disk lacks. The disk that made it may still exist.
+      startReplacement();
       return;
     }
-    if (status == DiskStatus.REPLACEMENT) {
-      pollReplacement();
+    if (status == DiskStatus.CONFIRMED) {
       return;
     }
     if (recheckCount != trust.getRecheckCount()) {
@@ -125,6 +129,13 @@ final class DiskVerifier {
       nonce = Nonce.draw(context.random());
       diskTrustByConfirmer.clear();
       nextQuery.expire();
+      // Above the plan's block, the log has had a quorum again, and may have replaced a survivor.
+      isCoveredByPlan &=
+          status == DiskStatus.REPLACEMENT || context.store().getCommittedHeight() <= planHeight;
+    }
+    if (status == DiskStatus.REPLACEMENT) {
+      pollReplacement();
+      return;
     }
     if (claim == null) {
       claim = signClaim(store.getIdentity());
@@ -163,8 +174,9 @@ final class DiskVerifier {
       setStatus(DiskStatus.CONFIRMED);
       trust.setTrusted(TOP_LAYER, true);
     } else if (!isClaimStored) {
-      // An earlier host may have cleared the first nonce before any peer had this claim.
+      // An earlier host may have cleared the first nonces before any peer had this claim.
       isClaimStored = true;
+      trust.setTrusted(LANE, false);
       restartRecovery.run();
     }
   }
@@ -174,12 +186,16 @@ final class DiskVerifier {
       startClaim(other.identity());
       return;
     }
+    context.listener().onDiskSuperseded();
+    startReplacement();
+  }
+
+  private void startReplacement() {
     trust.setTrusted(TOP_LAYER, false);
     trust.setTrusted(LANE, false);
     setStatus(DiskStatus.REPLACEMENT);
     claim = null;
     isCoveredByPlan = false;
-    context.listener().onDiskSuperseded();
     restartRecovery.run();
   }
 

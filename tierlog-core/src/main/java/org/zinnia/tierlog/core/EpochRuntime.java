@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.RelayExemption;
 import org.zinnia.tierlog.core.relay.RosterHistory;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -100,6 +101,12 @@ final class EpochRuntime {
   /** Returns whether this replica votes in {@code lane}. */
   boolean isValidatorActive(int lane) {
     return laneRuntimes.get(lane).isValidatorActive();
+  }
+
+  /** Has each tier sign nothing more until it has recovered by its new nonce. */
+  void restartRecovery(Nonce topLayerNonce, Nonce laneNonce) {
+    topLayer.getEngine().restartRecovery(topLayerNonce);
+    laneRuntimes.get(ownLane).restartRecovery(laneNonce);
   }
 
   /** Returns whether this replica leads either tier. */

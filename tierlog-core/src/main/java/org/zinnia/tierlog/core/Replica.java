@@ -371,14 +371,16 @@ public final class Replica {
     if (plan.containsNonce(engine.createRecoveryReport().nonce())
         || (plan.intactMembers().contains(context.getSelf())
             && !engine.getHighestCertificate().isAbove(plan.certificate()))) {
-      diskVerifier.onRecoveryPlan();
+      diskVerifier.onRecoveryPlan(plan);
     }
     engine.onRecoveryPlan(plan);
   }
 
   private void restartRecovery() {
-    Nonce nonce = context.diskTrust().selectNonce(getEpoch().getNumber(), context.random());
-    runtime.getTopLayer().getEngine().restartRecovery(nonce);
+    long epoch = getEpoch().getNumber();
+    runtime.restartRecovery(
+        context.diskTrust().selectNonce(epoch, context.random()),
+        context.diskTrust().drawLaneNonce(epoch, context.random()));
   }
 
   /** Delivers the result of {@link ReplicaStore#sync}. */

@@ -56,16 +56,17 @@ final class HighWaterMark {
   void onSynced(long safetyVersion, SafetyState latest) {
     Mark next = new Mark(id, safetyVersion, latest.markId() == id);
     if (ownMark == null && !latest.marker().equals(RecoveryMarker.BOTH)) {
+      storage.writeMark(next);
       ownMark = next;
-      storage.writeMark(ownMark);
       listIdFiles().forEach(disk::deleteFile);
       try (DiskFile file = disk.openFile(getIdFileName(ownMark))) {
         file.sync();
       }
       disk.syncDirectory();
     } else if (ownMark != null && !ownMark.equals(next)) {
+      // If this fails, so must the next sync.
+      storage.writeMark(next);
       ownMark = next;
-      storage.writeMark(ownMark);
     }
   }
 

@@ -14,7 +14,7 @@ public enum DiskStatus {
   REPLACEMENT,
   CONFIRMED;
 
-  /** Returns whether the disk may sign in tier 2 on its own authority, once it has recovered. */
+  /** Returns whether the disk may sign on its own authority, once it has recovered. */
   public boolean maySign() {
     return this == PROVISIONAL || this == CONFIRMED;
   }

@@ -71,6 +71,21 @@ public final class DiskTrust {
     return pendingNonce;
   }
 
+  /** Returns a new nonce for this replica's lane in {@code epoch}. */
+  public Nonce drawLaneNonce(long epoch, RandomGenerator random) {
+    Nonce drawn = Nonce.draw(random);
+    return marker.lane() ? nonces.createNonce(epoch, drawn) : drawn;
+  }
+
+  /** Looks for the nonce of a replacement of this disk, before {@code batch} is appended. */
+  public void inspectBatch(Proposal batch) {
+    for (Nonce nonce : batch.getNonces()) {
+      if (nonces.namesMember(nonce) && nonces.addForeignNonce(batch.getEngine().epoch(), nonce)) {
+        requestRecheck();
+      }
+    }
+  }
+
   /** Looks for the nonce of a replacement of this disk, before {@code block} is appended. */
   public void inspectBlock(Proposal block) {
     for (Nonce nonce : block.getNonces()) {
@@ -88,8 +103,8 @@ public final class DiskTrust {
   public void requestRecheck() {
     if (status != DiskStatus.REPLACEMENT) {
       setStatus(DiskStatus.IN_DOUBT);
-      recheckCount++;
     }
+    recheckCount++;
   }
 
   public long getRecheckCount() {
@@ -103,12 +118,11 @@ public final class DiskTrust {
     }
   }
 
-  /** Clears the tier's mark. A replacement keeps that of tier 2 until its claim is stored. */
+  /** Clears a lane's mark. That of tier 2 stays until peers have stored a new claim. */
   public void onNonceCommitted(EngineId engine) {
     if (engine.isTopLayer()) {
       pendingNonce = null;
-    }
-    if (!engine.isTopLayer() || status != DiskStatus.REPLACEMENT) {
+    } else {
       setTrusted(engine, true);
     }
   }

@@ -11,7 +11,6 @@ import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
-import org.zinnia.tierlog.protocol.agreement.Nonce;
 
 /** The part of hosting an engine that is the same in both tiers. */
 public abstract class TierHost implements EngineHost {
@@ -41,7 +40,7 @@ public abstract class TierHost implements EngineHost {
         stored.orElseGet(() -> EngineState.createInitial(config.validators())),
         engine.isTopLayer()
             ? context.diskTrust().selectNonce(engine.epoch(), context.random())
-            : Nonce.draw(context.random()),
+            : context.diskTrust().drawLaneNonce(engine.epoch(), context.random()),
         start.recoveryStage());
   }
 
@@ -78,15 +77,10 @@ public abstract class TierHost implements EngineHost {
 
   @Override
   public final boolean isDiskCheckPending() {
-    return engine.isTopLayer() && !context.diskTrust().getStatus().maySign();
+    return !isTopLayerDiskTrusted() || !context.diskTrust().getStatus().maySign();
   }
 
-  @Override
-  public final boolean canProposalsCastDoubt() {
-    return engine.isTopLayer();
-  }
-
-  /** Both tiers share the disk, so both lose their trust in it. */
+  /** Both tiers share the disk, so both lose their trust in it. It becomes a replacement. */
   @Override
   public final void onDiskRollback() {
     context.diskTrust().setTrusted(getTopLayerId(), false);

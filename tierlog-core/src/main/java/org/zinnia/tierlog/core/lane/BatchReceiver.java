@@ -84,6 +84,7 @@ final class BatchReceiver {
       return;
     }
 
+    context.diskTrust().inspectBatch(proposal);
     long position = context.store().appendBatch(proposal, arrival.body());
     lane.addBatch(sender, proposal, position, arrival.bundles());
     if (!environment.isCatchingUp().getAsBoolean()) {

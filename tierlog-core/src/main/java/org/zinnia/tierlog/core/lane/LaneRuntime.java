@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.Relay;
 import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.core.relay.SupplierPauses;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -61,6 +62,12 @@ public final class LaneRuntime {
 
   public boolean isRecentlyDeposed() {
     return validator != null && validator.getEngine().isRecentlyDeposed();
+  }
+
+  public void restartRecovery(Nonce nonce) {
+    if (validator != null) {
+      validator.getEngine().restartRecovery(nonce);
+    }
   }
 
   /** Puts back a batch that an earlier incarnation stored. */

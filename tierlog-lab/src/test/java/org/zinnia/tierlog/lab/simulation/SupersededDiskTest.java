@@ -88,6 +88,27 @@ class SupersededDiskTest {
     assertAbstains(machine);
   }
 
+  /** Bug 230: the second time, no certificate that it sees has a later vote. */
+  @Test
+  void aMachineThatHasRecoveredFromARollbackSupersedesItsSnapshot() {
+    startCluster(true);
+    Machine machine = getCommittee(0).getFirst();
+    machine.backUpDisk();
+    getCommittee(1).forEach(Machine::killProcess);
+    commitBlocks(4);
+    machine.rollBackDisk();
+    assertAbstains(machine);
+    getCommittee(1).forEach(Machine::startProcess);
+    startAndWaitUntilActive(machine);
+    machine.killProcess();
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+    getCommittee(1).forEach(Machine::killProcess);
+
+    machine.rollBackDisk();
+
+    assertAbstains(machine);
+  }
+
   @Test
   void aReplacementThatSkipsBlocksByASnapshotCompletesABareQuorum() {
     startCluster(true);

@@ -188,9 +188,13 @@ public final class MarkFile implements MarkStorage {
   @Override
   public void writeMark(Mark mark) {
     Path draft = resolveDraft(path);
-    long generation = ++lastGeneration;
+    long generation = lastGeneration + 1;
     try {
+      checkNoOtherWriter(generation);
       Identity identity = createDraft(generation);
+      // A process that takes over after this check removes the draft, which fails the next steps.
+      checkNoOtherWriter(generation);
+      lastGeneration = generation;
       Files.write(
           draft,
           new Content(generation, identity, mark).encode(),
@@ -213,6 +217,19 @@ public final class MarkFile implements MarkStorage {
   @Override
   public long drawId() {
     return new SecureRandom().nextLong();
+  }
+
+  /**
+   * Throws if another process has written {@code generation} or a later one. The lock of the data
+   * directory does not exclude a process that runs on a copy of it while this one is frozen.
+   */
+  private void checkNoOtherWriter(long generation) throws IOException {
+    Content current = readLatestContent(path);
+    if (current != null
+        && current.generation() >= generation
+        && !current.mark().equals(Mark.INVALID)) {
+      throw new IOException("another process of this member has taken over the high-water mark");
+    }
   }
 
   private void deleteSupersededMark() throws IOException {

@@ -48,6 +48,28 @@ class MarkFileTest {
     assertThat(runReplica("host", "moved")).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 233: the first process is frozen while another runs with the same keys and mark. */
+  @ParameterizedTest(name = "isCopy={0}")
+  @ValueSource(booleans = {true, false})
+  void failsEverySyncOnceAnotherProcessHasWrittenTheMark(boolean isCopy) throws IOException {
+    SegmentStore frozen =
+        SegmentStore.open(
+            new FileDisk(root.resolve("host/var/data")), Hash.ZERO, 0, StoreOptions.DEFAULT);
+    frozen.attachMark(openMark("host", "data"), protocolVersion);
+    if (isCopy) {
+      copyTree("host/var/data", "host/var/next");
+    }
+    runReplica("host", "next");
+
+    frozen.appendRecoveryMarker(RecoveryMarker.NONE);
+
+    assertThatThrownBy(frozen::sync).hasMessageContaining("taken over the high-water mark");
+    assertThatThrownBy(frozen::sync).hasMessageContaining("taken over the high-water mark");
+    frozen.close();
+    assertThat(runReplica("host", "next")).isEqualTo(RecoveryMarker.NONE);
+    assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
   @Test
   void adoptsADirectoryWithoutAMarkOnlyOnce() throws IOException {
     copyTree("host/var/data", "host/var/backup");

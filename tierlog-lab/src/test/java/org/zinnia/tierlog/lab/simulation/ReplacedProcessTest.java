@@ -1,0 +1,216 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.governance.DiskIdentity;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.server.ServerHooks;
+
+/** A process is cut off, its member moves to a new host, and the process is connected again. */
+class ReplacedProcessTest {
+  private static final int STALL_MS = 10_000;
+
+  private Cluster cluster;
+
+  /** The engines whose messages the members' first hosts drop. */
+  private Predicate<EngineId> isDropped = _ -> false;
+
+  /** Bug 228. Three of five members can endorse the other two. */
+  @ParameterizedTest(name = "memberCount={0}, receivesBlocks={1}")
+  @CsvSource({"4, true", "4, false", "5, false"})
+  void replacedProcessesSignNothingAndLeaveTheirReplacementsTrusted(
+      int memberCount, boolean receivesBlocks) {
+    startCluster(memberCount, 1, 2);
+    List<Machine> replaced = Fixtures.getMachines(cluster, 1, 2);
+    List<Machine> replacements = Fixtures.getMachines(cluster, memberCount, memberCount + 1);
+    List<Runnable> heals =
+        List.of(
+            replaceHost(replaced.getFirst(), replacements.getFirst()),
+            replaceHost(replaced.getLast(), replacements.getLast()));
+    replacements.forEach(Machine::killProcess);
+    List<Statement> signed = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onSignatureSent(Machine machine, Statement statement) {
+            if (replaced.contains(machine)) {
+              signed.add(statement);
+            }
+          }
+        });
+
+    isDropped = engine -> engine.isTopLayer() && !receivesBlocks;
+    heals.forEach(Runnable::run);
+    cluster.getScheduler().runFor(STALL_MS);
+    replaced.forEach(Machine::killProcess);
+    isDropped = _ -> false;
+    replacements.forEach(Machine::startProcess);
+
+    replacements.forEach(this::waitUntilActive);
+    commitBlocks(8);
+    assertThat(signed).isEmpty();
+  }
+
+  /** Bug 228: the lane's latest certificate has a vote of the earlier disk. */
+  @Test
+  void aReplacementThatRestartsBeforeItsLaneHasRecoveredStaysTrustedInTierTwo() {
+    startCluster(4);
+    Machine replacement = getMachine(1);
+    getMachine(3).killProcess();
+    cluster.getScheduler().runFor(STALL_MS);
+    isDropped = engine -> !engine.isTopLayer();
+    cluster.getScheduler().runFor(1000);
+    getMachine(3).startProcess();
+    replacement.wipeDisk();
+    replacement.startProcess();
+    waitUntil(() -> replacement.getStatus().isActive());
+    commitBlocks(4);
+
+    getMachine(3).killProcess();
+    replacement.killProcess();
+    isDropped = _ -> false;
+    replacement.startProcess();
+
+    commitBlocks(16);
+  }
+
+  /** Bug 231: the only peers that answer have lost the replacement's claim. */
+  @Test
+  void anEarlierPlanDoesNotLetEmptiedDisksConfirmAReplacedSurvivor() {
+    startCluster(4, 3);
+    Machine survivor = getMachine(3);
+    List<Machine> emptied = Fixtures.getMachines(cluster, 1, 2);
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    restartOnEmptyDisks(emptied);
+    operators.submitPlan(operators.signPlan(cluster.getMachines().subList(0, 4)));
+    emptied.forEach(this::waitUntilActive);
+    Runnable heal = replaceHost(survivor, getMachine(4));
+    getMachine(4).killProcess();
+    restartOnEmptyDisks(emptied);
+    getMachine(0).killProcess();
+
+    heal.run();
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(survivor.getStatus().isActive()).isFalse();
+  }
+
+  /** Bug 232: with the lower claim, it would leave the other disk trusted after it has voted. */
+  @Test
+  void aReplacementThatIsReplacedBeforeItsSecondNonceCommitsClaimsAgain() {
+    startCluster(4, 3);
+    Machine first = getMachine(3);
+    Machine second = getMachine(4);
+    Set<Nonce> nonces = new HashSet<>();
+    List<Runnable> heals = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (machine.equals(first)
+                && message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
+                && request.engine().isTopLayer()
+                && nonces.add(request.nonce())
+                && nonces.size() == 2) {
+              heals.add(Fixtures.partition(cluster, List.of(first)));
+            }
+          }
+        });
+    restartOnEmptyDisks(List.of(first));
+    assertThat(first.getStatus().isActive()).isFalse();
+    restartOnEmptyDisks(List.of(second));
+    waitUntilActive(second);
+    DiskIdentity superseded = getIdentity(second);
+    second.killProcess();
+
+    heals.forEach(Runnable::run);
+    waitUntilActive(first);
+
+    assertThat(getIdentity(first)).matches(identity -> identity.isAbove(superseded));
+  }
+
+  /** Each of {@code movingMembers} gets a second machine, which is not started. */
+  private void startCluster(int memberCount, int... movingMembers) {
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(message.getMessage() instanceof PeerMessage.Scoped scoped
+                && (scoped.engine().isTopLayer() || scoped instanceof PeerMessage.Agreement)
+                && isDropped.test(scoped.engine()));
+          }
+        };
+    ClusterSpec spec =
+        Fixtures.addHooks(ClusterSpec.create(memberCount, 1, NetworkProfile.LOCAL), hooks);
+    for (int index = 0; index < movingMembers.length; index++) {
+      spec =
+          spec.withMachine(
+              memberCount + index,
+              new ClusterSpec.MachineSpec(movingMembers[index], ServerHooks.NONE, true));
+    }
+    cluster = new Cluster(spec, Fixtures.SEED);
+    cluster.getMachines().subList(0, memberCount).forEach(Machine::startProcess);
+    cluster.addClient(new StreamId(0, 0), 100, 0);
+    commitBlocks(8);
+  }
+
+  /** Returns the action that connects {@code earlier} again. */
+  private Runnable replaceHost(Machine earlier, Machine replacement) {
+    Runnable heal = Fixtures.partition(cluster, List.of(earlier));
+    replacement.wipeDisk();
+    replacement.startProcess();
+    waitUntilActive(replacement);
+    commitBlocks(8);
+    return heal;
+  }
+
+  private void restartOnEmptyDisks(List<Machine> machines) {
+    machines.forEach(Machine::wipeDisk);
+    machines.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(STALL_MS);
+  }
+
+  private Machine getMachine(int index) {
+    return cluster.getMachines().get(index);
+  }
+
+  private static DiskIdentity getIdentity(Machine machine) {
+    return ((ReplicaStore) machine.getLog()).getClaimStore().getIdentity();
+  }
+
+  private void commitBlocks(int blockCount) {
+    long height = cluster.getCommittedHeight() + blockCount;
+    waitUntil(() -> cluster.getCommittedHeight() >= height);
+  }
+
+  private void waitUntilActive(Machine machine) {
+    waitUntil(() -> machine.getStatus().isActive() && machine.getStatus().isLaneActive());
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(cluster.getScheduler().runUntil(condition, SnapshotCluster.TIMEOUT_MS)).isTrue();
+  }
+}
