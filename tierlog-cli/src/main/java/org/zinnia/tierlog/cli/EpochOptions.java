@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -12,6 +15,10 @@ import picocli.CommandLine.Option;
 
 /** A mixin for a command that needs the cluster's current configuration. */
 final class EpochOptions {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final String TOO_FEW_ANSWERS =
+      "too few replicas answer to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap";
+
   @Option(
       names = "--bootstrap",
       paramLabel = "HOST:PORT",
@@ -31,13 +38,28 @@ final class EpochOptions {
   Epoch fetchLatestEpoch(EpochChain epochs) throws IOException {
     bootstrapEpochs(epochs);
     if (!BoundaryFetcher.fetchLatest(epochs)) {
-      throw new IOException(
-          "too few replicas answer to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap");
+      throw new IOException(TOO_FEW_ANSWERS);
+    }
+    return epochs.getLatestEpoch();
+  }
+
+  /**
+   * Like {@link #fetchLatestEpoch}, but waits for a quorum. Fewer replicas may all hold a log that
+   * a recovery plan has discarded.
+   */
+  Epoch fetchEpochFromQuorum(EpochChain epochs, int timeoutS) throws IOException {
+    bootstrapEpochs(epochs);
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);
+    while (!BoundaryFetcher.fetchFromQuorum(epochs)) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(TOO_FEW_ANSWERS);
+      }
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
     return epochs.getLatestEpoch();
   }
 
   static EpochChain createChain(Genesis genesis) {
-    return new EpochChain(Epoch.createFirst(genesis, Crypto.createNative()));
+    return EpochChain.createReplaceable(Epoch.createFirst(genesis, Crypto.createNative()));
   }
 }

@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -31,10 +35,12 @@ final class GovernanceSubmitCommand extends QuorumSubmitCommand {
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
       EpochChain epochs = context.getEpochs();
-      Epoch epoch = client.epochOptions.fetchLatestEpoch(epochs);
-      GovernanceProposal proposal = GovernanceCommand.readProposal(proposalFile, epoch).proposal();
+      Epoch epoch = client.epochOptions.fetchEpochFromQuorum(epochs, client.timeoutS);
+      ProposalFile content = GovernanceCommand.readProposal(proposalFile, epoch);
+      GovernanceProposal proposal = content.proposal();
       Checkpoint boundary = epochs.findGovernanceBoundary(proposal);
       if (boundary == null) {
+        checkEarlierRecords(content, epochs);
         GovernanceRecord record = assembleRecord(epoch, proposal);
         boundary = client.newClient(context).createStatusClient().submitGovernance(record).join();
       }
@@ -47,6 +53,21 @@ final class GovernanceSubmitCommand extends QuorumSubmitCommand {
                   .formatted(result.configurationNumber(), result.epoch(), result.logSize()));
     }
     return ExitCodes.SUCCESS;
+  }
+
+  /** The signers have approved a change of the configuration that the file's boundaries lead to. */
+  private void checkEarlierRecords(ProposalFile content, EpochChain epochs) {
+    for (Bytes boundary : content.boundaries()) {
+      GovernanceRecord record =
+          Decoder.decodeAll(boundary, OrderCertificate::decode).checkpoint().getGovernanceRecord();
+      if (record != null) {
+        Checks.checkArgument(
+            epochs.findGovernanceBoundary(record.proposal()) != null,
+            "proposal file %s follows a configuration %d that a recovery plan has discarded: propose it again",
+            proposalFile,
+            record.proposal().configurationNumber());
+      }
+    }
   }
 
   private GovernanceRecord assembleRecord(Epoch epoch, GovernanceProposal proposal)

@@ -36,12 +36,16 @@ abstract class ClientCommandsTestBase {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster = new FakeCluster();
+    cluster = createCluster();
     GenesisFile.write(directory.resolve("genesis.json"), cluster.getGenesis());
     KeyFile.write(
         directory.resolve("client.key"), KeyFile.Kind.CLIENT, FakeCluster.getClientSecret(0));
     Files.writeString(directory.resolve("a"), "a");
     Files.writeString(directory.resolve("b"), "b");
+  }
+
+  FakeCluster createCluster() throws Exception {
+    return new FakeCluster();
   }
 
   @AfterEach

@@ -63,14 +63,17 @@ public final class BoundaryFetcher {
   }
 
   /**
-   * Asks random members until more than f have answered, so that one of them neither lags nor lies.
-   * Returns false if fewer do.
+   * Like {@link #fetchFromQuorum}, but returns true if more than f have answered, so that one of
+   * them is correct.
    */
   public static boolean fetchLatest(EpochChain epochs) {
     return fetchFromMembers(epochs, memberCount -> Quorums.getFaultTolerance(memberCount) + 1);
   }
 
-  /** Like {@link #fetchLatest}, until a quorum has answered. */
+  /**
+   * Asks random members until a quorum has answered, and returns false if fewer do. A quorum
+   * includes a correct member that has taken part in the latest recovery plan.
+   */
   public static boolean fetchFromQuorum(EpochChain epochs) {
     return fetchFromMembers(epochs, Quorums::getQuorum);
   }
@@ -81,16 +84,15 @@ public final class BoundaryFetcher {
     while (true) {
       // Each group of answers may change the membership, and only its current members count.
       List<Address> addresses = shuffleAddresses(epochs);
-      long missingCount =
-          requiredCountBySize.applyAsInt(addresses.size())
-              - addresses.stream().filter(answered::contains).count();
+      long answerCount = addresses.stream().filter(answered::contains).count();
+      int memberCount = addresses.size();
+      long missingCount = Quorums.getQuorum(memberCount) - answerCount;
       addresses.removeAll(asked);
       if (missingCount <= 0 || addresses.isEmpty()) {
-        return missingCount <= 0;
+        return answerCount >= requiredCountBySize.applyAsInt(memberCount);
       }
       // The first member supplies most boundaries alone. Later groups grow with the failures, so
-      // that
-      // silent members cost few timeouts in all.
+      // that silent members cost few timeouts in all.
       long groupSize = asked.isEmpty() ? 1 : missingCount + asked.size() - answered.size();
       try (ExecutorService threads = Executors.newFixedThreadPool(MAX_SOURCES)) {
         for (Address address : addresses.stream().limit(groupSize).toList()) {
@@ -189,11 +191,20 @@ public final class BoundaryFetcher {
     }
     ManagedChannel channel = openChannel(clientAddress, _ -> true);
     try {
-      Epoch known;
-      do {
-        known = epochs.getLatestEpoch();
-        epochs.addBoundaries(requestBoundaries(channel, known));
-      } while (epochs.getLatestEpoch().getNumber() > known.getNumber());
+      if (epochs.isReplaceable()) {
+        BoundaryDownload download = new BoundaryDownload(epochs);
+        GetBoundariesResponse response;
+        do {
+          response =
+              createStub(channel, epochs.getLatestEpoch()).getBoundaries(download.createRequest());
+        } while (download.addResponse(response));
+      } else {
+        Epoch known;
+        do {
+          known = epochs.getLatestEpoch();
+          epochs.addBoundaries(requestBoundaries(channel, known));
+        } while (epochs.getLatestEpoch().getNumber() > known.getNumber());
+      }
       return true;
     } catch (StatusRuntimeException | DecodeException | InvalidProofException e) {
       LOGGER.log(System.Logger.Level.DEBUG, "no boundaries from " + clientAddress + ": " + e);
@@ -213,8 +224,12 @@ public final class BoundaryFetcher {
   }
 
   private static GetBoundariesResponse requestBoundaries(ManagedChannel channel, Epoch first) {
-    return LogGrpc.newBlockingStub(channel)
-        .withDeadlineAfter(Duration.ofMillis(4L * first.getParameters().blockTimeoutMs()))
+    return createStub(channel, first)
         .getBoundaries(GetBoundariesRequest.newBuilder().setFirstEpoch(first.getNumber()).build());
+  }
+
+  private static LogGrpc.LogBlockingStub createStub(ManagedChannel channel, Epoch epoch) {
+    return LogGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(Duration.ofMillis(4L * epoch.getParameters().blockTimeoutMs()));
   }
 }

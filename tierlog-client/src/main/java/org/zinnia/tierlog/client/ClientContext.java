@@ -139,10 +139,9 @@ public final class ClientContext implements AutoCloseable {
     return eventLoops.next();
   }
 
-  SslContext getTlsContext(int replica) {
+  SslContext getTlsContext(int replica, Bytes certificate) {
     return tlsByCertificate.computeIfAbsent(
-        getConfiguration().getMember(replica).tlsCertificate(),
-        pinned -> createTlsContext(replica, pinned));
+        certificate, pinned -> createTlsContext(replica, pinned));
   }
 
   /**
@@ -155,8 +154,11 @@ public final class ClientContext implements AutoCloseable {
       Thread.startVirtualThread(
           () -> {
             try {
-              BoundaryFetcher.fetchBoundaries(
-                  getEpochs(), getConfiguration().getMember(replica).clientAddress());
+              Configuration configuration = getConfiguration();
+              if (replica < configuration.memberships().size()) {
+                BoundaryFetcher.fetchBoundaries(
+                    getEpochs(), configuration.getMember(replica).clientAddress());
+              }
               LockSupport.parkNanos(DISCOVERY_PAUSE.toNanos());
             } finally {
               discoveryPermit.release();

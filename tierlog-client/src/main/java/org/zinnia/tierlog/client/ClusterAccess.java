@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
@@ -190,7 +191,7 @@ final class ClusterAccess {
         .thenApply(_ -> WireBytes.decodeField(field, OrderCertificate::decode))
         .thenCompose(
             order ->
-                fetchEpochs(replica, order.checkpoint().epoch())
+                fetchEpochs(replica, order)
                     .thenApply(_ -> acceptCheckpoint(verifier.verifyOrder(order), minIndex)));
   }
 
@@ -200,7 +201,7 @@ final class ClusterAccess {
         .thenApply(_ -> WireBytes.decodeField(field, SavedCheckpoint::decode))
         .thenCompose(
             saved ->
-                fetchEpochs(replica, saved.order().checkpoint().epoch())
+                fetchEpochs(replica, saved.order())
                     .thenApply(
                         _ -> {
                           Receipt.Evidence evidence = verifier.verifySaved(saved);
@@ -223,41 +224,52 @@ final class ClusterAccess {
   }
 
   private Checkpoint acceptCheckpoint(Checkpoint checkpoint, long minIndex) {
+    long term = verifier.getLatestTerm();
+    InvalidProofException.checkProof(
+        getEpochs().getLatestTerm() >= term, "the replica has no boundary of term %d", term);
     checkFloor(checkpoint.logSize(), minIndex);
     floor = Math.max(getFloor(), checkpoint.logSize());
     logTimeOffsetMs = Math.max(logTimeOffsetMs, checkpoint.timestampMs() - getNowMs());
     return checkpoint;
   }
 
-  /** Asks a replica once for the boundaries that follow the known ones. */
+  /** Gets the boundaries that a replica has and the client lacks. */
   CompletableFuture<Void> fetchBoundaries(int replica) {
-    GetBoundariesRequest request =
-        GetBoundariesRequest.newBuilder()
-            .setFirstEpoch(getEpochs().getLatestEpoch().getNumber())
-            .build();
+    return fetchBoundaries(replica, new BoundaryDownload(getEpochs()), () -> false);
+  }
+
+  private CompletableFuture<Void> fetchBoundaries(
+      int replica, BoundaryDownload download, BooleanSupplier isDone) {
     return connections
-        .callUnary(replica, LogGrpc.getGetBoundariesMethod(), request, getStallTimeoutMs())
-        .thenAccept(getEpochs()::addBoundaries);
+        .callUnary(
+            replica, LogGrpc.getGetBoundariesMethod(), download.createRequest(), getStallTimeoutMs())
+        .thenCompose(
+            response ->
+                download.addResponse(response) && !isDone.getAsBoolean()
+                    ? fetchBoundaries(replica, download, isDone)
+                    : CompletableFuture.allOf());
   }
 
   /**
-   * Gets the missing boundaries from the replica that claims {@code epoch}, which must have them.
+   * Gets the boundaries that lead to the epoch and the term of {@code order} from the replica that
+   * has sent it, which must have them.
    */
-  private CompletableFuture<Epoch> fetchEpochs(int replica, long epoch) {
-    EpochChain epochs = verifier.getEpochs();
-    Epoch latest = epochs.getLatestEpoch();
-    if (latest.getNumber() >= epoch) {
-      return CompletableFuture.completedFuture(latest);
+  private CompletableFuture<Void> fetchEpochs(int replica, OrderCertificate order) {
+    BooleanSupplier isKnown =
+        () -> {
+          Epoch latest = getEpochs().getLatestEpoch();
+          return latest.getNumber() >= order.checkpoint().epoch()
+              && latest.getTerm().number() >= order.certificate().getView().getTerm();
+        };
+    if (isKnown.getAsBoolean()) {
+      return CompletableFuture.allOf();
     }
-    return fetchBoundaries(replica)
-        .thenCompose(
-            _ -> {
-              InvalidProofException.checkProof(
-                  epochs.getLatestEpoch().getNumber() > latest.getNumber(),
-                  "the replica claims epoch %d, but has no boundary of epoch %d",
-                  epoch,
-                  latest.getNumber());
-              return fetchEpochs(replica, epoch);
+    return fetchBoundaries(replica, new BoundaryDownload(getEpochs()), isKnown)
+        .thenRun(
+            () -> {
+              if (order.checkpoint().isBoundary()) {
+                getEpochs().addBoundary(order);
+              }
             });
   }
 }

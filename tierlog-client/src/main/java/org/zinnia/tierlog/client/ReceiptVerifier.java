@@ -36,8 +36,8 @@ public final class ReceiptVerifier {
   /** In order of insertion. Guarded by its own lock, which is not held during verification. */
   private final LinkedHashMap<OrderCertificate, CachedCertificate> cache = new LinkedHashMap<>();
 
-  /** The highest verified term that {@link #epochs} do not lead to, since a plan discarded them. */
-  private final AtomicLong foreignTerm = new AtomicLong();
+  /** The highest term of a replica's certificate. A liar may withhold the boundaries of that term. */
+  private final AtomicLong certifiedTerm = new AtomicLong();
 
   /** Verifies files with other boundaries, which only a recovery plan can cause. */
   private @Nullable ReceiptVerifier otherLogVerifier;
@@ -45,7 +45,7 @@ public final class ReceiptVerifier {
   public ReceiptVerifier(Genesis genesis, Crypto crypto) {
     Epoch firstEpoch = Epoch.createFirst(genesis, crypto);
     this.clusterId = firstEpoch.getClusterId();
-    this.epochs = new EpochChain(firstEpoch);
+    this.epochs = EpochChain.createReplaceable(firstEpoch);
   }
 
   /**
@@ -54,11 +54,12 @@ public final class ReceiptVerifier {
    * @throws InvalidProofException naming the first check that fails
    */
   public Receipt verifyReceipt(ReceiptFile file) {
-    if (!tryFollowEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch())) {
+    EpochChain chain = tryFollowEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch());
+    if (chain == null) {
       return getOtherLogVerifier().verifyReceipt(file);
     }
     Receipt receipt =
-        Receipt.verifyProof(file.instructionProof(), verifySignatures(file.savedCheckpoint()));
+        Receipt.verifyProof(file.instructionProof(), verifySignatures(file.savedCheckpoint(), chain));
     checkClaim("id", file.id(), receipt.getId());
     checkClaim("index", file.index(), receipt.getIndex());
     checkClaim(
@@ -73,12 +74,12 @@ public final class ReceiptVerifier {
           epoch <= file.getEpoch(),
           "a certificate is of epoch %d, beyond the receipt's boundaries",
           epoch);
-      getCachedCertificate(order).verifyOrder();
+      getCachedCertificate(order, chain).verifyOrder();
     }
     checkClaim(
         "outcome", execution.outcome(), execution.outcomeProof().verifyOutcome(file.index()));
     execution.blockProof().verifyBounds(bounds -> bounds.containsIndex(file.index()));
-    return receipt.withExecution(execution, epochs);
+    return receipt.withExecution(execution, chain);
   }
 
   /**
@@ -88,10 +89,11 @@ public final class ReceiptVerifier {
    */
   public CorruptedLane verifyEvidence(EvidenceFile file) {
     EngineId engine = file.evidence().getEngine();
-    if (!tryFollowEpochs("evidence", file.clusterId(), file.epochBoundaries(), engine.epoch())) {
+    EpochChain chain = tryFollowEpochs("evidence", file.clusterId(), file.epochBoundaries(), engine.epoch());
+    if (chain == null) {
       return getOtherLogVerifier().verifyEvidence(file);
     }
-    Epoch epoch = epochs.getEpoch(engine.epoch());
+    Epoch epoch = chain.getEpoch(engine.epoch());
     InvalidProofException.checkProof(
         file.evidence().verify(epoch), "the evidence does not prove %s corrupted", engine);
     return CorruptedLane.create(file.evidence(), epoch);
@@ -101,7 +103,8 @@ public final class ReceiptVerifier {
    * Returns the last checkpoint of each ended epoch whose certificate has been verified, in order.
    */
   public List<Checkpoint> listBoundaries() {
-    return epochs.getBoundaries(epochs.getLatestEpoch().getNumber()).stream()
+    EpochChain chain = epochs.copy();
+    return chain.getBoundaries(chain.getLatestEpoch().getNumber()).stream()
         .map(OrderCertificate::checkpoint)
         .toList();
   }
@@ -113,7 +116,7 @@ public final class ReceiptVerifier {
 
   /** Returns the highest verified term, also if the known boundaries are of a discarded log. */
   public long getLatestTerm() {
-    return Math.max(epochs.getLatestTerm(), foreignTerm.get());
+    return Math.max(epochs.getLatestTerm(), certifiedTerm.get());
   }
 
   private synchronized ReceiptVerifier getOtherLogVerifier() {
@@ -125,10 +128,10 @@ public final class ReceiptVerifier {
   }
 
   /**
-   * Verifies that {@code boundaries} lead from the genesis to exactly {@code epoch}. Returns false
-   * if a valid one differs from the known one.
+   * Verifies that {@code boundaries} lead from the genesis to exactly {@code epoch}. Returns a
+   * chain that starts with them, or null if a valid one is of another log than the known ones.
    */
-  private boolean tryFollowEpochs(
+  private @Nullable EpochChain tryFollowEpochs(
       String kind, Hash claimedClusterId, List<OrderCertificate> boundaries, long epoch) {
     InvalidProofException.checkProof(
         claimedClusterId.equals(clusterId),
@@ -142,20 +145,18 @@ public final class ReceiptVerifier {
         kind,
         boundaries.size(),
         epoch);
+    EpochChain chain = epochs.copy();
     for (int i = 0; i < boundaries.size(); i++) {
       long endedEpoch = boundaries.get(i).checkpoint().epoch();
       InvalidProofException.checkProof(
           endedEpoch == i, "epoch boundary %d ends epoch %d", i, endedEpoch);
-      epochs.addBoundary(boundaries.get(i));
-      if (!epochs
-          .getBoundaries(i + 1L)
-          .getLast()
-          .checkpoint()
-          .equals(boundaries.get(i).checkpoint())) {
-        return false;
+      chain.addBoundary(boundaries.get(i));
+      if (!chain.hasBoundary(boundaries.get(i).checkpoint())) {
+        return null;
       }
+      epochs.adoptIfLater(chain);
     }
-    return true;
+    return chain;
   }
 
   private static void checkClaim(String name, Object claimed, Object proven) {
@@ -173,38 +174,36 @@ public final class ReceiptVerifier {
 
   /** Verifies a replica's certificate, of an epoch that {@link #getEpochs} has reached. */
   Checkpoint verifyOrder(OrderCertificate order) {
-    getCachedCertificate(order).verifyOrder();
-    checkNotDiscarded(order);
+    EpochChain chain = epochs.copy();
+    getCachedCertificate(order, chain).verifyOrder();
+    checkNotDiscarded(order, chain);
     return order.checkpoint();
   }
 
   /** Verifies a certificate and its replies, of an epoch that {@link #getEpochs} has reached. */
   Receipt.Evidence verifySaved(SavedCheckpoint saved) {
-    Receipt.Evidence evidence = verifySignatures(saved);
-    checkNotDiscarded(saved.order());
+    EpochChain chain = epochs.copy();
+    Receipt.Evidence evidence = verifySignatures(saved, chain);
+    checkNotDiscarded(saved.order(), chain);
     return evidence;
   }
 
-  private void checkNotDiscarded(OrderCertificate verified) {
+  private void checkNotDiscarded(OrderCertificate verified, EpochChain chain) {
     Checkpoint checkpoint = verified.checkpoint();
     long term = verified.certificate().getView().getTerm();
-    if (!checkpoint.isBoundary()
-        && (term > epochs.getEpoch(checkpoint.epoch()).getTerm().number()
-            || epochs.getMixedEpoch() >= 0)) {
-      foreignTerm.accumulateAndGet(term, Math::max);
-    }
+    long latestTerm = certifiedTerm.accumulateAndGet(checkpoint.isBoundary() ? 0 : term, Math::max);
     InvalidProofException.checkProof(
-        term >= foreignTerm.get() && !epochs.isDiscarded(verified.certificate()),
+        latestTerm > chain.getLatestTerm() ? term >= latestTerm : chain.isOfSameLog(verified),
         "a recovery plan has discarded the checkpoint at height %d",
         checkpoint.height());
   }
 
-  private Receipt.Evidence verifySignatures(SavedCheckpoint saved) {
-    CachedCertificate cached = getCachedCertificate(saved.order());
+  private Receipt.Evidence verifySignatures(SavedCheckpoint saved, EpochChain chain) {
+    CachedCertificate cached = getCachedCertificate(saved.order(), chain);
     checkRepliers(saved.replies(), cached.epoch);
     cached.verifyOrder();
     saved.replies().forEach(cached::verifyReply);
-    return new Receipt.Evidence(clusterId, epochs.getBoundaries(cached.epoch.getNumber()), saved);
+    return new Receipt.Evidence(clusterId, chain.getBoundaries(cached.epoch.getNumber()), saved);
   }
 
   private static void checkRepliers(List<Reply> replies, Epoch epoch) {
@@ -234,11 +233,18 @@ public final class ReceiptVerifier {
         threshold);
   }
 
-  private CachedCertificate getCachedCertificate(OrderCertificate order) {
-    Epoch epoch = epochs.getEpoch(order.checkpoint().epoch());
+  private CachedCertificate getCachedCertificate(OrderCertificate order, EpochChain chain) {
+    Epoch epoch = chain.getEpoch(order.checkpoint().epoch());
     synchronized (cache) {
+      // Two logs may have other keys and committees in the epoch with this number.
       CachedCertificate cached =
-          cache.computeIfAbsent(order, _ -> new CachedCertificate(order, epoch));
+          cache.compute(
+              order,
+              (_, known) ->
+                  known != null && known.epoch.getStartCheckpoint().equals(epoch.getStartCheckpoint())
+                      && known.epoch.getConfiguration().equals(epoch.getConfiguration())
+                      ? known
+                      : new CachedCertificate(order, epoch));
       if (cache.size() > CACHED_CERTIFICATES) {
         cache.pollFirstEntry();
       }

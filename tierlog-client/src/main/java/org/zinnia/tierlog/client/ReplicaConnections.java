@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
@@ -50,13 +52,7 @@ final class ReplicaConnections {
     }
     Metadata headers = new Metadata();
     headers.put(ClientToken.METADATA_KEY, getToken(replica).toBytes().toArray());
-    ManagedChannel channel =
-        channels.computeIfAbsent(
-            replica, _ -> getAddress(replica).hasUriHost() ? openChannel(replica) : null);
-    ClientCall<Q, R> call =
-        channel == null
-            ? new UnreachableCall<>(getAddress(replica), loop)
-            : channel.newCall(method, options);
+    ClientCall<Q, R> call = createCall(replica, method, options);
     call.start(listener, headers);
     call.request(1);
     return call;
@@ -126,12 +122,25 @@ final class ReplicaConnections {
                 : token);
   }
 
-  private Address getAddress(int replica) {
-    return context.getConfiguration().getMember(replica).clientAddress();
+  private <Q, R> ClientCall<Q, R> createCall(
+      int replica, MethodDescriptor<Q, R> method, CallOptions options) {
+    Configuration configuration = context.getConfiguration();
+    if (replica >= configuration.memberships().size()) {
+      return new UnreachableCall<>("a recovery plan has discarded member " + replica, loop);
+    }
+    Member member = configuration.getMember(replica);
+    ManagedChannel channel =
+        channels.computeIfAbsent(
+            replica,
+            _ -> member.clientAddress().hasUriHost() ? openChannel(replica, member) : null);
+    return channel == null
+        ? new UnreachableCall<>(
+            "the client address " + member.clientAddress() + " has no valid host name", loop)
+        : channel.newCall(method, options);
   }
 
-  private ManagedChannel openChannel(int replica) {
-    Address address = getAddress(replica);
+  private ManagedChannel openChannel(int replica, Member member) {
+    Address address = member.clientAddress();
     return NettyChannelBuilder.forAddress(address.host(), address.port())
         .eventLoopGroup(loop)
         .executor(loop)
@@ -141,7 +150,7 @@ final class ReplicaConnections {
               hook.initializeChannel(replica, channel);
               return channel;
             })
-        .sslContext(context.getTlsContext(replica))
+        .sslContext(context.getTlsContext(replica, member.tlsCertificate()))
         .maxInboundMessageSize(WireBytes.MAX_MESSAGE_BYTES)
         .idleTimeout(IDLE_TIMEOUT_S, TimeUnit.SECONDS)
         .disableRetry()

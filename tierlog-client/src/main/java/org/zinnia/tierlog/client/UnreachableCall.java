@@ -5,23 +5,20 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.cluster.Address;
 
-/** Fails like a call to a replica that is down, for an address for which gRPC would throw. */
+/** Fails like a call to a replica that is down, for a replica without a usable address. */
 final class UnreachableCall<Q, R> extends ClientCall<Q, R> {
-  private final Address address;
+  private final String description;
   private final Executor executor;
 
-  UnreachableCall(Address address, Executor executor) {
-    this.address = address;
+  UnreachableCall(String description, Executor executor) {
+    this.description = description;
     this.executor = executor;
   }
 
   @Override
   public void start(Listener<R> listener, Metadata headers) {
-    Status status =
-        Status.UNAVAILABLE.withDescription(
-            "the client address " + address + " has no valid host name");
+    Status status = Status.UNAVAILABLE.withDescription(description);
     executor.execute(() -> listener.onClose(status, new Metadata()));
   }
 

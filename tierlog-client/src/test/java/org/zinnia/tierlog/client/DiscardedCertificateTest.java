@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -59,10 +58,8 @@ class DiscardedCertificateTest {
     assertLatestIsRefused();
   }
 
+  /** Bug 221. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 221: a client keeps the boundary that it has fetched first",
-      withExceptions = AssertionError.class)
   void aPlansBoundaryReplacesADiscardedOne() {
     cluster.getLog().endEpoch();
     cluster.getLog().getBoundaries().forEach(verifier.getEpochs()::addBoundary);

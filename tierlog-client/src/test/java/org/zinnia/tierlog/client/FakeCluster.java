@@ -73,7 +73,7 @@ public final class FakeCluster implements AutoCloseable {
   private final List<Server> servers = new ArrayList<>();
   private final List<FakeReplica> replicas = new ArrayList<>();
   private final Genesis genesis;
-  private final FakeLog log;
+  private FakeLog log;
 
   /** Starts a cluster in which a client does not leave a slow replica within the time of a test. */
   public FakeCluster() throws IOException, GeneralSecurityException {
@@ -81,6 +81,10 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   FakeCluster(int resendTimeoutMs) throws IOException, GeneralSecurityException {
+    this(new Parameters(10, 10, 10, 100, 100, resendTimeoutMs, 20, 8 << 20, 1000, ""));
+  }
+
+  public FakeCluster(Parameters parameters) throws IOException, GeneralSecurityException {
     List<MutableHandlerRegistry> registries = new ArrayList<>();
     List<Member> members = new ArrayList<>();
     for (int id = 0; id < MEMBER_COUNT; id++) {
@@ -88,8 +92,6 @@ public final class FakeCluster implements AutoCloseable {
       servers.add(startServer(getKeys(id), registries.getLast()));
       members.add(createMember(id, servers.getLast().getPort()));
     }
-    Parameters parameters =
-        new Parameters(10, 10, 10, 100, 100, resendTimeoutMs, 20, 8 << 20, 1000, "");
     genesis = new Genesis("test", createHash("seed"), 2, parameters, members);
     Epoch epoch = Epoch.createFirst(genesis, CRYPTO);
     log = new FakeLog(epoch);
@@ -97,7 +99,9 @@ public final class FakeCluster implements AutoCloseable {
       replicas.add(new FakeReplica(log));
       registries
           .get(id)
-          .addService(ServerInterceptors.intercept(replicas.getLast(), createTokenCheck(log, id)));
+          .addService(
+              ServerInterceptors.intercept(
+                  replicas.getLast(), createTokenCheck(replicas.getLast(), id)));
     }
   }
 
@@ -180,7 +184,20 @@ public final class FakeCluster implements AutoCloseable {
     log.endEpoch();
   }
 
-  void stopReplica(int member) throws InterruptedException {
+  public FakeLog copyLog() {
+    return log.copy();
+  }
+
+  /**
+   * Resumes from {@code backup} by a recovery plan. The first {@code holderCount} replicas miss it.
+   */
+  public void resumeLog(FakeLog backup, long term, int holderCount) {
+    log = backup;
+    log.startTerm(term);
+    replicas.stream().skip(holderCount).forEach(replica -> replica.log = backup);
+  }
+
+  public void stopReplica(int member) throws InterruptedException {
     servers.get(member).shutdownNow().awaitTermination();
   }
 
@@ -229,7 +246,7 @@ public final class FakeCluster implements AutoCloseable {
         .start();
   }
 
-  private static ServerInterceptor createTokenCheck(FakeLog log, int member) {
+  private static ServerInterceptor createTokenCheck(FakeReplica replica, int member) {
     return new ServerInterceptor() {
       @Override
       public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -238,7 +255,7 @@ public final class FakeCluster implements AutoCloseable {
             .getFullMethodName()
             .equals(LogGrpc.getGetBoundariesMethod().getFullMethodName())) {
           Decoder.decodeAll(Bytes.wrap(headers.get(ClientToken.METADATA_KEY)), ClientToken::decode)
-              .verify(log.getLatest().epoch, member, System.currentTimeMillis());
+              .verify(replica.log.getLatest().epoch, member, System.currentTimeMillis());
         }
         return next.startCall(call, headers);
       }

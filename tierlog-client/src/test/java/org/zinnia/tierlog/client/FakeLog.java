@@ -62,6 +62,7 @@ public final class FakeLog {
   private final List<OrderCertificate> boundaries = new ArrayList<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private Epoch epoch;
+  private View view = View.FIRST;
 
   /** A block's timestamp is its height plus this. */
   volatile long timeOffsetMs;
@@ -71,6 +72,24 @@ public final class FakeLog {
   FakeLog(Epoch firstEpoch) {
     epoch = firstEpoch;
     commitBlock(List.of());
+  }
+
+  /** Returns a log with the same blocks, which grows independently. */
+  synchronized FakeLog copy() {
+    FakeLog copy = new FakeLog(epoch);
+    copy.blocks.addAll(blocks);
+    copy.nextSequences.putAll(nextSequences);
+    copy.snapshots.clear();
+    copy.snapshots.addAll(snapshots);
+    copy.boundaries.addAll(boundaries);
+    copy.view = view;
+    return copy;
+  }
+
+  /** Commits the first blocks of a recovery plan. */
+  synchronized void startTerm(long number) {
+    view = View.createFirst(number);
+    endEpoch();
   }
 
   synchronized Snapshot getLatest() {
@@ -95,7 +114,7 @@ public final class FakeLog {
         index <= gap ? null : proofs.get(index - 1 - gap), proofs.get(index));
   }
 
-  synchronized List<OrderCertificate> getBoundaries() {
+  public synchronized List<OrderCertificate> getBoundaries() {
     return List.copyOf(boundaries);
   }
 
@@ -137,7 +156,8 @@ public final class FakeLog {
   }
 
   synchronized void endEpoch(GovernanceRecord record) {
-    Hash seed = FakeCluster.createHash("seed " + epoch.getNumber());
+    Term term = epoch.getTerm().createNext(getLatest().proposal.getView(), view);
+    Hash seed = term.createSeed(FakeCluster.createHash("seed " + epoch.getNumber()));
     commitCheckpoint(new NextEpoch(seed, List.of(), record), List.of());
     commitCheckpoint(null, List.of());
   }
@@ -150,6 +170,7 @@ public final class FakeLog {
     Snapshot snapshot =
         new Snapshot(
             epoch,
+            view,
             outcome,
             List.copyOf(blocks),
             snapshots.size() + 1,
@@ -166,12 +187,7 @@ public final class FakeLog {
   }
 
   static OrderCertificate signOrder(Epoch epoch, Checkpoint checkpoint, int signerCount) {
-    return signOrder(epoch, checkpoint, FakeCluster.createHash("header"), signerCount);
-  }
-
-  private static OrderCertificate signOrder(
-      Epoch epoch, Checkpoint checkpoint, Hash headerDigest, int signerCount) {
-    return signOrder(epoch, View.FIRST, checkpoint, headerDigest, signerCount);
+    return signOrder(epoch, View.FIRST, checkpoint, FakeCluster.createHash("header"), signerCount);
   }
 
   static OrderCertificate signOrder(
@@ -204,6 +220,7 @@ public final class FakeLog {
 
     private Snapshot(
         Epoch epoch,
+        View view,
         Outcome outcome,
         List<List<OrderedRun>> blocks,
         long height,
@@ -236,14 +253,14 @@ public final class FakeLog {
               nextEpoch);
       this.proposal =
           new Proposal(
-              View.FIRST,
+              view,
               new ProposalRef(height - 1, Hash.ZERO),
               epoch.getValidators().getGenesisCertificate(),
               nonces,
               new Block(List.of(), checkpoint, null, null));
       this.order =
           signOrder(
-              epoch, checkpoint, proposal.getHeaderDigest(), epoch.getValidators().getQuorum());
+              epoch, view, checkpoint, proposal.getHeaderDigest(), epoch.getValidators().getQuorum());
     }
 
     StreamCountersProof proveCounters(int member) {

@@ -119,7 +119,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   /** If set, the replica is cut off, and has nothing later. */
   volatile Snapshot lastSnapshot;
 
-  private final FakeLog log;
+  volatile FakeLog log;
 
   FakeReplica(FakeLog log) {
     this.log = log;

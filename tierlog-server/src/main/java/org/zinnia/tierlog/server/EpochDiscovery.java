@@ -133,12 +133,12 @@ final class EpochDiscovery {
         && first.getMember(self).tlsCertificate().equals(latest.getMember(self).tlsCertificate())) {
       return;
     }
-    EpochChain other = new EpochChain(first);
+    EpochChain other = EpochChain.createReplaceable(first);
     for (int peer :
         BoundaryFetcher.drawPeers(latest.getConfiguration(), self, ThreadLocalRandom.current())) {
       BoundaryFetcher.fetchBoundaries(other, latest.getMember(peer).clientAddress());
     }
-    if (other.getLatestTerm() <= latest.getTerm().number() || other.getMixedEpoch() >= 0) {
+    if (other.getLatestTerm() <= latest.getTerm().number()) {
       return;
     }
     for (OrderCertificate boundary : epochs.getBoundaries(latest.getNumber())) {

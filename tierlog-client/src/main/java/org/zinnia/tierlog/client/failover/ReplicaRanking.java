@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Shuffle;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -51,7 +53,12 @@ public final class ReplicaRanking {
   private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
   private final Map<Integer, Stall> lastStalls = new HashMap<>();
   private List<Integer> preferences = List.of();
-  private long preferencesEpoch = -1;
+
+  /**
+   * The start of the epoch of {@link #preferences}. A recovery plan can reuse an epoch's number.
+   */
+  private @Nullable Checkpoint preferencesStart;
+
   private long stallHistoryEndMs = Long.MIN_VALUE;
 
   public ReplicaRanking(int member, EpochChain epochs) {
@@ -128,8 +135,8 @@ public final class ReplicaRanking {
 
   private List<Integer> getPreferences() {
     Epoch epoch = epochs.getLatestEpoch();
-    if (epoch.getNumber() != preferencesEpoch) {
-      preferencesEpoch = epoch.getNumber();
+    if (!epoch.getStartCheckpoint().equals(preferencesStart)) {
+      preferencesStart = epoch.getStartCheckpoint();
       preferences = computePreferences(epoch);
     }
     return preferences;
@@ -141,7 +148,8 @@ public final class ReplicaRanking {
    * that differs for each member, so that the clients of failed replicas spread.
    */
   private List<Integer> computePreferences(Epoch epoch) {
-    String region = epoch.getMember(member).region();
+    // A recovery plan may have discarded the record that added the member.
+    String region = member < epoch.getMembers().size() ? epoch.getMember(member).region() : "";
     List<Integer> shuffled =
         Shuffle.shuffleMembers(
             epoch.getValidators().getMembers(),

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.protocol.proof;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,23 +19,64 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
-/** The epochs that boundary certificates have led to from the genesis. Thread-safe. */
+/**
+ * The epochs that boundary certificates have led to from the genesis. A replica's chain only grows,
+ * like its log, and a client's is {@link #createReplaceable replaceable}. Thread-safe.
+ */
 public final class EpochChain {
   /**
    * An epoch that is in use holds every member's parsed keys, so older ones are returned as copies.
    */
   private static final int SHARED_EPOCHS = 8;
 
+  private static final Comparator<Epoch> EPOCH_ORDER =
+      Comparator.<Epoch>comparingLong(epoch -> epoch.getTerm().number())
+          .thenComparingLong(Epoch::getNumber);
+
   /** Immutable, so that readers need no lock. Both lists are indexed by epoch number. */
-  private record State(List<OrderCertificate> boundaries, List<Epoch> epochs) {}
+  private record State(List<OrderCertificate> boundaries, List<Epoch> epochs, long mixedEpoch) {}
 
   private final List<Consumer<Configuration>> listeners = new CopyOnWriteArrayList<>();
+  private final boolean isReplaceable;
   private volatile State state;
-  private volatile long mixedEpoch = -1;
 
   public EpochChain(Epoch firstEpoch) {
+    this(new State(List.of(), List.of(firstEpoch), -1), false);
     Checks.checkRange("number of firstEpoch", firstEpoch.getNumber(), 0, 0);
-    this.state = new State(List.of(), List.of(firstEpoch));
+  }
+
+  private EpochChain(State state, boolean isReplaceable) {
+    this.state = state;
+    this.isReplaceable = isReplaceable;
+  }
+
+  /**
+   * Creates a chain that holds the boundaries of exactly one log, and gives them up for those of a
+   * later term. A caller that needs several consistent answers takes a {@link #copy}.
+   */
+  public static EpochChain createReplaceable(Epoch firstEpoch) {
+    return new EpochChain(new EpochChain(firstEpoch).state, true);
+  }
+
+  public boolean isReplaceable() {
+    return isReplaceable;
+  }
+
+  /** Returns an independent chain that only grows. It takes constant time. */
+  public EpochChain copy() {
+    return new EpochChain(state, false);
+  }
+
+  /** Like {@link #copy}, without the epochs after the known epoch {@code lastEpoch}. */
+  public EpochChain copyUntil(long lastEpoch) {
+    State known = state;
+    int count = Math.toIntExact(lastEpoch);
+    return new EpochChain(
+        new State(
+            known.boundaries().subList(0, count),
+            known.epochs().subList(0, count + 1),
+            known.mixedEpoch() < count ? known.mixedEpoch() : -1),
+        false);
   }
 
   public Epoch getLatestEpoch() {
@@ -45,7 +88,7 @@ public final class EpochChain {
    * same keys verify the boundaries of both.
    */
   public long getMixedEpoch() {
-    return mixedEpoch;
+    return state.mixedEpoch();
   }
 
   /** Returns the number of the latest epoch's term. */
@@ -79,6 +122,33 @@ public final class EpochChain {
         && isDiscarded(
             certificate.statement().engine().epoch(),
             new Rank(certificate.getView(), certificate.getCommitted().height()));
+  }
+
+  /** Returns whether {@code checkpoint} is one of the known boundaries. */
+  public boolean hasBoundary(Checkpoint checkpoint) {
+    List<OrderCertificate> known = state.boundaries();
+    return checkpoint.epoch() < known.size()
+        && known.get((int) checkpoint.epoch()).checkpoint().equals(checkpoint);
+  }
+
+  /** Returns whether the known boundaries are those of the log of a verified certificate. */
+  public boolean isOfSameLog(OrderCertificate order) {
+    Checkpoint checkpoint = order.checkpoint();
+    Epoch latest = getLatestEpoch();
+    if (!checkpoint.isBoundary()) {
+      return checkpoint.epoch() <= latest.getNumber()
+          && order.certificate().getView().getTerm()
+              == getEpoch(checkpoint.epoch()).getTerm().number()
+          && !isDiscarded(order.certificate());
+    }
+    return checkpoint.epoch() == latest.getNumber()
+        ? !isMixed(latest, checkpoint)
+        : hasBoundary(checkpoint);
+  }
+
+  private static boolean isMixed(Epoch epoch, Checkpoint boundary) {
+    return Objects.requireNonNull(boundary.nextEpoch()).getTerm().baseView().getTerm()
+        != epoch.getTerm().number();
   }
 
   /** Returns the certificates that lead from the genesis to a known epoch. */
@@ -131,18 +201,20 @@ public final class EpochChain {
   }
 
   /**
-   * Verifies a certificate, and extends the chain if it ends the latest epoch.
+   * Verifies a certificate, and extends the chain if it ends the latest epoch. A replaceable chain
+   * {@link #adoptIfLater adopts} the boundaries that end with it instead.
    *
    * @throws InvalidProofException if it is not the boundary of a known epoch
    */
   public void addBoundary(OrderCertificate boundary) {
     Checkpoint checkpoint = boundary.checkpoint();
     long number = checkpoint.epoch();
-    List<OrderCertificate> known = state.boundaries();
+    EpochChain snapshot = copy();
+    List<OrderCertificate> known = snapshot.state.boundaries();
     if (number < known.size() && known.get((int) number).equals(boundary)) {
       return;
     }
-    Epoch epoch = getEpoch(number);
+    Epoch epoch = snapshot.getEpoch(number);
     InvalidProofException.checkProof(
         checkpoint.isBoundary(),
         "the checkpoint at height %d does not end epoch %d",
@@ -152,7 +224,26 @@ public final class EpochChain {
         boundary.verify(epoch),
         "the boundary certificate of epoch %d is not signed by a quorum",
         number);
-    addVerifiedBoundaries(List.of(boundary));
+    if (isReplaceable) {
+      EpochChain branch = snapshot.copyUntil(number);
+      branch.addVerifiedBoundaries(List.of(boundary));
+      adoptIfLater(branch);
+    } else {
+      addVerifiedBoundaries(List.of(boundary));
+    }
+  }
+
+  /**
+   * Replaces the boundaries by those of {@code other} if these are of one log, and lead to a later
+   * term, or to a later epoch of the same term.
+   */
+  public synchronized void adoptIfLater(EpochChain other) {
+    Checks.checkState(isReplaceable, "the epoch chain is not replaceable");
+    State offered = other.state;
+    if (offered.mixedEpoch() < 0
+        && EPOCH_ORDER.compare(offered.epochs().getLast(), getLatestEpoch()) > 0) {
+      setState(offered);
+    }
   }
 
   /** Calls {@link #addBoundary} for each certificate of a replica's answer. */
@@ -169,12 +260,12 @@ public final class EpochChain {
     State previous = state;
     List<OrderCertificate> known = new ArrayList<>(previous.boundaries());
     List<Epoch> epochs = new ArrayList<>(previous.epochs());
+    long mixedEpoch = previous.mixedEpoch();
     for (OrderCertificate boundary : boundaries) {
       if (boundary.checkpoint().epoch() >= known.size()) {
         Epoch ended = epochs.getLast();
         epochs.add(ended.createNext(boundary.checkpoint()));
-        if (mixedEpoch < 0
-            && epochs.getLast().getTerm().baseView().getTerm() != ended.getTerm().number()) {
+        if (mixedEpoch < 0 && isMixed(ended, boundary.checkpoint())) {
           mixedEpoch = ended.getNumber();
         }
         known.add(boundary);
@@ -184,9 +275,14 @@ public final class EpochChain {
         }
       }
     }
-    state = new State(List.copyOf(known), List.copyOf(epochs));
-    Configuration latest = epochs.getLast().getConfiguration();
-    if (latest.number() != previous.epochs().getLast().getConfiguration().number()) {
+    setState(new State(List.copyOf(known), List.copyOf(epochs), mixedEpoch));
+  }
+
+  private void setState(State next) {
+    Configuration previous = getLatestEpoch().getConfiguration();
+    state = next;
+    Configuration latest = getLatestEpoch().getConfiguration();
+    if (!latest.equals(previous)) {
       listeners.forEach(listener -> listener.accept(latest));
     }
   }

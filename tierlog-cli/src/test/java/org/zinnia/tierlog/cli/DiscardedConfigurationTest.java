@@ -1,0 +1,83 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.FakeLog;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+
+/** Bugs 221 and 136: more than f replicas still hold a record that a plan has discarded. */
+class DiscardedConfigurationTest extends ClientCommandsTestBase {
+  private static final int HOLDER_COUNT = 3;
+
+  private OrderCertificate discarded;
+
+  /** A call for boundaries has four block timeouts, which must cover a cold TLS handshake. */
+  @Override
+  FakeCluster createCluster() throws Exception {
+    return new FakeCluster(
+        new Parameters(1000, 1000, 1000, 20_000, 20_000, 60_000, 500, 8 << 20, 3_600_000, ""));
+  }
+
+  @BeforeEach
+  void discardRecord() {
+    FakeLog backup = cluster.copyLog();
+    cluster.replaceClientKey(1, FakeCluster.getClientSecret(9));
+    discarded = cluster.copyLog().getBoundaries().getLast();
+    cluster.resumeLog(backup, 7, HOLDER_COUNT);
+  }
+
+  @Test
+  void showPrintsTheResumedConfigurationAlthoughAHolderAnswersFirst() {
+    Execution show =
+        execute(
+            "governance show --genesis @genesis.json --json --bootstrap "
+                + cluster.getGenesis().members().getFirst().clientAddress());
+
+    assertExit(show, 0, "configuration_number");
+    assertThat(show.parseJson().get("configuration_number").asLong()).isZero();
+  }
+
+  @Test
+  void submitDoesNotTakeTheHoldersWordThatTheRecordIsInEffect() throws Exception {
+    for (int member = HOLDER_COUNT; member < cluster.getGenesis().members().size(); member++) {
+      cluster.stopReplica(member);
+    }
+
+    assertExit(
+        submitProposal(discarded.checkpoint().getGovernanceRecord().proposal(), List.of(), 1),
+        1,
+        "too few replicas answer");
+  }
+
+  @Test
+  void submitRefusesAChangeOfTheDiscardedConfiguration() throws Exception {
+    cluster.replaceClientKey(2, FakeCluster.getClientSecret(10));
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            2, 1_000_000, List.of(), List.of(), 1, cluster.getGenesis().parameters());
+
+    assertExit(
+        submitProposal(proposal, List.of(discarded.toBytes()), 50),
+        2,
+        "a configuration 1 that a recovery plan has discarded");
+  }
+
+  private Execution submitProposal(
+      GovernanceProposal proposal, List<Bytes> boundaries, int timeoutS) throws IOException {
+    ProposalFile.FORMAT.write(
+        directory.resolve("proposal.json"),
+        new ProposalFile(cluster.getGenesis().computeClusterId(), proposal, boundaries));
+    return execute(
+        "governance submit --genesis @genesis.json --member 0 --key @client.key --timeout-s %d @proposal.json @a"
+            .formatted(timeoutS));
+  }
+}

@@ -1,0 +1,87 @@
+package org.zinnia.tierlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/** Bug 221: the client has the boundaries of a log that a plan has discarded. */
+class DiscardedBoundaryTest extends ClientTestBase {
+  private static final int HOLDER = 0;
+  private static final int RESUMED = 7;
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 0", "0, 1, 3", "5, 1, 0", "5, 4, 0", "5, 2, 6", "1, 9, 1"})
+  void theResumedLogsBoundariesWinInEitherOrder(int keptCount, int discardedCount, int laterCount) {
+    endEpochs(keptCount);
+    FakeLog backup = cluster.copyLog();
+    endEpochs(discardedCount);
+    cluster.resumeLog(backup, 7, 1);
+    endEpochs(laterCount);
+    assertThat(fetchBoundaries(HOLDER)).hasSize(keptCount + discardedCount);
+
+    assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
+    assertThat(fetchBoundaries(HOLDER)).isEqualTo(cluster.getLog().getBoundaries());
+  }
+
+  @Test
+  void aLaterPlanWinsThatHasKeptWhatAnEarlierOneDiscarded() {
+    FakeLog earlyBackup = cluster.copyLog();
+    endEpochs(3);
+    FakeLog lateBackup = cluster.copyLog();
+    cluster.resumeLog(earlyBackup, 7, 0);
+    fetchBoundaries(HOLDER);
+
+    cluster.resumeLog(lateBackup, 8, 1);
+
+    assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
+  }
+
+  @Test
+  void aRunningClientGetsReceiptsWithTheResumedLogsBoundaries() throws Exception {
+    cluster.commitBundle("1:0:0", "kept");
+    FakeLog backup = cluster.copyLog();
+    cluster.replaceClientKey(1, FakeCluster.getClientSecret(9));
+    endEpochs(2);
+    TierlogClient client = newClient().setStreams(0, 1).setReadTimeoutMs(20_000).connect().join();
+
+    cluster.resumeLog(backup, 7, 0);
+    client.refreshFloor().join();
+
+    assertThat(context.getConfiguration().number()).isZero();
+    assertThat(saveText(client, "a").getBoundaries()).isEqualTo(cluster.getLog().getBoundaries());
+    assertThat(client.findBlock(0).join().endIndex()).isOne();
+  }
+
+  @Test
+  void aLaggingReplicaCostsFewCalls() {
+    endEpochs(20);
+    cluster.getReplica(HOLDER).log = cluster.copyLog();
+    endEpochs(10);
+    fetchBoundaries(RESUMED);
+
+    assertThat(fetchBoundaries(HOLDER)).hasSize(30);
+    assertThat(cluster.getReplica(HOLDER).readCount).hasValueLessThan(9);
+  }
+
+  private void endEpochs(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.endEpoch();
+    }
+  }
+
+  private List<OrderCertificate> fetchBoundaries(int replica) {
+    EpochChain epochs = context.getEpochs();
+    // A call may time out on a loaded machine.
+    while (!BoundaryFetcher.fetchBoundaries(
+        epochs, cluster.getGenesis().members().get(replica).clientAddress())) {
+      assertThat(Thread.interrupted()).isFalse();
+      cluster.getReplica(replica).readCount.set(0);
+    }
+    return epochs.getBoundaries(epochs.getLatestEpoch().getNumber());
+  }
+}
