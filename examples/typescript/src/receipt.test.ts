@@ -50,6 +50,22 @@ test("proves the outcome of a receipt whose epoch chain is beside it", () => {
   }
 });
 
+test("rejects the outcome that another log has at the same index", () => {
+  const planGenesis = readTestData("plan/genesis.json") as Genesis;
+  const discarded = readTestData("plan/discarded.json") as Receipt;
+  const resumed = readTestData("plan/resumed.json") as Receipt;
+  assert.equal(verifyReceipt(planGenesis, discarded).outcome, "settled");
+  assert.equal(verifyReceipt(planGenesis, resumed).outcome, "insufficient_funds");
+
+  for (const [own, { outcome = "", outcome_proof = "" }] of [
+    [resumed, discarded],
+    [discarded, resumed],
+  ] as const) {
+    const forged = { ...own, outcome, outcome_proof, epoch_boundaries: resumed.epoch_boundaries };
+    assert.throws(() => verifyReceipt(planGenesis, forged), /of another log/);
+  }
+});
+
 test("prints a receipt's control characters as escapes", (context) => {
   const directory = mkdtempSync(join(tmpdir(), "receipt-"));
   context.after(() => rmSync(directory, { recursive: true }));

@@ -13,6 +13,7 @@ import { createFirstEpoch, createNextEpoch, type Genesis } from "./cluster.js";
 import { check, computeSha256, Decoder, parseHex } from "./encoding.js";
 import { readOutcomeProof, verifyOutcome } from "./outcome.js";
 import { readInstructionProof, verifyInstruction } from "./proof.js";
+import { areOfOneLog } from "./term.js";
 
 export interface Receipt {
   format: string;
@@ -86,6 +87,10 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   const outcomeProof = Decoder.decodeHex(receipt.outcome_proof ?? "", readOutcomeProof);
   const { order } = outcomeProof;
   verifyOrder(order, followEpochs(genesis, receipt.epoch_boundaries, order.checkpoint.epoch));
+  const boundaries = receipt.epoch_boundaries.map((encoded) =>
+    Decoder.decodeHex(encoded, readOrderCertificate),
+  );
+  check(areOfOneLog([saved.order, order], boundaries), "the outcome is of another log");
   const outcome = verifyOutcome(outcomeProof, entry.index);
   check(receipt.outcome === outcome, `the proof shows the outcome ${outcome}`);
   return { ...entry, outcome };

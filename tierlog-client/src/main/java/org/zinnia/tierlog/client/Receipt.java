@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,6 +14,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /** Verified evidence that an instruction is saved at an index. Immutable and thread-safe. */
 public final class Receipt {
@@ -60,8 +62,21 @@ public final class Receipt {
         () -> proof);
   }
 
-  /** Adds a proof that has been verified, whose epoch {@code epochs} has reached. */
+  /**
+   * Adds a proof that has been verified, whose epoch {@code epochs} has reached.
+   *
+   * @throws InvalidProofException if the two are of different logs, in which the same index may
+   *     hold different instructions
+   */
   Receipt withExecution(ExecutionProof execution, EpochChain epochs) {
+    List<OrderCertificate> orders = new ArrayList<>(execution.listCertificates());
+    orders.add(evidence.saved().order());
+    InvalidProofException.checkProof(
+        orders.stream().map(order -> order.certificate().getView().getTerm()).distinct().count()
+                == 1
+            || (epochs.getMixedEpoch() < 0 && orders.stream().allMatch(epochs::isOfSameLog)),
+        "a recovery plan has discarded the instruction or the outcome at index %d",
+        getIndex());
     List<OrderCertificate> boundaries =
         epochs.getBoundaries(Math.max(getCheckpoint().epoch(), execution.getEpoch()));
     return new Receipt(

@@ -36,7 +36,9 @@ public final class ReceiptVerifier {
   /** In order of insertion. Guarded by its own lock, which is not held during verification. */
   private final LinkedHashMap<OrderCertificate, CachedCertificate> cache = new LinkedHashMap<>();
 
-  /** The highest term of a replica's certificate. A liar may withhold the boundaries of that term. */
+  /**
+   * The highest term of a replica's certificate. A liar may withhold the boundaries of that term.
+   */
   private final AtomicLong certifiedTerm = new AtomicLong();
 
   /** Verifies files with other boundaries, which only a recovery plan can cause. */
@@ -54,12 +56,14 @@ public final class ReceiptVerifier {
    * @throws InvalidProofException naming the first check that fails
    */
   public Receipt verifyReceipt(ReceiptFile file) {
-    EpochChain chain = tryFollowEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch());
+    EpochChain chain =
+        tryFollowEpochs("receipt", file.clusterId(), file.epochBoundaries(), file.getEpoch());
     if (chain == null) {
       return getOtherLogVerifier().verifyReceipt(file);
     }
     Receipt receipt =
-        Receipt.verifyProof(file.instructionProof(), verifySignatures(file.savedCheckpoint(), chain));
+        Receipt.verifyProof(
+            file.instructionProof(), verifySignatures(file.savedCheckpoint(), chain));
     checkClaim("id", file.id(), receipt.getId());
     checkClaim("index", file.index(), receipt.getIndex());
     checkClaim(
@@ -79,7 +83,7 @@ public final class ReceiptVerifier {
     checkClaim(
         "outcome", execution.outcome(), execution.outcomeProof().verifyOutcome(file.index()));
     execution.blockProof().verifyBounds(bounds -> bounds.containsIndex(file.index()));
-    return receipt.withExecution(execution, chain);
+    return receipt.withExecution(execution, chain.copyUntil(file.getEpoch()));
   }
 
   /**
@@ -89,7 +93,8 @@ public final class ReceiptVerifier {
    */
   public CorruptedLane verifyEvidence(EvidenceFile file) {
     EngineId engine = file.evidence().getEngine();
-    EpochChain chain = tryFollowEpochs("evidence", file.clusterId(), file.epochBoundaries(), engine.epoch());
+    EpochChain chain =
+        tryFollowEpochs("evidence", file.clusterId(), file.epochBoundaries(), engine.epoch());
     if (chain == null) {
       return getOtherLogVerifier().verifyEvidence(file);
     }
@@ -241,8 +246,9 @@ public final class ReceiptVerifier {
           cache.compute(
               order,
               (_, known) ->
-                  known != null && known.epoch.getStartCheckpoint().equals(epoch.getStartCheckpoint())
-                      && known.epoch.getConfiguration().equals(epoch.getConfiguration())
+                  known != null
+                          && known.epoch.getStartCheckpoint().equals(epoch.getStartCheckpoint())
+                          && known.epoch.getConfiguration().equals(epoch.getConfiguration())
                       ? known
                       : new CachedCertificate(order, epoch));
       if (cache.size() > CACHED_CERTIFICATES) {

@@ -253,7 +253,10 @@ public final class TierlogClient implements AutoCloseable {
     return runOnLoop(() -> reader.getOutcomes(copy));
   }
 
-  /** Waits for the outcome, and returns a receipt that also proves it and the block's timestamp. */
+  /**
+   * Waits for the outcome, and returns a receipt that also proves it and the block's timestamp. The
+   * future fails if a recovery plan has discarded the checkpoint of {@code receipt}.
+   */
   public CompletableFuture<Receipt> proveOutcome(Receipt receipt) {
     long index = receipt.getIndex();
     FindBlockRequest request = FindBlockRequest.newBuilder().setIndex(index).build();
@@ -266,7 +269,7 @@ public final class TierlogClient implements AutoCloseable {
                         (outcome, block) ->
                             new ExecutionProof(
                                 outcome.verifyOutcome(index), outcome, block.proof())))
-        .thenApply(execution -> receipt.withExecution(execution, cluster.getEpochs()));
+        .thenApply(execution -> receipt.withExecution(execution, cluster.getEpochs().copy()));
   }
 
   /** Returns the certified indexes and timestamp of the block that ordered {@code index}. */

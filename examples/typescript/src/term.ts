@@ -1,0 +1,55 @@
+// The terms of docs/formats.md, which tell a resumed log from the one that its plan discarded.
+
+import type { readOrderCertificate } from "./certificate.js";
+
+type Order = ReturnType<typeof readOrderCertificate>;
+
+const ROUND_BITS = 30n;
+const CANDIDATE_BITS = 32n;
+
+const getTerm = (round: bigint) => round >> ROUND_BITS;
+
+const packView = ({ round, candidate }: { round: bigint; candidate: number }) =>
+  (round << CANDIDATE_BITS) + BigInt(candidate);
+
+/** Returns the term of the epoch after `boundary`, or of epoch 0, and the view in its seed. */
+function readNextTerm(boundary: Order | undefined) {
+  const seed = boundary?.checkpoint.nextEpoch?.seed;
+  if (seed?.toString("latin1", 0, 6) !== "resume") {
+    return { term: 0n, round: 0n, candidate: 0 };
+  }
+  const term = BigInt(seed.readUInt32BE(16));
+  return { term, round: seed.readBigInt64BE(8), candidate: seed.readUInt16BE(6) };
+}
+
+function isOfLog({ checkpoint, vote }: Order, boundaries: Order[]): boolean {
+  const { term } = readNextTerm(boundaries[Number(checkpoint.epoch) - 1]);
+  const end = boundaries[Number(checkpoint.epoch)];
+  if (checkpoint.nextEpoch !== undefined) {
+    return end?.checkpoint.encoding.equals(checkpoint.encoding) === true;
+  }
+  const next = readNextTerm(end);
+  const isKept =
+    end === undefined ||
+    next.term === term ||
+    packView(vote) < packView(next) ||
+    (packView(vote) === packView(next) && checkpoint.height < end.checkpoint.height);
+  return getTerm(vote.round) === term && isKept;
+}
+
+/** Returns whether verified certificates are all of one log. */
+export function areOfOneLog(orders: Order[], boundaries: Order[]): boolean {
+  if (new Set(orders.map(({ vote }) => getTerm(vote.round))).size === 1) {
+    return true;
+  }
+  // A certificate may itself end the last epoch.
+  const chain = boundaries.concat(
+    orders.find(
+      ({ checkpoint }) => checkpoint.nextEpoch && checkpoint.epoch === BigInt(boundaries.length),
+    ) ?? [],
+  );
+  const isOneChain = chain.every(
+    (end, epoch) => getTerm(readNextTerm(end).round) === readNextTerm(chain[epoch - 1]).term,
+  );
+  return isOneChain && orders.every((order) => isOfLog(order, chain));
+}

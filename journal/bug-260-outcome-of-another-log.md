@@ -1,0 +1,14 @@
+# Bug 260: a receipt took the outcome of another log's instruction
+
+**Found by** a model developer, who looked for the mistake of bug 221 elsewhere.
+
+**How it showed.** A plan dropped a settled payment, and a payment without funds took its index. The latter's receipt, with the outcome fields of the former's, passed `verify` as `settled`.
+`proveOutcome` likewise gave a dropped payment the outcome of the instruction that had replaced it.
+
+**Cause.** Only the index ties an outcome proof to an instruction proof, and a plan reuses indexes.
+
+**Fix.** Certificates of different terms in one receipt must all be of the log of its boundaries. That depends on the file alone. The TypeScript verifier has the same [rule](../docs/formats.md#receipt-file).
+
+**Tests.** `DiscardedReceiptTest`, and a case in `receipt.test.ts` with the two receipts of the real run.
+
+**Cost.** None. Verifiers of earlier releases still accept such a file, and so do all after a plan of release 0.2.0, whose certificates name no term.
