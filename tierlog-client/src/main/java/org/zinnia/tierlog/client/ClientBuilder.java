@@ -2,6 +2,7 @@ package org.zinnia.tierlog.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,6 +24,7 @@ public final class ClientBuilder {
   private long maxBufferedBytes = DEFAULT_MAX_BUFFERED_BYTES;
   private long readTimeoutMs = DEFAULT_READ_TIMEOUT_MS;
   private ConnectionHook hook = (_, _) -> {};
+  private LongSupplier leaseClock = System::currentTimeMillis;
 
   ClientBuilder(ClientContext context, Credentials credentials) {
     this.context = context;
@@ -61,6 +63,12 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Lets a test end the {@link FreshnessLease}. */
+  ClientBuilder setLeaseClock(LongSupplier leaseClock) {
+    this.leaseClock = leaseClock;
+    return this;
+  }
+
   /**
    * Creates the client, and completes once it has a floor that covers everything saved before this
    * call, and knows where each of its streams continues. That takes one commit of the log.
@@ -88,7 +96,7 @@ public final class ClientBuilder {
   }
 
   private TierlogClient createClient() {
-    ClusterAccess cluster = new ClusterAccess(context, credentials, hook);
+    ClusterAccess cluster = new ClusterAccess(context, credentials, hook, leaseClock);
     TierlogClient client = new TierlogClient(context, cluster, maxBufferedBytes, readTimeoutMs);
     if (!context.addClient(client)) {
       client.markClosed();

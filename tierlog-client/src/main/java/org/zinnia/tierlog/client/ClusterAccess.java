@@ -1,15 +1,15 @@
 package org.zinnia.tierlog.client;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
-import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -33,6 +33,7 @@ final class ClusterAccess {
   private final ReceiptVerifier verifier;
   private final ReplicaConnections connections;
   private final ReplicaRanking ranking;
+  private final FreshnessLease lease;
 
   /**
    * The highest certified log size that the client has seen. Written on the loop, read anywhere.
@@ -43,13 +44,15 @@ final class ClusterAccess {
   private long logTimeOffsetMs = -getNowMs();
   private boolean isClosed;
 
-  ClusterAccess(ClientContext context, Credentials credentials, ConnectionHook hook) {
+  ClusterAccess(
+      ClientContext context, Credentials credentials, ConnectionHook hook, LongSupplier wallClock) {
     this.loop = context.selectEventLoop();
 
     this.credentials = credentials;
     this.verifier = context.getVerifier();
     this.connections = new ReplicaConnections(context, credentials, hook, loop);
     this.ranking = new ReplicaRanking(credentials.member(), verifier.getEpochs());
+    this.lease = new FreshnessLease(new ReplicaQueries(this), wallClock);
   }
 
   static long getNowMs() {
@@ -111,6 +114,18 @@ final class ClusterAccess {
 
   ReplicaConnections getConnections() {
     return connections;
+  }
+
+  FreshnessLease getLease() {
+    return lease;
+  }
+
+  /** Calls {@link FreshnessLease#acquireLease} with the timeout of a first proof of freshness. */
+  CompletableFuture<Void> acquireLease(FreshnessLease.Reading operationStart, int replica) {
+    return lease.acquireLease(
+        operationStart,
+        replica,
+        getStallTimeoutMs() + getEpochs().getLatestEpoch().getParameters().blockTimeoutMs());
   }
 
   ReplicaRanking getRanking() {
@@ -242,7 +257,10 @@ final class ClusterAccess {
       int replica, BoundaryDownload download, BooleanSupplier isDone) {
     return connections
         .callUnary(
-            replica, LogGrpc.getGetBoundariesMethod(), download.createRequest(), getStallTimeoutMs())
+            replica,
+            LogGrpc.getGetBoundariesMethod(),
+            download.createRequest(),
+            getStallTimeoutMs())
         .thenCompose(
             response ->
                 download.addResponse(response) && !isDone.getAsBoolean()

@@ -14,6 +14,8 @@ import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /**
  * Reads the log from an index on, without gap or repeat, whichever replicas fail. The caller pulls
@@ -28,7 +30,12 @@ public final class LogFollower implements AutoCloseable {
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private long nextIndex;
   private Checkpoint lastCheckpoint = Checkpoint.GENESIS;
+
+  /** The certificate of {@link #lastCheckpoint}. */
+  private @Nullable OrderCertificate lastOrder;
+
   private @Nullable CompletableFuture<LogPage> nextPage;
+  private FreshnessLease.Reading requestStart;
   private @Nullable FollowCall call;
 
   LogFollower(
@@ -38,11 +45,13 @@ public final class LogFollower implements AutoCloseable {
     this.route = reader.getRoute();
     this.nextIndex = firstIndex;
     this.onClose = onClose;
+    this.requestStart = cluster.getLease().readClocks();
   }
 
   /**
    * Returns the entries that follow the last page. A page without entries reports a newer
-   * checkpoint of an idle log. The future has no timeout; only one may be incomplete at a time.
+   * checkpoint of an idle log. The future has no timeout; only one may be incomplete at a time. It
+   * fails if a recovery plan has discarded the checkpoint of the last page.
    */
   public CompletableFuture<LogPage> readNextPage() {
     CompletableFuture<LogPage> page = new CompletableFuture<>();
@@ -60,6 +69,7 @@ public final class LogFollower implements AutoCloseable {
                     new IllegalStateException("the previous page is not complete"));
               } else {
                 nextPage = page;
+                requestStart = cluster.getLease().readClocks();
                 requestPage();
               }
             });
@@ -194,7 +204,10 @@ public final class LogFollower implements AutoCloseable {
       if (response != null && isCurrent() && isPageRequested()) {
         heldResponse = null;
         cluster.handleResult(
-            cluster.verifyOrder(replica, response.getOrderCertificate(), minIndex),
+            cluster
+                .acquireLease(requestStart, replica)
+                .thenCompose(
+                    _ -> cluster.verifyOrder(replica, response.getOrderCertificate(), minIndex)),
             checkpoint -> deliverPage(response, checkpoint),
             error -> fail(ReplicaFailure.fromError(error)));
       }
@@ -202,6 +215,15 @@ public final class LogFollower implements AutoCloseable {
 
     private void deliverPage(RangeResponse response, Checkpoint checkpoint) {
       if (!isCurrent()) {
+        return;
+      }
+      if (lastOrder != null && !cluster.getEpochs().copy().isOfSameLog(lastOrder)) {
+        cancelCall();
+        Objects.requireNonNull(nextPage)
+            .completeExceptionally(
+                new TierlogException(
+                    "a recovery plan has discarded the followed log, so entries below index %d may have changed"
+                        .formatted(nextIndex)));
         return;
       }
       LogPage page =
@@ -219,7 +241,11 @@ public final class LogFollower implements AutoCloseable {
           return;
         }
         nextIndex += page.entries().size();
-        lastCheckpoint = page.checkpoint();
+        if (checkpoint.height() > lastCheckpoint.height()) {
+          lastCheckpoint = checkpoint;
+          lastOrder =
+              WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode);
+        }
         minIndex = checkpoint.logSize();
         receivedBytes = 0;
         long waitMs = ClusterAccess.getNowMs() - waitStartMs;

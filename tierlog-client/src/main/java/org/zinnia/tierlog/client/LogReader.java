@@ -169,7 +169,15 @@ final class LogReader {
   }
 
   CompletableFuture<Checkpoint> proveFreshness() {
-    return startRead(commitWaitMs, queries.createFreshnessQuery());
+    return queueRead(commitWaitMs, cluster.getLease().createQuery());
+  }
+
+  /** Completes once the {@link FreshnessLease} covers this call. */
+  CompletableFuture<Void> acquireLease() {
+    FreshnessLease lease = cluster.getLease();
+    return lease.coversOperation(lease.readClocks())
+        ? CompletableFuture.allOf()
+        : startRead(0, _ -> CompletableFuture.allOf());
   }
 
   void refreshFloorIfDue() {
@@ -208,6 +216,18 @@ final class LogReader {
   }
 
   private <T> CompletableFuture<T> startRead(
+      long waitMs, Function<Attempt, CompletableFuture<T>> query) {
+    FreshnessLease lease = cluster.getLease();
+    FreshnessLease.Reading start = lease.readClocks();
+    return queueRead(
+        waitMs,
+        attempt ->
+            lease
+                .acquireLease(start, attempt.replica(), attempt.timeoutMs() + commitWaitMs)
+                .thenCompose(_ -> query.apply(attempt)));
+  }
+
+  private <T> CompletableFuture<T> queueRead(
       long waitMs, Function<Attempt, CompletableFuture<T>> query) {
     if (reads.size() + queuedReads.size() == MAX_READS_IN_PROGRESS) {
       return CompletableFuture.failedFuture(

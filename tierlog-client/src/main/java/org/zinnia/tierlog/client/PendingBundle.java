@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -26,6 +27,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   private final BitSet unresolved = new BitSet();
 
   private boolean hasConflict;
+  private FreshnessLease.@Nullable Reading retryStart;
 
   /** Hashes and signs the instructions. {@code onResolved} runs once all of them have a result. */
   PendingBundle(
@@ -59,6 +61,17 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   @Override
   public int getStream() {
     return header.stream().stream();
+  }
+
+  /**
+   * Marks a bundle whose token is the caller's, so that a block from before this call may hold it.
+   */
+  void setRetryStart(FreshnessLease.Reading retryStart) {
+    this.retryStart = retryStart;
+  }
+
+  FreshnessLease.@Nullable Reading getRetryStart() {
+    return retryStart;
   }
 
   boolean isResolved() {

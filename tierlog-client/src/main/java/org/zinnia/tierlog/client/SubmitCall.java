@@ -84,7 +84,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
                 .verifySaved(replica, response.getSavedCheckpoint(), 0)
                 .thenApply(Optional::of);
     cluster.handleResult(
-        evidence,
+        evidence.thenCompose(verified -> acquireLeases(response).thenApply(_ -> verified)),
         verified -> {
           response.getResultsList().forEach(result -> applyResult(result, verified));
           grpcCall.request(1);
@@ -97,6 +97,18 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
     if (isSending) {
       reportFailure(ReplicaFailure.fromStatus(status));
     }
+  }
+
+  /** The receipt of a new submission is itself newer than that, and needs no lease. */
+  private CompletableFuture<Void> acquireLeases(SubmitResponse response) {
+    return CompletableFuture.allOf(
+        response.getResultsList().stream()
+            .map(result -> failover.findBundle(result.getRequestId()))
+            .filter(Objects::nonNull)
+            .map(PendingBundle::getRetryStart)
+            .filter(Objects::nonNull)
+            .map(start -> cluster.acquireLease(start, replica))
+            .toArray(CompletableFuture[]::new));
   }
 
   private void applyResult(SubmitResult result, Optional<Receipt.Evidence> evidence) {

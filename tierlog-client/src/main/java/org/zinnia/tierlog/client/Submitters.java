@@ -26,7 +26,14 @@ final class Submitters {
     submitter.submitBundle(bundle);
   }
 
+  /** Like {@link #sendBundle}, for a token that the caller may have used before. */
+  void sendCallersBundle(PendingBundle bundle) {
+    bundle.setRetryStart(cluster.getLease().readClocks());
+    sendBundle(bundle);
+  }
+
   void sendRetry(PendingBundle bundle) {
+    bundle.setRetryStart(cluster.getLease().readClocks());
     int excluded =
         submitter == null
             ? cluster.getCredentials().member()

@@ -157,7 +157,7 @@ public final class TierlogClient implements AutoCloseable {
     var _ =
         runOnLoop(
                 () -> {
-                  submitters.sendBundle(
+                  submitters.sendCallersBundle(
                       new PendingBundle(
                           cluster.getCredentials(), firstToken, copies, receipts, _ -> {}));
                   return CompletableFuture.completedFuture(true);
@@ -373,14 +373,16 @@ public final class TierlogClient implements AutoCloseable {
    * read timeout.
    */
   public CompletableFuture<Checkpoint> submitGovernance(GovernanceRecord record) {
-    return runOnLoop(
-        () -> {
-          GovernanceSubmitter submission = new GovernanceSubmitter(cluster, record);
-          governanceSubmitters.add(submission);
-          return submission
-              .start(readTimeoutMs)
-              .whenComplete((_, _) -> governanceSubmitters.remove(submission));
-        });
+    return runOnLoop(reader::acquireLease)
+        .thenCompose(_ -> runOnLoop(() -> startGovernance(record)));
+  }
+
+  private CompletableFuture<Checkpoint> startGovernance(GovernanceRecord record) {
+    GovernanceSubmitter submission = new GovernanceSubmitter(cluster, record);
+    governanceSubmitters.add(submission);
+    return submission
+        .start(readTimeoutMs)
+        .whenComplete((_, _) -> governanceSubmitters.remove(submission));
   }
 
   /** Asks one replica, once, for its own view of the cluster. Nothing proves the answer. */

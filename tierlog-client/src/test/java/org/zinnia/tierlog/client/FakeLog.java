@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -69,6 +70,9 @@ public final class FakeLog {
 
   volatile Outcome outcome = Outcome.SETTLED;
 
+  /** While set, replicas prove no nonce, and still answer other calls. */
+  volatile boolean isStopped;
+
   FakeLog(Epoch firstEpoch) {
     epoch = firstEpoch;
     commitBlock(List.of());
@@ -83,6 +87,7 @@ public final class FakeLog {
     copy.snapshots.addAll(snapshots);
     copy.boundaries.addAll(boundaries);
     copy.view = view;
+    copy.outcome = outcome;
     return copy;
   }
 
@@ -260,7 +265,11 @@ public final class FakeLog {
               new Block(List.of(), checkpoint, null, null));
       this.order =
           signOrder(
-              epoch, view, checkpoint, proposal.getHeaderDigest(), epoch.getValidators().getQuorum());
+              epoch,
+              view,
+              checkpoint,
+              proposal.getHeaderDigest(),
+              epoch.getValidators().getQuorum());
     }
 
     StreamCountersProof proveCounters(int member) {

@@ -196,6 +196,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     Hash root =
         FreshnessProof.computeLeafHash(WireBytes.decodeField(request.getNonce(), Nonce::decode));
     nonceLeaves.add(root);
+    if (log.isStopped) {
+      responses.onError(Status.UNAVAILABLE.asRuntimeException());
+      return;
+    }
     answerRead(
         responses,
         known -> {
@@ -316,9 +320,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
                     Math.min(logSize, maxFollowedCount)));
           }
         };
-    synchronized (log) {
+    FakeLog followed = log;
+    synchronized (followed) {
       sendRange.run();
-      log.addListener(sendRange);
+      followed.addListener(sendRange);
     }
   }
 

@@ -1,0 +1,90 @@
+package org.zinnia.tierlog.client;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+
+/**
+ * Limits for how long after a proof of freshness a client accepts answers. A log that a recovery
+ * plan has discarded still has valid certificates, but commits no nonce. The event loop owns it.
+ */
+final class FreshnessLease {
+  static final long DURATION_MS = 30_000;
+
+  /**
+   * Both clocks count: the monotonic one stops with a suspended host, and the other can step back.
+   */
+  record Reading(long monotonicMs, long wallClockMs) {
+    boolean isCoveredBy(Reading leaseStart) {
+      long elapsedMs = monotonicMs - leaseStart.monotonicMs;
+      return elapsedMs < 0
+          || Math.max(elapsedMs, wallClockMs - leaseStart.wallClockMs) < DURATION_MS;
+    }
+  }
+
+  private final ReplicaQueries queries;
+  private final LongSupplier wallClock;
+
+  /** The latest attempt of {@link #renewal} at each replica. */
+  private final Map<Integer, CompletableFuture<Checkpoint>> attempts = new HashMap<>();
+
+  private @Nullable Function<Attempt, CompletableFuture<Checkpoint>> renewal;
+
+  /** When the latest proven nonce was drawn. A status client, which has none, needs no lease. */
+  private @Nullable Reading start;
+
+  FreshnessLease(ReplicaQueries queries, LongSupplier wallClock) {
+    this.queries = queries;
+    this.wallClock = wallClock;
+  }
+
+  Reading readClocks() {
+    return new Reading(ClusterAccess.getNowMs(), wallClock.getAsLong());
+  }
+
+  boolean coversOperation(Reading operationStart) {
+    return start == null || operationStart.isCoveredBy(start);
+  }
+
+  /** Returns a {@link ReplicaQueries#createFreshnessQuery} whose success renews the lease. */
+  Function<Attempt, CompletableFuture<Checkpoint>> createQuery() {
+    Reading drawnAt = readClocks();
+    return queries
+        .createFreshnessQuery()
+        .andThen(
+            proof ->
+                proof.thenApply(
+                    checkpoint -> {
+                      if (start == null || drawnAt.monotonicMs() >= start.monotonicMs()) {
+                        start = drawnAt;
+                      }
+                      renewal = null;
+                      return checkpoint;
+                    }));
+  }
+
+  /**
+   * Completes once the lease covers an operation that started at {@code operationStart}. Fails if
+   * that needs a proof, and {@code replica} gives none within {@code timeoutMs}.
+   */
+  CompletableFuture<Void> acquireLease(Reading operationStart, int replica, long timeoutMs) {
+    if (coversOperation(operationStart)) {
+      return CompletableFuture.allOf();
+    }
+    if (renewal == null) {
+      renewal = createQuery();
+      attempts.clear();
+    }
+    CompletableFuture<Checkpoint> attempt = attempts.get(replica);
+    if (attempt == null || attempt.isDone()) {
+      attempt = renewal.apply(new Attempt(replica, 0, timeoutMs));
+      attempts.put(replica, attempt);
+    }
+    return attempt.thenCompose(_ -> acquireLease(operationStart, replica, timeoutMs));
+  }
+}
