@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -36,7 +37,8 @@ public final class EpochChainFile {
   /** The lines that have been read. */
   private final List<OrderCertificate> boundaries = new ArrayList<>();
 
-  private long storedCount;
+  /** The boundaries that the file is known to start with, durably. */
+  private List<OrderCertificate> stored = List.of();
 
   public EpochChainFile(Path path) {
     this.path = path;
@@ -50,14 +52,18 @@ public final class EpochChainFile {
 
   /**
    * Makes sure that the file durably holds a verified receipt's boundaries, and returns it without
-   * them.
+   * them. If the file is damaged, or has those of a log that a recovery plan has discarded, the
+   * result is self-contained.
    */
   public synchronized ReceiptFile compactReceipt(Receipt receipt) throws IOException {
-    if (storedCount < receipt.getBoundaries().size()) {
+    List<OrderCertificate> required = receipt.getBoundaries();
+    if (stored.size() < required.size() || !stored.subList(0, required.size()).equals(required)) {
       synchronized (APPEND_LOCK) {
-        appendMissingLines(receipt.getBoundaries());
+        if (!tryAppendMissingLines(required)) {
+          return receipt.toFile();
+        }
       }
-      storedCount = receipt.getBoundaries().size();
+      stored = required;
     }
     return receipt.toFile().withBoundaries(List.of());
   }
@@ -95,15 +101,31 @@ public final class EpochChainFile {
 
   private void addBoundary(String line) {
     try {
-      boundaries.add(Decoder.decodeAll(Bytes.parseHex(line.strip()), OrderCertificate::decode));
+      boundaries.add(parseLine(line));
     } catch (DecodeException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "epoch chain %s, boundary %d: %s".formatted(path, boundaries.size(), e.getMessage()), e);
     }
   }
 
-  /** Reads through the locked channel, since closing another descriptor would release the lock. */
-  private void appendMissingLines(List<OrderCertificate> required) throws IOException {
+  private static OrderCertificate parseLine(String line) {
+    return Decoder.decodeAll(Bytes.parseHex(line.strip()), OrderCertificate::decode);
+  }
+
+  /** Replicas may have different certificates of one boundary. */
+  private static boolean hasSameCheckpoint(String line, OrderCertificate boundary) {
+    try {
+      return parseLine(line).checkpoint().equals(boundary.checkpoint());
+    } catch (DecodeException | IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns false if a line is not the required boundary. It reads through the locked channel,
+   * since closing another descriptor would release the lock.
+   */
+  private boolean tryAppendMissingLines(List<OrderCertificate> required) throws IOException {
     try (FileChannel channel =
             FileChannel.open(
                 path,
@@ -115,9 +137,15 @@ public final class EpochChainFile {
           new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
       // A crash may have left part of a line.
       String completeLines = text.substring(0, text.lastIndexOf('\n') + 1);
+      List<String> lines =
+          completeLines.lines().filter(line -> !line.isBlank()).limit(required.size()).toList();
+      if (!IntStream.range(0, lines.size())
+          .allMatch(index -> hasSameCheckpoint(lines.get(index), required.get(index)))) {
+        return false;
+      }
       String missingLines =
           required.stream()
-              .skip(completeLines.lines().filter(line -> !line.isBlank()).count())
+              .skip(lines.size())
               .map(boundary -> boundary.toBytes().toHex() + "\n")
               .collect(Collectors.joining());
       channel.truncate(completeLines.length());
@@ -125,5 +153,6 @@ public final class EpochChainFile {
       channel.force(true);
     }
     SmallFiles.syncParentDirectory(path);
+    return true;
   }
 }

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.client;
 
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** A discarded log and the resumed one each have a receipt for index 0. */
 class DiscardedReceiptTest extends ClientTestBase {
@@ -58,6 +58,24 @@ class DiscardedReceiptTest extends ClientTestBase {
                 .verifyReceipt(file)
                 .getOutcome())
         .contains(Outcome.INSUFFICIENT_FUNDS);
+  }
+
+  /** Bug 262. */
+  @Test
+  void aReceiptStaysValidBesideTheChainFileOfADiscardedLog(@TempDir Path directory)
+      throws Exception {
+    Path path = directory.resolve("epochs.chain");
+    EpochChainFile chain = new EpochChainFile(path);
+    FakeLog backup = cluster.copyLog();
+    cluster.endEpoch();
+    chain.compactReceipt(saveText(client, "discarded later"));
+    cluster.resumeLog(backup, 8, 0);
+    Receipt receipt = saveText(connectFifoClient(), "resumed again");
+
+    for (EpochChainFile writer : List.of(chain, new EpochChainFile(path))) {
+      ReceiptFile file = new EpochChainFile(path).expandReceipt(writer.compactReceipt(receipt));
+      assertThat(file.epochBoundaries()).isEqualTo(cluster.getLog().getBoundaries());
+    }
   }
 
   private ReceiptFile replaceOutcome(Receipt receipt, Receipt outcomeSource) {
