@@ -27,7 +27,8 @@ public final class ConflictException extends TierlogException {
   }
 
   /**
-   * Returns whether the winner has this submission's own retry token. An earlier attempt has then
+   * Returns whether the winner has this submission's own retry token, and is not the empty
+   * instruction of a {@link PreparedSubmission} that was closed unsent. An earlier attempt has then
    * been saved with other bytes, and submitting the payment again would pay twice.
    */
   public boolean isOwnToken() {

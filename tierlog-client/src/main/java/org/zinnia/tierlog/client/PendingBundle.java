@@ -150,11 +150,11 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       onResolved.accept(this);
     }
     if (isConflict) {
-      receipts
-          .get(position)
-          .completeExceptionally(
-              new ConflictException(
-                  receipt, receipt.getRetryToken().writerId() == header.writerId()));
+      // A submission that was closed unsent leaves an empty instruction under its own token.
+      boolean isOwnToken =
+          receipt.getRetryToken().writerId() == header.writerId()
+              && !receipt.getInstruction().isEmpty();
+      receipts.get(position).completeExceptionally(new ConflictException(receipt, isOwnToken));
     } else {
       receipts.get(position).complete(receipt);
     }

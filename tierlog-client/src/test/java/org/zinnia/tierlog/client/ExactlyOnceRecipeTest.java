@@ -84,6 +84,23 @@ class ExactlyOnceRecipeTest extends ClientTestBase {
         .hasMessageContaining("already been sent or closed");
   }
 
+  /** Bug 263: the database has stored the token, and then reported a failure. */
+  @Test
+  void theRetryOfATokenThatWasClosedUnsentMayBePreparedAgain() {
+    TierlogClient client = connectFifoClient();
+    Bytes payment = Bytes.encodeUtf8("payment");
+    PreparedSubmission prepared = client.prepare(payment);
+    prepared.close();
+    client.submit(Bytes.encodeUtf8("later")).receipt().join();
+
+    Throwable failure =
+        catchThrowable(connectFifoClient().retry(prepared.getRetryToken(), payment)::join);
+
+    assertThat(failure.getCause())
+        .isInstanceOfSatisfying(
+            ConflictException.class, conflict -> assertThat(conflict.isOwnToken()).isFalse());
+  }
+
   @Test
   void closingTheClientFailsWhatIsPrepared() {
     TierlogClient client = connectFifoClient();
