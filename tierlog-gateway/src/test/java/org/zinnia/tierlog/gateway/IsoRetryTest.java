@@ -344,4 +344,52 @@ class IsoRetryTest {
           .toList();
     }
   }
+
+  /** Bug 280. */
+  @Test
+  void repeatsTheFirstStatusWithAnotherPrefixInATypeName() {
+    String element =
+        "<n xmlns='urn:e' xmlns:p='urn:e' xmlns:q='urn:e' xmlns:other='urn:f' xmlns:i='http://www.w3.org/2001/XMLSchema-instance' i:type='p:Invoice'/>";
+    String file =
+        createFile("run", createKeyedTransaction("key", createSupplementaryData(element)));
+
+    var first = postFile(fixture.gateway, file);
+
+    assertThat(first.getFirst().getTxSts()).isEqualTo("ACSC");
+    for (String type : List.of("q:Invoice", "Invoice")) {
+      assertThat(postFile(fixture.gateway, file.replace("p:Invoice", type))).isEqualTo(first);
+    }
+    for (String type : List.of("other:Invoice", "p:Order", "undeclared:Invoice")) {
+      assertRejected(
+          postFile(fixture.gateway, file.replace("p:Invoice", type)).getFirst(), "AM05", "index");
+    }
+  }
+
+  /** Bug 281. */
+  @Test
+  void settlesACorrectionThatOverridesTheAgentOfTheHeader() {
+    String file =
+        createFile("run", createKeyedTransaction("key", ""))
+            .replace("</GrpHdr>", createAgent("InstdAgt", "ZZZZFRPP") + "</GrpHdr>");
+    assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "ZZZZFRPP");
+
+    String corrected = file.replace("</ChrgBr>", "</ChrgBr>" + createAgent("InstdAgt", "BBBBFRPP"));
+
+    assertThat(postFile(fixture.gateway, corrected).getFirst().getTxSts()).isEqualTo("ACSC");
+  }
+
+  /** Bug 282. */
+  @Test
+  void repeatsTheFirstStatusInAsciiWithCharacterReferences() {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    byte[] ascii = file.replace("ü", "&#252;").replace("ö", "&#246;").getBytes(UTF_8);
+
+    var first = postFile(fixture.gateway, file);
+
+    assertThat(first.getFirst().getTxSts()).isEqualTo("ACSC");
+    assertThat(
+            parseStatuses(
+                new HttpCaller(fixture.gateway).postXml(ascii, "", "text/xml; charset=iso-8859-1")))
+        .isEqualTo(first);
+  }
 }

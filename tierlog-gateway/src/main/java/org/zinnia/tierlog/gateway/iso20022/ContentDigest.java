@@ -1,10 +1,12 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import javax.xml.XMLConstants;
 import javax.xml.stream.XMLStreamReader;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -46,7 +48,7 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
                 " ",
                 digestNamespace(reader.getAttributeNamespace(i)),
                 reader.getAttributeLocalName(i),
-                reader.getAttributeValue(i).strip()));
+                normalizeAttributeValue(reader, i)));
       }
       attributes.sort(null);
       for (String attribute : attributes) {
@@ -67,6 +69,25 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
       return new ContentDigest(
           hashText(content),
           qualifiedAttributes.isEmpty() ? Hash.ZERO : hashText(qualifiedAttributes));
+    }
+
+    /** Replaces the prefix in the value of an {@code xsi:type}, if it is declared. */
+    private String normalizeAttributeValue(XMLStreamReader reader, int index) {
+      String value = reader.getAttributeValue(index).strip();
+      if (!reader.getAttributeNamespace(index).equals(XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI)
+          || !reader.getAttributeLocalName(index).equals("type")) {
+        return value;
+      }
+      int colonIndex = value.indexOf(':');
+      String namespace =
+          colonIndex < 0
+              ? Strings.nullToEmpty(reader.getNamespaceURI(""))
+              : reader.getNamespaceURI(value.substring(0, colonIndex));
+      return namespace == null
+          ? value
+          : elementNamespaceDigests.computeIfAbsent(namespace, this::digestElementNamespace)
+              + ' '
+              + value.substring(colonIndex + 1);
     }
 
     private StringBuilder appendText(String text) {

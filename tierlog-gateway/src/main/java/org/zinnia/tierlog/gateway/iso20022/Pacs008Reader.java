@@ -58,6 +58,9 @@ final class Pacs008Reader {
   private long chargedBytes;
   private boolean hasPaymentInEnvelope;
 
+  /** Control bytes also clear it, since UTF-16 and ISO 2022 need no byte above 127. */
+  private boolean isInputAscii = true;
+
   /**
    * {@code charset} is the one that the transport names, if any. {@code chargeBytes} gets the
    * growth of the buffers before each wait for input, and the size of each new name.
@@ -77,7 +80,11 @@ final class Pacs008Reader {
                   public int read(byte[] buffer, int offset, int length) throws IOException {
                     checkInputSize();
                     chargeBuffers(copyBuffer.capacity());
-                    return super.read(buffer, offset, length);
+                    int byteCount = super.read(buffer, offset, length);
+                    for (int i = offset; isInputAscii && i < offset + byteCount; i++) {
+                      isInputAscii = buffer[i] >= ' ' || Character.isWhitespace(buffer[i] & 0xff);
+                    }
+                    return byteCount;
                   }
                 }),
             chargeBytes);
@@ -175,7 +182,7 @@ final class Pacs008Reader {
   private String readElement() throws XMLStreamException {
     elementOffset = input.getCount();
     String xml = copier.copyElement(namespace);
-    if (conflictingCharset != null && !CharMatcher.ascii().matchesAllOf(xml)) {
+    if (conflictingCharset != null && !isInputAscii && !CharMatcher.ascii().matchesAllOf(xml)) {
       throw new IllegalArgumentException(
           "Content-Type has the charset %s, but the XML has the encoding %s and is not ASCII"
               .formatted(conflictingCharset, reader.getEncoding()));

@@ -81,9 +81,14 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
   Bytes computeRejectionId(String key) {
     BigDecimal amount = getAmount().parseDecimal();
     SettlementTimes times = getTimes();
-    Agent ownPayer = selectPayer(transaction.root().getChild("InstgAgt"));
-    Agent ownPayee = selectPayee(transaction.root().getChild("InstdAgt"));
-    Encoder encoder = new Encoder().write(digestAgents(ownPayer, ownPayee));
+    Node instructingAgent = transaction.root().getChild("InstgAgt");
+    Node instructedAgent = transaction.root().getChild("InstdAgt");
+    // Adding one of these overrides the header's, even if it equals DbtrAgt or CdtrAgt.
+    Encoder encoder =
+        new Encoder()
+            .write(digestAgents(selectPayer(instructingAgent), selectPayee(instructedAgent)))
+            .writeBoolean(instructingAgent.isPresent())
+            .writeBoolean(instructedAgent.isPresent());
     List.of(
             key,
             Ascii.toUpperCase(getAmount().getCurrency()),
