@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.lane.LaneChain;
+import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -26,12 +27,18 @@ final class StatusTable {
   /** A replica sends a status for each block, so these cover a leader that lags by a repair. */
   private static final int STATUS_COUNT = 4;
 
+  /** Correct replicas report only a few different statuses of a lane at one time. */
+  private static final int MAX_INTERNED_PER_LANE = 16;
+
   private final ValidatorSet validators;
 
   /** By member, newest first. */
   private final List<Deque<PeerMessage.Status>> statuses;
 
   private final long[] votedHeights;
+
+  /** Without shared instances, the statuses of 1,000 members take 16 MiB. */
+  private final Map<LaneStatus, LaneStatus> internedLanes = new HashMap<>();
 
   StatusTable(Epoch epoch, int self) {
     this.validators = epoch.getValidators();
@@ -62,8 +69,21 @@ final class StatusTable {
     if (latest.size() == STATUS_COUNT) {
       latest.removeLast();
     }
-    latest.addFirst(status);
+    latest.addFirst(internLanes(status));
     return true;
+  }
+
+  /** Returns an equal status, which shares its lanes' instances with other recent ones. */
+  PeerMessage.Status internLanes(PeerMessage.Status status) {
+    if (internedLanes.size() > MAX_INTERNED_PER_LANE * status.lanes().size()) {
+      internedLanes.clear();
+    }
+    return new PeerMessage.Status(
+        status.engine(),
+        status.executedHeight(),
+        status.lanes().stream()
+            .map(lane -> internedLanes.computeIfAbsent(lane, _ -> lane))
+            .toList());
   }
 
   /** Returns the voters that lack the committed batch {@code tip}, or none if a quorum holds it. */

@@ -3,13 +3,16 @@ package org.zinnia.tierlog.core.ordering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.LaneFixture;
+import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 class StatusTableTest {
@@ -50,5 +53,22 @@ class StatusTableTest {
 
   private long getQuorumHeight(ProposalRef tip) {
     return table.getQuorumHeight(0, leader.lanes.getFirst().getChain(), tip);
+  }
+
+  @Test
+  void equalLaneStatusesShareOneInstance() {
+    Supplier<PeerMessage.Status> statuses =
+        () ->
+            new PeerMessage.Status(
+                cluster.getEpoch().getValidators().getEngine(),
+                0,
+                List.of(
+                    new LaneStatus(new ProposalRef(1, Hash.ZERO), new ProposalRef(2, Hash.ZERO))));
+
+    PeerMessage.Status first = table.internLanes(statuses.get());
+    PeerMessage.Status second = table.internLanes(statuses.get());
+
+    assertThat(second).isEqualTo(statuses.get());
+    assertThat(second.lanes().getFirst()).isSameAs(first.lanes().getFirst());
   }
 }

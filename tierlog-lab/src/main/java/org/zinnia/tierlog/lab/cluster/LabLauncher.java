@@ -45,6 +45,7 @@ public final class LabLauncher {
     JvmSizing sizing = JvmSizing.measureMachine(members.size());
     List<Integer> startedMembers =
         LabLock.applyChange(lab.getRoot(), () -> startReplicas(members, sizing, options));
+    processes.resumeClocks(members);
     int commitCount = isPacked(startedMembers.size(), sizing) ? StartupClock.SLOW_COMMIT_COUNT : 1;
     progress.accept("started %d of %d replicas".formatted(startedMembers.size(), members.size()));
     Duration timeout =
@@ -55,8 +56,8 @@ public final class LabLauncher {
                     .multipliedBy(members.size())
                     .dividedBy(sizing.coreCount())));
     try {
-      new ReadinessCheck(lab, members, commitCount, progress).waitUntilReady(timeout);
-    } catch (ReplicaExitedException e) {
+      new ReadinessCheck(lab, members, sizing, commitCount, progress).waitUntilReady(timeout);
+    } catch (ReplicaExitedException | ResourceCheck.MemoryExhaustedException e) {
       processes.killReplicas(startedMembers);
       throw e;
     }
@@ -116,6 +117,9 @@ public final class LabLauncher {
           processes.waitUntilStarted(startedMembers.get(startedMembers.size() - windowSize));
         }
         startedMembers.addAll(processes.startReplicas(List.of(member), /* startsSlowly= */ true));
+      }
+      for (int member : startedMembers) {
+        processes.waitUntilStarted(member);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

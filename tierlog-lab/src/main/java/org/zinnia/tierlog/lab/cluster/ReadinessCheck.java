@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** One wait for replicas that were just started. */
 final class ReadinessCheck {
@@ -13,6 +14,7 @@ final class ReadinessCheck {
 
   private final LabDirectory lab;
   private final List<Integer> members;
+  private final JvmSizing sizing;
   private final int commitCount;
   private final Consumer<String> progress;
   private final Map<ReplicaState, Integer> countByState = new EnumMap<>(ReplicaState.class);
@@ -23,9 +25,14 @@ final class ReadinessCheck {
 
   /** Creates a check that, on one machine, also waits for {@code commitCount} new blocks. */
   ReadinessCheck(
-      LabDirectory lab, List<Integer> members, int commitCount, Consumer<String> progress) {
+      LabDirectory lab,
+      List<Integer> members,
+      JvmSizing sizing,
+      int commitCount,
+      Consumer<String> progress) {
     this.lab = lab;
     this.members = members;
+    this.sizing = sizing;
     this.commitCount = commitCount;
     this.progress = progress;
   }
@@ -42,6 +49,7 @@ final class ReadinessCheck {
   }
 
   private boolean isReady() throws IOException {
+    ResourceCheck.checkReserve(members.size(), ResourceCheck.readAvailableMib(sizing));
     countByState.clear();
     long height = 0;
     for (int member : members) {

@@ -45,6 +45,11 @@ public record ReplicaDirectory(int member, Path root) {
     return getRunDirectory().resolve("report");
   }
 
+  /** Returns the file that resumes a suspended {@link StartupClock}. */
+  public Path getResumeFile() {
+    return getRunDirectory().resolve("resume");
+  }
+
   public Path getSyncedSizeDirectory() {
     return getRunDirectory().resolve("synced-sizes");
   }

@@ -85,6 +85,15 @@ public final class ReplicaProcesses {
             Files.exists(lab.getReplica(member).getReportFile()) || findProcess(member).isEmpty());
   }
 
+  /** Resumes the {@link StartupClock} of those of {@code members} that are running. */
+  void resumeClocks(Collection<Integer> members) throws IOException {
+    for (int member : members) {
+      if (findProcess(member).isPresent()) {
+        Files.writeString(lab.getReplica(member).getResumeFile(), "");
+      }
+    }
+  }
+
   public void sendSignal(Collection<Integer> members, Signal signal) throws IOException {
     findProcesses(members).forEach(process -> process.sendSignal(signal));
   }

@@ -13,6 +13,16 @@ final class ResourceCheck {
 
   private static final long MIN_REPLICA_THREADS = 30;
 
+  /** With less, the kernel evicts the JVMs' code, and the machine stops responding. */
+  private static final long MIN_REPLICA_RESERVE_MIB = 5;
+
+  /** The replicas that are starting have left too little memory. */
+  static final class MemoryExhaustedException extends IOException {
+    MemoryExhaustedException(String message) {
+      super(message);
+    }
+  }
+
   private ResourceCheck() {}
 
   /** Returns the memory that new processes can get without swapping, within a container's limit. */
@@ -55,5 +65,13 @@ final class ResourceCheck {
         MIN_REPLICA_MIB,
         availableMib,
         availableMib / MIN_REPLICA_MIB);
+  }
+
+  static void checkReserve(int replicaCount, long availableMib) throws MemoryExhaustedException {
+    if (availableMib < replicaCount * MIN_REPLICA_RESERVE_MIB) {
+      throw new MemoryExhaustedException(
+          "the start was aborted: %d replicas have left only %d MiB of memory available; free memory, or use fewer members"
+              .formatted(replicaCount, availableMib));
+    }
   }
 }

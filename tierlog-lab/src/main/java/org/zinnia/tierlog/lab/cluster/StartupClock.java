@@ -3,8 +3,9 @@ package org.zinnia.tierlog.lab.cluster;
 /**
  * The monotonic time of a lab replica. Where many JVMs start on few cores, the last listens long
  * after the timeouts of the first have expired, and their retries would starve it. In such a start
- * this clock runs at a sixteenth of real time, and doubles its speed with each of the first
- * commits. See journal/packed-machine.md. One thread makes all calls.
+ * this clock is suspended until all listen. It then runs at a sixteenth of real time, and doubles
+ * its speed with each of the first commits. See journal/packed-machine.md. One thread makes all
+ * calls.
  */
 public final class StartupClock {
   /** The system property that makes a replica's clock start slowly. */
@@ -13,6 +14,7 @@ public final class StartupClock {
   /** A slow clock runs at full speed after this many commits. */
   static final int SLOW_COMMIT_COUNT = 4;
 
+  private boolean isSuspended;
   private int slowdown;
   private long lastReadMs;
 
@@ -21,12 +23,16 @@ public final class StartupClock {
   private long originMs;
 
   public StartupClock(boolean startsSlowly) {
+    this.isSuspended = startsSlowly;
     this.slowdown = startsSlowly ? 1 << SLOW_COMMIT_COUNT : 1;
   }
 
   /** Returns this clock's time at {@code realMs}, which never decreases. */
   public long readTimeMs(long realMs) {
     lastReadMs = realMs;
+    if (isSuspended) {
+      realOriginMs = realMs;
+    }
     return originMs + (realMs - realOriginMs) / slowdown;
   }
 
@@ -35,6 +41,15 @@ public final class StartupClock {
     return deadlineMs == Long.MAX_VALUE
         ? deadlineMs
         : realOriginMs + (deadlineMs - originMs) * slowdown;
+  }
+
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Lets the clock advance from the time of its last reading on. */
+  public void resumeClock() {
+    isSuspended = false;
   }
 
   public void onCommitted() {

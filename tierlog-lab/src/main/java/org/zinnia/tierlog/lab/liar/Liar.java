@@ -109,7 +109,7 @@ public class Liar implements ServerHooks {
   }
 
   @Override
-  public final long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+  public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
     Pipeline current = updatePipeline(replica, nowMs, wallClockMs);
     if (current == null) {
       return replica.poll();

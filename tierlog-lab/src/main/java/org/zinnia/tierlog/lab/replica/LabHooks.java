@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.replica;
 
 import io.netty.channel.Channel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.entry.Admission;
@@ -28,7 +29,11 @@ import org.zinnia.tierlog.storage.Disk;
  * messages, and traces its stages.
  */
 final class LabHooks extends Liar {
+  /** In the time of the slow clock, so about half a second. */
+  private static final int RESUME_POLL_INTERVAL_MS = 30;
+
   private final int member;
+  private final Path resumeFile;
   private final LinkEmulator links;
   private final SyncedSizes syncedSizes;
   private final TraceFile traceFile;
@@ -41,6 +46,7 @@ final class LabHooks extends Liar {
   LabHooks(Path labRoot, ReplicaDirectory directory, Path dataDirectory, NetworkProfile network) {
     super(directory.member(), new LabLiarEnvironment(labRoot, directory));
     this.member = directory.member();
+    this.resumeFile = directory.getResumeFile();
     this.links = new LinkEmulator(network, Endpoint.createReplica(member));
     this.syncedSizes = new SyncedSizes(directory.getSyncedSizeDirectory(), dataDirectory);
     this.traceFile = TraceFile.openForReplica(labRoot, member);
@@ -58,6 +64,16 @@ final class LabHooks extends Liar {
       links.setFaults(newFaults.toLinkFaults());
       setLies(newFaults.collectLies(member), newFaults.collectMembers(FaultEffect.LYING));
     }
+  }
+
+  /** A replica whose clock is suspended is not polled, so it dials no peer. */
+  @Override
+  public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+    if (clock.isSuspended() && !Files.exists(resumeFile)) {
+      return nowMs + RESUME_POLL_INTERVAL_MS;
+    }
+    clock.resumeClock();
+    return super.pollReplica(replica, nowMs, wallClockMs);
   }
 
   @Override
@@ -106,6 +122,7 @@ final class LabHooks extends Liar {
 
   @Override
   public boolean acceptMessage(int sender, InboundMessage message) {
+    clock.resumeClock();
     tracer.onReceived(message);
     return super.acceptMessage(sender, message);
   }

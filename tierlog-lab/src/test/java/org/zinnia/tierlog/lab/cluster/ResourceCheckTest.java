@@ -23,4 +23,13 @@ class ResourceCheckTest {
     assertThatThrownBy(() -> ResourceCheck.checkThreads(1000, 29_999))
         .hasMessageContainingAll("at least 30000 threads", "only 29999", "kernel.pid_max");
   }
+
+  @Test
+  void aStartThatExhaustsTheMemoryIsAborted() throws IOException {
+    ResourceCheck.checkReserve(1000, 5000);
+
+    assertThatThrownBy(() -> ResourceCheck.checkReserve(1000, 4999))
+        .isInstanceOf(ResourceCheck.MemoryExhaustedException.class)
+        .hasMessageContainingAll("1000 replicas", "only 4999 MiB");
+  }
 }

@@ -8,6 +8,7 @@ class StartupClockTest {
   @Test
   void eachCommitDoublesTheSpeedUpToRealTimeWithoutAJump() {
     StartupClock clock = new StartupClock(/* startsSlowly= */ true);
+    clock.resumeClock();
     long realMs = 0;
     long expectedMs = 0;
 
@@ -25,5 +26,14 @@ class StartupClockTest {
   @Test
   void anOrdinaryStartRunsInRealTime() {
     assertThat(new StartupClock(/* startsSlowly= */ false).readTimeMs(1234)).isEqualTo(1234);
+  }
+
+  @Test
+  void aSlowClockAdvancesOnlyAfterItIsResumed() {
+    StartupClock clock = new StartupClock(/* startsSlowly= */ true);
+
+    assertThat(clock.readTimeMs(300_000)).isZero();
+    clock.resumeClock();
+    assertThat(clock.readTimeMs(301_600)).isEqualTo(100);
   }
 }
