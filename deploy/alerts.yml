@@ -10,7 +10,8 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
 
       - alert: TierlogReplicaNotReady
-        expr: tierlog_serving == 0
+        # The range bridges the failed scrapes of a restart loop.
+        expr: last_over_time(tierlog_serving[2m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -34,6 +34,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="TierlogHistoryMissing"}', value: 1}
 
+  - name: a restart loop raises an alert
+    interval: 30s
+    input_series:
+      - {series: tierlog_serving, values: 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TierlogReplicaNotReady"}', value: 1}
+
   - name: each alert fires for its condition
     interval: 30s
     input_series:
