@@ -52,26 +52,34 @@ public final class LabReplica {
     if (Boolean.getBoolean(LabLauncher.PACKED_PROPERTY)) {
       replica.priority = new CpuPriority(replica.directory.member());
     }
-    System.exit(ReplicaProcess.run(replica.config, replica.hooks, replica::startMonitor));
+    replica.startMonitor();
+    System.exit(ReplicaProcess.run(replica.config, replica.hooks, replica.currentServer::set));
   }
 
   /** Starts the replica inside a process that it does not own. */
   ReplicaServer startServer() throws IOException {
+    startMonitor();
     ReplicaServer server = ReplicaServer.start(config, hooks);
-    startMonitor(server);
+    currentServer.set(server);
     return server;
   }
 
-  private void startMonitor(ReplicaServer server) {
-    if (currentServer.getAndSet(server) == null) {
-      Thread.ofPlatform().daemon().name("lab-monitor").start(this::runMonitor);
+  private void startMonitor() {
+    Thread.ofPlatform().daemon().name("lab-monitor").start(this::runMonitor);
+  }
+
+  /** The file shows that the server listens. Until then, a fault may be blocking its start. */
+  private RandomAccessFile openReportFile() throws IOException, InterruptedException {
+    while (currentServer.get() == null) {
+      Thread.sleep(FaultStateFile.POLL_INTERVAL);
+      hooks.setFaults(faultState.readFaults());
     }
+    return new RandomAccessFile(directory.getReportFile().toFile(), "rw");
   }
 
   /** Follows the fault state and publishes the status, until the process exits. */
   private void runMonitor() {
-    try (RandomAccessFile reportFile =
-        new RandomAccessFile(directory.getReportFile().toFile(), "rw")) {
+    try (RandomAccessFile reportFile = openReportFile()) {
       ReplicaStatus writtenStatus = null;
       long writtenAtMs = 0;
       while (true) {
