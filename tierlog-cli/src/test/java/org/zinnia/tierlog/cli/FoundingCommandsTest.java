@@ -23,7 +23,6 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -228,7 +227,7 @@ class FoundingCommandsTest {
     Hash id = Hash.parseHex(clusterId);
     try (SegmentStore store =
         SegmentStore.open(new FileDisk(config.dataDirectory()), id, 0, StoreOptions.DEFAULT)) {
-      store.attachMark(new MarkFile(config, id), ProtocolVersion.LATEST);
+      store.attachMark(new MarkFile(config, id), false);
       return store.getRecoveredState().marker();
     }
   }

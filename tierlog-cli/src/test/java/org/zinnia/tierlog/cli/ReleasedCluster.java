@@ -15,10 +15,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -65,6 +71,7 @@ final class ReleasedCluster implements AutoCloseable {
   void startReplicas() throws IOException, InterruptedException {
     portLock.lock();
     for (int member = 0; member < MEMBER_COUNT; member++) {
+      adoptDirectory(readConfig(member));
       servers.add(ReplicaServer.start(readConfig(member), ServerHooks.NONE));
     }
     assertThat(
@@ -80,6 +87,32 @@ final class ReleasedCluster implements AutoCloseable {
                                     && status.missingBlockCount() == 0)))
         .as("every replica is ready")
         .isTrue();
+  }
+
+  /** Starts and stops one replica on its unpacked files, and returns the marker that it stored. */
+  RecoveryMarker startRestoredReplica(int member) throws IOException {
+    portLock.lock();
+    ReplicaServer.start(readConfig(member), ServerHooks.NONE).close();
+    try (SegmentStore store = openStore(readConfig(member))) {
+      return store.getRecoveredState().marker();
+    }
+  }
+
+  /** Unpacked files are copies, so this attaches the mark as a start on the originals does. */
+  private static void adoptDirectory(ReplicaConfig config) throws IOException {
+    try (SegmentStore store = openStore(config)) {
+      store.attachMark(
+          new MarkFile(config, readClusterId(config)), /* mayBeOfFirstRelease= */ true);
+    }
+  }
+
+  private static SegmentStore openStore(ReplicaConfig config) throws IOException {
+    return SegmentStore.open(
+        config.openDisk(), readClusterId(config), config.member(), StoreOptions.DEFAULT);
+  }
+
+  private static Hash readClusterId(ReplicaConfig config) throws IOException {
+    return GenesisFile.read(config.genesisFile()).computeClusterId();
   }
 
   JsonNode runClient(String command) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.execution.LogExecutor;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -120,6 +121,12 @@ class ReleasedDataTest {
         "submit --from 0:3 --to 1:1 --amount 3100 --stream 0 --wait-outcome --receipts "
             + directory.resolve("receipts"));
     checkGateway();
+  }
+
+  /** Bug 283. */
+  @Test
+  void distrustsARestoredDirectory() throws IOException {
+    assertThat(cluster.startRestoredReplica(2)).isEqualTo(RecoveryMarker.BOTH);
   }
 
   private void checkGateway() throws IOException, InterruptedException {

@@ -339,7 +339,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     MarkFile mark = new MarkFile(config, clusterId);
     LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());
     store.attachMark(
-        mark, epochs.getEpoch(store.getBoundaries().size()).getConfiguration().version());
+        mark,
+        epochs.getEpoch(store.getBoundaries().size()).getConfiguration().version() == 1
+            && DataDirectory.isOriginal(config.dataDirectory(), store.getRecoveredState().tip()));
     store.getRepairReport().ifPresent(report -> LOGGER.log(Level.WARNING, report));
     return store;
   }

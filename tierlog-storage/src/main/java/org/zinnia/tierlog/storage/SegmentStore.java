@@ -51,6 +51,9 @@ import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
  * DamagedStoreException} on damage, which the next {@link #open} repairs.
  */
 public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoCloseable {
+  /** A file that each sync changes in place. */
+  public static final String WATERMARK_FILE_NAME = SyncWatermark.FILE_NAME;
+
   private final FailStopDisk disk;
   private final Disk.Lock directoryLock;
   private final StoreOptions options;
@@ -186,13 +189,13 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * Sets the recovery marker unless the store matches the mark in {@code storage}, which then
    * follows each sync. A replica calls it once, before it uses the store.
    *
-   * @param protocolVersion that of the last configuration in the store's log
+   * @param mayBeOfFirstRelease whether the log has protocol version 1, and its files are no copies
    */
-  public void attachMark(MarkStorage storage, int protocolVersion) {
+  public void attachMark(MarkStorage storage, boolean mayBeOfFirstRelease) {
     SafetyState safety = state.getSafetyState();
     // Release 0.1.0 kept no mark, and ran only protocol version 1.
     boolean isFromFirstRelease =
-        protocolVersion == 1 && !safety.hasIdentity() && !state.isFromExtendedCheckpoint();
+        mayBeOfFirstRelease && !safety.hasIdentity() && !state.isFromExtendedCheckpoint();
     mark =
         new HighWaterMark(
             storage, disk, safety, safety.isUnchangedSinceFormat() || isFromFirstRelease);

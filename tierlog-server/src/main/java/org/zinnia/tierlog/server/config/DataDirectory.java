@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -23,6 +24,17 @@ public final class DataDirectory {
     } catch (NoSuchFileException _) {
       return true;
     }
+  }
+
+  /** Returns whether the files existed before the last block of their log, as no copy's did. */
+  public static boolean isOriginal(Path dataDirectory, LogTip tip) throws IOException {
+    return tip.lastBlock() != null
+        && Files.readAttributes(
+                    dataDirectory.resolve(SegmentStore.WATERMARK_FILE_NAME),
+                    BasicFileAttributes.class)
+                .creationTime()
+                .toMillis()
+            < tip.lastBlock().getCheckpoint().timestampMs();
   }
 
   /**
@@ -46,7 +58,7 @@ public final class DataDirectory {
             config.member(),
             StoreOptions.DEFAULT)) {
       MarkFile mark = MarkFile.createInDataDirectory(config, clusterId);
-      store.attachMark(mark, ProtocolVersion.LATEST);
+      store.attachMark(mark, /* mayBeOfFirstRelease= */ false);
       mark.bindToKeys(config.keyDirectory());
     }
   }

@@ -247,7 +247,7 @@ class MarkFileTest {
     Path data = root.resolve(host, "var", dataName);
     try (SegmentStore store =
         SegmentStore.open(new FileDisk(data), Hash.ZERO, 0, StoreOptions.DEFAULT)) {
-      store.attachMark(openMark(host, dataName), protocolVersion);
+      store.attachMark(openMark(host, dataName), protocolVersion == 1);
       store.appendRecoveryMarker(finalMarker);
       store.sync();
       return store.getRecoveredState().marker();

@@ -116,7 +116,7 @@ public final class Machine {
               cluster.getEpoch(0).getClusterId(),
               getMember(),
               cluster.getSpec().storeOptions());
-      store.attachMark(mark, cluster.getEpoch(0).getConfiguration().version());
+      store.attachMark(mark, cluster.getEpoch(0).getConfiguration().version() == 1);
       boolean isChecked = false;
       try {
         observer.onStarted(this, store);

@@ -1,0 +1,15 @@
+# Bug 283: backups of 0.1.0 forked the log after the upgrade
+
+**Found by** an independent model tester, in 2 of 2 runs. Three of four members lost their hosts and restored backups from before the upgrade. They were ready without a plan, and two payments settled at one index.
+
+**Cause.** Release 0.1.0 kept no mark, so a directory that only it had written was trusted on any host without one.
+
+**Fix.** Its file `synced` must also have been created before the time of its last block. Every copy is created after it.
+
+**Rejected.** Distrusting all such directories: a direct start on an original one would need a recovery plan.
+
+**What remains.** A volume snapshot keeps creation times; that is bug 2. So does a copy on a host whose clock is behind the block's time.
+
+**Test.** `ReleasedDataTest.distrustsARestoredDirectory`. Its other cases unpack copies too, so their fixture now attaches the first mark itself.
+
+**Cost.** Where no creation times are recorded, or the directory was moved since the stop, the upgrade from 0.1.0 must pass through 0.2.0, as the changelog already says.
