@@ -2,10 +2,10 @@ package org.zinnia.tierlog.lab.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +25,7 @@ class LabReplicaTest {
   /** Bug 285. */
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void opensItsStoreOnceTheHangOfItsDiskHasEnded(@TempDir Path directory) throws IOException {
+  void opensItsStoreOnceTheHangOfItsDiskHasEnded(@TempDir Path directory) throws Exception {
     LabDirectory lab =
         LabCreator.createLab(directory, LabOptions.createLocal(4, 1, NetworkProfile.LOCAL));
     ReplicaProvisioner.provisionReplica(lab, 0, null);

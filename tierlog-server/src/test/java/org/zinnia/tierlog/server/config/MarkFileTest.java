@@ -55,7 +55,7 @@ class MarkFileTest {
     SegmentStore frozen =
         SegmentStore.open(
             new FileDisk(root.resolve("host/var/data")), Hash.ZERO, 0, StoreOptions.DEFAULT);
-    frozen.attachMark(openMark("host", "data"), protocolVersion);
+    frozen.attachMark(openMark("host", "data"), protocolVersion == 1);
     if (isCopy) {
       copyTree("host/var/data", "host/var/next");
     }
