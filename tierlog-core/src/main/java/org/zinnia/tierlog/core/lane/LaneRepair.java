@@ -197,7 +197,7 @@ final class LaneRepair {
   }
 
   private void sendRequest(ProposalRef target, boolean isForVote, boolean isCatchingUp) {
-
+    orphans.onRequested(target);
     request =
         new BatchRequest(
             lane.getCommittee().getEngine(),

@@ -7,25 +7,37 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 
-/**
- * The latest batches that arrived before their parent, kept so that only the gap has to be fetched.
- */
+/** Batches that arrived before their parent, kept so that only the gap has to be fetched. */
 final class OrphanBuffer {
   private static final int MAX_COUNT = 64;
 
   private final long maxByteCount;
   private final SequencedMap<ProposalRef, Arrival> orphans = new LinkedHashMap<>();
+  private @Nullable ProposalRef requestedBatch;
 
   OrphanBuffer(long maxByteCount) {
     this.maxByteCount = maxByteCount;
   }
 
+  /** Reports the target of the lane's latest request. */
+  void onRequested(ProposalRef target) {
+    requestedBatch = target;
+  }
+
+  /**
+   * A full buffer evicts its oldest batch, unless that one's parent has been requested: the answer
+   * would then end below a new gap. It evicts the newest instead.
+   */
   void add(Arrival arrival) {
     orphans.putLast(arrival.proposal().getRef(), arrival);
     while (orphans.size() > MAX_COUNT
         || orphans.values().stream().mapToLong(orphan -> orphan.body().getLength()).sum()
             > maxByteCount) {
-      orphans.pollFirstEntry();
+      if (orphans.firstEntry().getValue().proposal().getParent().equals(requestedBatch)) {
+        orphans.pollLastEntry();
+      } else {
+        orphans.pollFirstEntry();
+      }
     }
   }
 

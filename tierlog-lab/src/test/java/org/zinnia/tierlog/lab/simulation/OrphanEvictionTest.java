@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -28,12 +29,10 @@ class OrphanEvictionTest {
     assertThat(measureLagBlocks(1000)).isLessThanOrEqualTo(MAX_LAG_BLOCKS);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 220: each fetch ends below batches that the full buffer has evicted meanwhile",
-      withExceptions = AssertionError.class)
-  void catchesUpAfterTheBufferHasFilled() {
-    assertThat(measureLagBlocks(3000)).isLessThanOrEqualTo(MAX_LAG_BLOCKS);
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 6000})
+  void catchesUpAfterTheBufferHasFilled(int lossMs) {
+    assertThat(measureLagBlocks(lossMs)).isLessThanOrEqualTo(MAX_LAG_BLOCKS);
   }
 
   /** Returns the lag 30 s after batch requests were lost for {@code lossMs} from the restart. */
