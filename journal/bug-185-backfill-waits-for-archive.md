@@ -16,9 +16,16 @@ thread, and backfill repeats its step once the result is there. Local reads stay
 
 **Cost.** Each such read waits for a poll, at intervals of 2 ms. Not measured.
 
-**Still open.** Once a cluster has had a recovery plan, `DiscardedLogFilter.checkOwnLog` runs on the protocol thread after each start and at each new term. It reads
-each plan's boundary block and each span's last block without `FastReads`, and those may be archived.
-`LostBlockTest.followsASecondPlanWithoutReadingTheArchiveOnTheProtocolThread` shows it, and is expected to fail. In a copy of that test with a failing archive,
-`HistoryUnavailableException` escaped from `Replica.poll`. Neither was run on real servers, and no fix was attempted.
+## The check for a discarded log
+
+Once a cluster has had a recovery plan, each start and each new term read every plan's boundary block and every span's last block on the protocol thread.
+If one was in a failed archive, `HistoryUnavailableException` stopped the replica.
+
+**Fix.** `OwnLogCheck` checks local blocks at once, and archived ones on a read thread, every 5 s while the archive fails. The replica votes meanwhile: the block
+that its votes extend is checked from memory. If damage has cut the end off its log, it restores nothing until the blocks from there on are checked.
+
+**Tests.** `LostBlockTest.followsASecondPlanWithoutReadingTheArchiveOnTheProtocolThread`, and `DiscardedLogTest.anArchivedDiscardedBlockStopsAReplicaOnceItsArchiveIsBack`.
+
+**Cost.** A discarded block below a valid end of the log, as from a wrongly restored segment, stops the replica only once its archive answers.
 
 `StoredLoad` and `BatchReceiver.restoreBatch` also read without `FastReads`, but only the newest 64 blocks and uncommitted batches, when a replica restores its state.

@@ -7,12 +7,9 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.ReplicaStore;
-import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -69,28 +66,6 @@ final class DiscardedLogFilter {
         || blocks.stream().anyMatch(this::isDiscarded);
   }
 
-  /**
-   * Checks the replica's own epochs and blocks against the latest term.
-   *
-   * @throws DiscardedLogException if it has stored a discarded block
-   * @throws DiscardedEpochException if only its epoch chain has one
-   */
-  void checkOwnLog() {
-    if (epochs.getMixedEpoch() >= 0) {
-      throw createBoundaryFailure(epochs.getMixedEpoch() - 1);
-    }
-    for (long number = 0; number < epochs.getLatestEpoch().getNumber(); number++) {
-      long term = epochs.getEpoch(number).getTerm().number();
-      Epoch next = epochs.getEpoch(number + 1);
-
-      // Damage may have detached the discarded blocks from every span.
-      if (next.getTerm().number() > term) {
-        checkBlock(store.getSalvage().findNextBlock(next.getStartCheckpoint().height()));
-      }
-    }
-    store.getSpans().forEach(span -> checkBlock(findLastBlock(span)));
-  }
-
   /** Throws {@link DiscardedLogException} if {@code block}, of this disk, has been discarded. */
   void checkBlock(@Nullable CommittedBlock block) {
     if (block != null && isDiscarded(block.proposal())) {
@@ -103,13 +78,5 @@ final class DiscardedLogFilter {
     return epoch < store.getBoundaries().size()
         ? new DiscardedLogException(epochs.getEpoch(epoch + 1).getStartCheckpoint().height())
         : new DiscardedEpochException(epoch);
-  }
-
-  private @Nullable CommittedBlock findLastBlock(Span span) {
-    try {
-      return store.readTip(span.endHeight()).lastBlock();
-    } catch (HistoryUnavailableException _) {
-      return null;
-    }
   }
 }

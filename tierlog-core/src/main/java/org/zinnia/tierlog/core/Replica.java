@@ -91,6 +91,7 @@ public final class Replica {
   private final NonceRequester nonceRequester;
   private final DiskVerifier diskVerifier;
   private final DiscardedLogFilter discardedLogFilter;
+  private final OwnLogCheck ownLogCheck;
   private final TermExchange termExchange;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
@@ -104,6 +105,9 @@ public final class Replica {
 
   /** The latest term that the log has been compared with. */
   private long checkedTerm;
+
+  /** The block that {@link #runtime} extends, unless that is the genesis. */
+  private @Nullable CommittedBlock lastBlock;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
@@ -168,6 +172,7 @@ public final class Replica {
     this.diskVerifier = new DiskVerifier(context, this::restartRecovery);
     epochs.addVerifiedBoundaries(store.getBoundaries());
     this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
+    this.ownLogCheck = new OwnLogCheck(context, discardedLogFilter);
     this.termExchange = new TermExchange(context, discardedLogFilter);
     this.governance = new GovernanceAdmission(context);
     this.nextEpochProbe = context.createDeadline();
@@ -192,6 +197,7 @@ public final class Replica {
     addStoredBoundaries(store.getBoundaries());
     Epoch epoch = context.epochs().getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
+    lastBlock = recovered.tip().lastBlock();
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = new EpochRuntime(context, start, counters, executedStates);
     runtime.restore(recovered);
@@ -347,7 +353,9 @@ public final class Replica {
   private void followLatestTerm() {
     long term = context.epochs().getLatestTerm();
     if (term != checkedTerm) {
-      discardedLogFilter.checkOwnLog();
+      ownLogCheck.startCheck();
+      // Votes depend on this block, so its check must not wait for an archive.
+      discardedLogFilter.checkBlock(lastBlock);
       checkedTerm = term;
       runtime.getTopLayer().removeCommits(context.epochs()::isDiscarded);
       snapshotFetcher.cancelTransfer(getEpoch());
@@ -400,6 +408,7 @@ public final class Replica {
     do {
       clock.beginPoll();
       followLatestTerm();
+      ownLogCheck.poll();
       if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
         history.poll();
@@ -503,6 +512,10 @@ public final class Replica {
     diskVerifier.poll(RecoveryStage.WAITING);
     termExchange.poll();
     history.poll();
+    if (!ownLogCheck.isTipChecked()) {
+      // The detached blocks and the stored state may be of a discarded log.
+      return;
+    }
     snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
     backfill.poll();
     if (context.store().getCommittedHeight() > formerTipHeight) {
@@ -612,6 +625,7 @@ public final class Replica {
       if (block == null) {
         return;
       }
+      lastBlock = block;
       boolean isCurrent = !runtime.getTopLayer().isCatchingUp();
       if (isCurrent) {
         caughtUpAtMs = context.clockMonitor().getMonotonicMs();

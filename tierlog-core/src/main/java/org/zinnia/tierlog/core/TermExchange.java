@@ -104,7 +104,7 @@ final class TermExchange {
   /**
    * Extends the epoch chain if the notice completes the proof of a later term.
    *
-   * @throws IllegalStateException as {@link DiscardedLogFilter#checkOwnLog} does
+   * @throws IllegalStateException as {@link OwnLogCheck#startCheck} does
    */
   void onNotice(int sender, TermNotice notice) {
     if (notice.term() <= epochs.getLatestTerm() || context.hasMisbehaved(sender)) {

@@ -12,11 +12,11 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 
 /**
- * Backfill's reads of its own store, whose records may be in an archive. A slow read moves to a
+ * A replica's reads of its own store, whose records may be in an archive. A slow read moves to a
  * read thread, and the call throws {@link FastReads.SlowReadException}. The caller repeats its step
  * at a later poll, and then gets the result. Only the protocol thread calls it.
  */
-final class DeferredReads {
+public final class DeferredReads {
   private static final int COMPLETION_POLL_MS = 2;
 
   private static final class Read {
@@ -31,7 +31,7 @@ final class DeferredReads {
   private final Map<List<Object>, Read> readsByKey = new HashMap<>();
   private @Nullable Read lastRead;
 
-  DeferredReads(ReplicaListener listener, StepClock clock) {
+  public DeferredReads(ReplicaListener listener, StepClock clock) {
     this.listener = listener;
     this.clock = clock;
   }
@@ -40,7 +40,7 @@ final class DeferredReads {
    * Returns the result of {@code read}, which {@code key} identifies among the reads of one step.
    */
   @SuppressWarnings("unchecked") // Equal keys name the same read.
-  <T> T runRead(Supplier<T> read, Object... key) {
+  public <T> T runRead(Supplier<T> read, Object... key) {
     Read submitted = readsByKey.get(List.of(key));
     Supplier<?> result = submitted == null ? null : submitted.result;
     if (result != null) {
@@ -63,7 +63,7 @@ final class DeferredReads {
   }
 
   /** Discards the results once a step is complete, since it may have changed the store. */
-  void discardResults() {
+  public void discardResults() {
     readsByKey.clear();
   }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -28,6 +31,11 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
+import org.zinnia.tierlog.storage.Archiver;
+import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.DiskArchive;
+import org.zinnia.tierlog.storage.TieredDisk;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /**
  * Bugs 102, 132 and 136: member 3 keeps presenting a log that a plan has discarded. The runs have
@@ -82,6 +90,43 @@ class DiscardedLogTest {
     assertLogIsComplete(getSurvivor());
     Fixtures.getMachines(cluster, 0).forEach(Machine::killProcess);
     waitForInstructions(List.of(getSurvivor()));
+  }
+
+  /** Bug 185: damage has detached the discarded blocks, and the first of them is archived. */
+  @Test
+  void anArchivedDiscardedBlockStopsAReplicaOnceItsArchiveIsBack() {
+    AtomicBoolean isArchiveDown = new AtomicBoolean();
+    Disk archive = RepairCluster.failDuringOutage(new MemoryDisk(), isArchiveDown::get);
+    List<TieredDisk> disks = new ArrayList<>();
+    startCluster(
+        new ServerHooks() {
+          @Override
+          public Disk decorateDisk(Disk disk) {
+            disks.add(new TieredDisk(disk, _ -> new DiskArchive(archive)));
+            return disks.getLast();
+          }
+        },
+        true);
+    Runnable healPartition = discardLog(0);
+    Archiver archiver = new Archiver(disks.getLast(), 2, 1 << 20);
+    for (int stepCount = 0; archiver.runStep(); stepCount++) {
+      assertThat(stepCount).isLessThan(100_000);
+    }
+    archive.deleteFile("00000000.log");
+    RepairCluster.requestVerification(getSurvivor());
+    getSurvivor().startProcess();
+    isArchiveDown.set(true);
+    List<Span> spans = getSurvivor().getLog().getSpans();
+    assertThat(spans.getLast().endHeight()).isLessThan(20);
+
+    healPartition.run();
+    cluster.getScheduler().runFor(20_000);
+    assertThat(getSurvivor().getLog().getSpans()).isEqualTo(spans);
+    assertThat(getSurvivor().getStatus().isActive()).isFalse();
+
+    isArchiveDown.set(false);
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(10_000))
+        .isInstanceOf(DiscardedLogException.class);
   }
 
   @Test

@@ -450,11 +450,9 @@ class LostBlockTest {
   }
 
   /** Bug 185: a new term makes a replica read the boundary block of every earlier plan. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 185: the check for a discarded log reads the archive on the protocol thread",
-      withExceptions = RepairCluster.BlockingArchiveReadError.class)
-  void followsASecondPlanWithoutReadingTheArchiveOnTheProtocolThread() {
+  @ParameterizedTest(name = "isArchiveDown={0}")
+  @ValueSource(booleans = {false, true})
+  void followsASecondPlanWithoutReadingTheArchiveOnTheProtocolThread(boolean isArchiveDown) {
     RepairCluster cluster = new RepairCluster(16);
     cluster.machines.getLast().killProcess();
     List<Machine> survivors = cluster.machines.subList(0, 3);
@@ -464,6 +462,7 @@ class LostBlockTest {
     moveToNewHosts(cluster, survivors);
     cluster.archiveSegments(survivors.getFirst());
     assertThatNoException().isThrownBy(() -> cluster.runFor(1000));
+    cluster.setArchiveDown(isArchiveDown);
 
     resumeByPlan(cluster, survivors);
   }

@@ -127,7 +127,9 @@ final class RepairCluster {
       public Disk decorateDisk(Disk disk) {
         MemoryDisk archive =
             archivesByDisk.computeIfAbsent((MemoryDisk) disk, _ -> new MemoryDisk());
-        TieredDisk tiered = new TieredDisk(disk, _ -> new DiskArchive(failDuringOutage(archive)));
+        TieredDisk tiered =
+            new TieredDisk(
+                disk, _ -> new DiskArchive(failDuringOutage(archive, () -> isArchiveDown)));
         disksByMember.put(member, (MemoryDisk) disk);
         tieredDisksByMember.put(member, tiered);
         return tiered;
@@ -371,14 +373,14 @@ final class RepairCluster {
     isArchiveDown = isDown;
   }
 
-  private Disk failDuringOutage(Disk archive) {
+  static Disk failDuringOutage(Disk archive, BooleanSupplier isDown) {
     return (Disk)
         Proxy.newProxyInstance(
             Disk.class.getClassLoader(),
             new Class<?>[] {Disk.class},
             (_, method, arguments) -> {
               checkNotProtocolThread();
-              if (isArchiveDown && method.getDeclaringClass() != Object.class) {
+              if (isDown.getAsBoolean() && method.getDeclaringClass() != Object.class) {
                 throw new UncheckedIOException(new IOException("the archive is down"));
               }
               return method.invoke(archive, arguments);
