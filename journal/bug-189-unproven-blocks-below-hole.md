@@ -4,12 +4,11 @@
 
 **Cause.** Replay stores one certificate, at the end of a chain, and the search for it failed at the hole.
 
-**Fix.** The proof then uses a certificate that a later intact block carries. The last blocks below the hole may have none, and stay unavailable on that
-replica; clients ask another. No other approach was tried.
+**Fix.** The proof then uses a certificate that a later intact block carries. The last blocks below the hole may have none, so the sweep
+asks each peer for theirs, highest first, with the existing `BlocksRequest`. `CertificateCopy` verifies one and appends the commit record again with it.
+A proof that fails on cached blocks is repeated on the store's.
 
-**Test.** `BlockCopyTest.provesABlockBelowAHoleByTheCertificateThatALaterOneCarries`.
+**Tests.** `BlockCopyTest.provesABlockBelowAHoleByTheCertificateThatALaterOneCarries`, and `LostBlockTest.provesTheLastReplayedBlockBelowALostOneIfAPeerDoes`,
+which includes a stale cache, a restart and a rebuild.
 
-**Cost.** None.
-
-**Still open.** The sweep asks only for missing blocks, so it never fetches a certificate for an intact one, even from a peer that can prove the block.
-`LostBlockTest.provesTheLastReplayedBlockBelowALostOneIfAPeerDoes` shows it, and is expected to fail.
+**Cost.** A few more reads for each missing range in a pass of the sweep, and one more commit record. No format changes.

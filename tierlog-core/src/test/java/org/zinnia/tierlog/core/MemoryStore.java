@@ -241,6 +241,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   }
 
   @Override
+  public void appendCertifiedCommit(CommittedBlock block) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void appendSpanStart(SpanStart start) {
     throw new UnsupportedOperationException();
   }

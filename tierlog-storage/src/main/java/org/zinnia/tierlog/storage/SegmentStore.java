@@ -300,6 +300,14 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public void appendCertifiedCommit(CommittedBlock block) {
+    long endHeight = state.getIndex().getSpanAt(block.getHeight()).getEndHeight();
+    Checks.checkRange("height of a certified block", block.getHeight(), 1, endHeight);
+    log.cacheBlock(block);
+    appendRecord(new CommitEntry(block));
+  }
+
+  @Override
   public void appendSnapshot(CertifiedSnapshot snapshot) {
     Checks.checkRange(
         "snapshot height",

@@ -37,6 +37,11 @@ public interface ReplicaStore extends LogStore {
   void appendCommit(CommittedBlock block);
 
   /**
+   * Replaces the commit record of a block in a span by one that also has a verified certificate.
+   */
+  void appendCertifiedCommit(CommittedBlock block);
+
+  /**
    * Starts a new span at a snapshot above the committed height, in one atomic append. Earlier
    * spans, the recovery marker and the engine states of the snapshot's epoch stay.
    */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
@@ -188,15 +189,24 @@ public final class ProofBuilder {
   }
 
   private CheckpointProof proveCheckpoint(long height) {
+    try {
+      return proveCheckpoint(height, next -> blocks.getBlock(next).getBlock());
+    } catch (HistoryUnavailableException _) {
+      // A certificate may have been copied from a peer since its block was cached.
+      return proveCheckpoint(height, log::readBlock);
+    }
+  }
+
+  private static CheckpointProof proveCheckpoint(long height, LongFunction<CommittedBlock> reader) {
     List<Proposal> chain = new ArrayList<>();
-    CommittedBlock block = blocks.getBlock(height).getBlock();
+    CommittedBlock block = reader.apply(height);
     while (block.certificate() == null) {
       if (chain.size() == CheckpointProof.MAX_BLOCKS - 1) {
         return proveByEmbeddedCertificate(chain);
       }
       chain.add(block.proposal());
       try {
-        block = blocks.getBlock(height + chain.size()).getBlock();
+        block = reader.apply(height + chain.size());
       } catch (HistoryUnavailableException _) {
         return proveByEmbeddedCertificate(chain);
       }

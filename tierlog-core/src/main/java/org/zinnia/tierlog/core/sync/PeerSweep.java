@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Runs;
 import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.core.port.BlockRuns;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.Span;
@@ -27,8 +28,9 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * Asks each peer in turn for everything that this replica still lacks: blocks, the intact parts of
- * blocks, and outcomes. It runs once no {@link SpanExtender} makes progress, which needs whole
- * blocks in order. One peer's copy is enough, since all that is stored has been verified.
+ * blocks, certificates, and outcomes. It runs once no {@link SpanExtender} makes progress, which
+ * needs whole blocks in order. One peer's copy is enough, since all that is stored has been
+ * verified.
  *
  * <p>A peer is <em>exhausted</em> once it has answered that it has none of what is missing. Its
  * disk can then be replaced without losing anything.
@@ -48,6 +50,12 @@ final class PeerSweep {
     /** The real height up to which {@link #aliasHeight} is known to have passed. */
     long aliasedHeight;
 
+    /** The end of the last range for which the certificates below it have been asked. */
+    long certifiedRangeEnd;
+
+    /** The highest block below the next range whose certificate has not been asked for. */
+    long certificateHeight = Long.MAX_VALUE;
+
     long leafIndex;
     boolean hasOfferedData;
 
@@ -63,6 +71,7 @@ final class PeerSweep {
   private final ReplicaContext context;
   private final DeferredReads reads;
   private final CommitVerifier verifier;
+  private final CertificateCopy certificates;
   private final BackfillPacer pacer;
   private final SourceRotation sources;
   private final Deadline idlePause;
@@ -79,6 +88,9 @@ final class PeerSweep {
   /** The one whose request is outstanding. */
   private @Nullable OrphanCopy orphanCopy;
 
+  /** The block whose certificate the outstanding request is for. */
+  private @Nullable CommittedBlock unprovenBlock;
+
   /** An answer that waits for one of {@link #reads}. */
   private @Nullable Answer deferredAnswer;
 
@@ -92,6 +104,7 @@ final class PeerSweep {
     this.reads = reads;
     this.context = context;
     this.verifier = verifier;
+    this.certificates = new CertificateCopy(context.store(), context.epochs(), reads);
     this.pacer = pacer;
     this.idlePause = context.createDeadline();
     this.sources = new SourceRotation(context);
@@ -195,6 +208,9 @@ final class PeerSweep {
         cursor.aliasedHeight = range.endHeight();
       }
     }
+    if (requestCertificate(ranges)) {
+      return true;
+    }
     for (OutcomeTransfer.MissingOutcomes range :
         context.store().getOutcomeTransfer().listMissingOutcomes()) {
       long firstIndex = Math.max(cursor.leafIndex, range.firstIndex());
@@ -223,6 +239,22 @@ final class PeerSweep {
     if (!cursor.hasOfferedData && !exhaustedPeers.add(peer)) {
       // It is asked again only because it may restore a backup.
       idlePause.restart(context.getLatestEpoch().getParameters().blockTimeoutMs());
+    }
+    return false;
+  }
+
+  /** Returns false if the source has been asked for every certificate below {@code ranges}. */
+  private boolean requestCertificate(List<Span> ranges) {
+    for (Span range : ranges) {
+      if (range.endHeight() > cursor.certifiedRangeEnd) {
+        unprovenBlock = certificates.findUnprovenBlock(range, cursor.certificateHeight);
+        if (unprovenBlock != null) {
+          sendRequest(new BlocksRequest(unprovenBlock.getHeight() - 1));
+          return true;
+        }
+        cursor.certifiedRangeEnd = range.endHeight();
+        cursor.certificateHeight = Long.MAX_VALUE;
+      }
     }
     return false;
   }
@@ -271,6 +303,13 @@ final class PeerSweep {
           && answer instanceof SyncMessage.Codes part
           && part.request().equals(request)) {
         addCodes(download, part);
+      } else if (unprovenBlock != null
+          && answer instanceof Blocks blocks
+          && new BlocksRequest(blocks.height()).equals(request)) {
+        certificates.storeCertificate(unprovenBlock, blocks);
+        cursor.certificateHeight = blocks.height();
+        unprovenBlock = null;
+        acceptAnswer(answer);
       }
       return;
     }
@@ -413,6 +452,7 @@ final class PeerSweep {
       download = null;
     }
     deferredAnswer = null;
+    unprovenBlock = null;
     if (copy != null) {
       endCopy(copy);
     }

@@ -482,9 +482,6 @@ class LostBlockTest {
 
   /** Bug 189: a replica that replayed a block has its certificate only in the blocks above it. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 189: no certificate is fetched for an intact block below a lost one",
-      withExceptions = HistoryUnavailableException.class)
   void provesTheLastReplayedBlockBelowALostOneIfAPeerDoes() {
     RepairCluster cluster = new RepairCluster(16);
     Machine peer = cluster.machines.getFirst();
@@ -513,6 +510,22 @@ class LostBlockTest {
     assertThatNoException().isThrownBy(() -> replayer.getLog().readBlock(height));
 
     assertThat(proveBlockAt(replayer, index)).isEqualTo(proveBlockAt(peer, index));
+    SegmentStore store = RepairCluster.getStore(replayer);
+    BlockCache staleCache = new BlockCache(store);
+    staleCache.addBlock(block);
+    assertThat(
+            new ProofBuilder(store, store, staleCache).proveBlockAt(index).current().verifyChain())
+        .isEqualTo(block.getCheckpoint());
+    store.sync();
+    RepairCluster.restartProcess(replayer);
+    assertThat(proveBlockAt(replayer, index)).isEqualTo(block.getCheckpoint());
+
+    Map<Item, Object> expected = cluster.readItems(replayer);
+    RepairCluster.requestVerification(replayer);
+    replayer.startProcess();
+    cluster.waitUntilCurrent();
+    cluster.checkItems(replayer, expected);
+    assertThat(proveBlockAt(replayer, index)).isEqualTo(block.getCheckpoint());
   }
 
   private static Checkpoint proveBlockAt(Machine machine, long index) {

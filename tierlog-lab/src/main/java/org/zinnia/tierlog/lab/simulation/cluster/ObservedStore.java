@@ -125,6 +125,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
+  public void appendCertifiedCommit(CommittedBlock block) {
+    store.appendCertifiedCommit(block);
+  }
+
+  @Override
   public void appendSpanStart(SpanStart start) {
     store.appendSpanStart(start);
   }
