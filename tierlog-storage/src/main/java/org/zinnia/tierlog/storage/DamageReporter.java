@@ -7,12 +7,19 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
  */
 record DamageReporter(Disk disk, boolean isReadOnly) {
   DamagedStoreException reportDamage(String fileName, long offset) {
+    return reportDamage(fileName, offset, 0);
+  }
+
+  DamagedStoreException reportDamage(String fileName, long offset, int byteCount) {
     DamagedStoreException exception =
         new DamagedStoreException(
             describeDamage(fileName, offset)
                 + " in "
                 + disk
-                + "; the replica repairs it at its next start");
+                + "; the replica repairs it at its next start",
+            fileName,
+            offset,
+            byteCount);
     if (!isReadOnly) {
       try {
         VerifyFlag.setForFile(disk, fileName);

@@ -53,7 +53,7 @@ final class EntryFile {
   Decoder readEntry(long index) {
     Decoder content = findEntry(index);
     if (content == null) {
-      throw reporter.reportDamage(name, index * entryBytes);
+      throw reporter.reportDamage(name, index * entryBytes, entryBytes);
     }
     return content;
   }
@@ -94,7 +94,7 @@ final class EntryFile {
                         entries.slice(start, entryBytes),
                         contentBytes)
                     == null) {
-              throw reporter.reportDamage(name, offset + start);
+              throw reporter.reportDamage(name, offset + start, entryBytes);
             }
           }
           return offset + length;

@@ -7,7 +7,24 @@ package org.zinnia.tierlog.core.port;
 public final class DamagedStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private final String fileName;
+  private final long startOffset;
+  private final int byteCount;
+
   public DamagedStoreException(String message) {
+    this(message, "", 0, 0);
+  }
+
+  /** Reports {@code byteCount} bytes that fail their checksum, or 0 if their extent is unknown. */
+  public DamagedStoreException(String message, String fileName, long startOffset, int byteCount) {
     super(message);
+    this.fileName = fileName;
+    this.startOffset = startOffset;
+    this.byteCount = byteCount;
+  }
+
+  /** Returns whether the failed checksum is known to cover the byte at {@code offset} of a file. */
+  public boolean coversByte(String name, long offset) {
+    return fileName.equals(name) && startOffset <= offset && offset < startOffset + byteCount;
   }
 }

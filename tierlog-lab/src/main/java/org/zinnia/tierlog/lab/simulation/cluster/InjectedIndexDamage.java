@@ -15,28 +15,28 @@ final class InjectedIndexDamage {
 
   private final List<ChangedByte> changedBytes = new ArrayList<>();
 
-  /** Runs {@code damage}, and records the first byte that it has changed in each index file. */
+  /** Runs {@code damage}, and records each byte that it has changed in an index file. */
   void applyDamage(MemoryDisk disk, Consumer<MemoryDisk> damage) {
     Map<String, Bytes> originals = readIndexes(disk);
     damage.accept(disk);
     readIndexes(disk)
         .forEach(
             (name, content) -> {
-              int offset =
-                  content
-                      .asByteBuffer()
-                      .mismatch(originals.getOrDefault(name, content).asByteBuffer());
-              if (offset >= 0 && offset < content.getLength()) {
-                changedBytes.add(new ChangedByte(name, offset, content.slice(offset, 1)));
+              Bytes original = originals.getOrDefault(name, content);
+              int length = Math.min(original.getLength(), content.getLength());
+              for (int offset = 0; offset < length; offset++) {
+                if (content.getByte(offset) != original.getByte(offset)) {
+                  changedBytes.add(new ChangedByte(name, offset, content.slice(offset, 1)));
+                }
               }
             });
   }
 
-  /** Returns true, once for each change, if the file of {@code error} still has a changed byte. */
+  /** Returns true, once for each change, if the entry of {@code error} still has a changed byte. */
   boolean tryExplainError(MemoryDisk disk, DamagedStoreException error) {
     return changedBytes.removeIf(
         changed ->
-            String.valueOf(error.getMessage()).contains(" of " + changed.fileName() + " ")
+            error.coversByte(changed.fileName(), changed.offset())
                 && disk.read(changed.fileName(), changed.offset(), 1).equals(changed.value()));
   }
 
