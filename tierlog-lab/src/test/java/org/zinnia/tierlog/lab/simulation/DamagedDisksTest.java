@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -29,6 +30,7 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Disk;
@@ -51,6 +53,11 @@ class DamagedDisksTest {
 
   /** Whether member 0 offers false starts of spans. */
   private boolean forgesSpanStarts;
+
+  /** Whether member 0 also sends false outcomes, for which its peers may report it. */
+  private boolean forgesOutcomes;
+
+  private int forgedOutcomeAnswerCount;
 
   private final RandomGenerator forgeryRandom = new SplittableRandom(0);
 
@@ -236,15 +243,18 @@ class DamagedDisksTest {
   }
 
   /** Member 0 also loses later blocks, in one range with those that no replica has. */
-  @ParameterizedTest(name = "isWholeSegment={0}")
-  @ValueSource(booleans = {false, true})
-  void replacingEveryDiskAfterBlocksAreLostEverywhereKeepsTheOthers(boolean isWholeSegment) {
+  @ParameterizedTest(name = "isWholeSegment={0}, hasOutcomeLiar={1}")
+  @CsvSource({"false,false", "true,false", "false,true"})
+  void replacingEveryDiskAfterBlocksAreLostEverywhereKeepsTheOthers(
+      boolean isWholeSegment, boolean hasOutcomeLiar) {
     forgesSpanStarts = !isWholeSegment;
+    forgesOutcomes = hasOutcomeLiar;
     SnapshotCluster run = createCluster(0);
     List<Machine> machines = run.cluster.getMachines();
     long lastHeight = run.cluster.getCommittedHeight();
     run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
     Map<Long, List<Object>> original = readProvenBlocks(machines.getFirst(), lastHeight);
+    List<Bytes> outcomes = readOutcomes(machines.getFirst(), original.keySet());
     // The proofs of the 15 leaves before it need nodes that it completes.
     long lostHeight = List.copyOf(original.keySet()).get(15);
     Map<Long, List<Object>> expected = new TreeMap<>();
@@ -281,6 +291,12 @@ class DamagedDisksTest {
                   && machine.getLog().getContiguousHeight(lastHeight)
                       == machine.getLog().getCommittedHeight(),
           machine + " has backfilled");
+      if (hasOutcomeLiar) {
+        run.waitUntil(
+            () -> !getStore(machine).lacksOutcomes(0, Long.MAX_VALUE),
+            machine + " has every outcome");
+        assertThat(readOutcomes(machine, original.keySet())).isEqualTo(outcomes);
+      }
       run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
     }
     run.getMachine(0).killProcess();
@@ -294,6 +310,11 @@ class DamagedDisksTest {
       assertThat(machine.getLog().getContiguousHeight(lastHeight))
           .isEqualTo(machine.getLog().getCommittedHeight());
     }
+    assertThat(forgedOutcomeAnswerCount > 0).isEqualTo(hasOutcomeLiar);
+  }
+
+  private static List<Bytes> readOutcomes(Machine machine, Set<Long> heights) {
+    return heights.stream().map(getStore(machine)::readOutcomes).toList();
   }
 
   private static boolean hasBlocks(Machine machine, Set<Long> heights) {
@@ -387,7 +408,10 @@ class DamagedDisksTest {
     for (int member = 0; member < spec.memberCount(); member++) {
       // Hooks of their own exempt the replicas from the cluster's filter of replay.
       spec =
-          spec.withMachine(member, new ClusterSpec.MachineSpec(member, recordDisk(member), true));
+          spec.withMachine(
+              member,
+              new ClusterSpec.MachineSpec(
+                  member, recordDisk(member), member != 0 || !forgesOutcomes));
     }
     return spec;
   }
@@ -402,19 +426,37 @@ class DamagedDisksTest {
 
       @Override
       public Network decorateNetwork(Network network) {
-        return (members, message) ->
-            network.multicast(
-                members,
-                forgesSpanStarts
-                        && member == 0
-                        && message instanceof PeerMessage.Sync(SyncMessage answer)
-                        && (answer instanceof SyncMessage.Runs
-                            || (answer instanceof SyncMessage.Leaves leaves
-                                && leaves.request().type() == SyncMessage.LeafType.LOG))
-                    ? new PeerMessage.Sync(RepairCluster.forgeAnswer(answer, forgeryRandom))
-                    : message);
+        return (members, message) -> {
+          if (member == 0) {
+            network.multicast(members, forgeMessage(message));
+          } else if (!forgesOutcomes || forgedOutcomeAnswerCount > 0 || !hasOutcomes(message)) {
+            // The liar's outcomes come first, in any order of the sources.
+            network.multicast(members, message);
+          }
+        };
       }
     };
+  }
+
+  private static boolean hasOutcomes(PeerMessage message) {
+    return message instanceof PeerMessage.Sync(SyncMessage.Codes _)
+        || (message instanceof PeerMessage.Sync(SyncMessage.Leaves leaves)
+            && leaves.request().type() == SyncMessage.LeafType.OUTCOMES);
+  }
+
+  private PeerMessage forgeMessage(PeerMessage message) {
+    if (!(message instanceof PeerMessage.Sync(SyncMessage answer))) {
+      return message;
+    }
+    boolean hasOutcomes = hasOutcomes(message);
+    if (!(hasOutcomes ? forgesOutcomes : forgesSpanStarts)) {
+      return message;
+    }
+    SyncMessage forged = RepairCluster.forgeAnswer(answer, forgeryRandom);
+    if (hasOutcomes && !forged.equals(answer)) {
+      forgedOutcomeAnswerCount++;
+    }
+    return new PeerMessage.Sync(forged);
   }
 
   /** Restarts all replicas, scrubs as the server does, and compares every read across replicas. */
