@@ -498,7 +498,7 @@ public final class Replica {
         runtime.isRecentlyDeposed(),
         runtime.getFlowControl().getLoadState(),
         runtime.getTopLayer().getCheckpoint(),
-        caughtUpAtMs,
+        context.diskMonitor().hasTimedSync() ? caughtUpAtMs : Long.MIN_VALUE,
         executedStates.getExecutedHeight(),
         backfill.countMissingBlocks(),
         backfill.listPossibleSources());

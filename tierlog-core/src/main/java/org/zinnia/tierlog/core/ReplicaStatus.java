@@ -24,7 +24,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param stalledLanes lanes that were given bundles, and whose ordered tip has not moved since
  * @param checkpoint the last committed one
  * @param caughtUpAtMs its host's monotonic time when it last committed a block without lagging, or
- *     {@link Long#MIN_VALUE}
+ *     {@link Long#MIN_VALUE} until it has done so and has timed a sync
  * @param missingBlockCount how many blocks lack their commit record, a batch or their outcomes
  * @param possibleSources the members that may have some of what is missing
  */

@@ -39,6 +39,8 @@ public final class DiskMonitor {
   private boolean hasExecutionCaughtUp;
   private int nextSampleIndex;
   private long medianSyncMs;
+  private boolean hasTimedSync;
+  private boolean hasTimedFastSync;
 
   public DiskMonitor(StepClock clock, SyncQueue syncQueue) {
     this.clock = clock;
@@ -54,6 +56,10 @@ public final class DiskMonitor {
     slowSyncMs = Math.max(MIN_SLOW_SYNC_MS, blockTimeoutMs);
     if (syncStall.wasPending && syncStall.position != syncQueue.getSyncedPosition()) {
       recordSync(syncStall.computeDurationMs());
+    }
+    if (syncQueue.hasSyncedNewRecords() && syncStall.position != syncQueue.getSyncedPosition()) {
+      hasTimedSync = true;
+      hasTimedFastSync |= syncStall.computeDurationMs() < slowSyncMs;
     }
     syncStall.updateDuration(syncQueue.isSyncPending(), syncQueue.getSyncedPosition());
     if (hasExecutionCaughtUp && clock.getNowMs() - executionStall.lastPollMs >= timeoutMs) {
@@ -75,9 +81,18 @@ public final class DiskMonitor {
     return medianSyncMs;
   }
 
-  /** Returns whether this replica, although it votes, cannot stand in for another one. */
+  /** Returns whether {@link #isDiskSlow} rests on at least one sync of this process. */
+  public boolean hasTimedSync() {
+    return hasTimedSync;
+  }
+
+  /**
+   * Returns whether this replica, although it votes, cannot stand in for another one. After a
+   * start, one slow sync suffices until there has been a fast one.
+   */
   public boolean isDiskSlow() {
-    return medianSyncMs >= slowSyncMs;
+    return medianSyncMs >= slowSyncMs
+        || (!hasTimedFastSync && (hasTimedSync || syncStall.durationMs >= slowSyncMs));
   }
 
   public boolean isDiskHung() {

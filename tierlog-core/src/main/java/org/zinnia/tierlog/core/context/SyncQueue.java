@@ -13,6 +13,7 @@ public final class SyncQueue {
   private final ReplicaStore store;
   private final ReplicaListener listener;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final long startPosition;
   private long syncedPosition = -1;
   private long requestedPosition = -1;
 
@@ -21,6 +22,7 @@ public final class SyncQueue {
   public SyncQueue(ReplicaStore store, ReplicaListener listener) {
     this.store = store;
     this.listener = listener;
+    this.startPosition = store.getAppendedPosition();
   }
 
   /** Runs {@code action} in a later step, or at once if nothing is unsynced. */
@@ -43,6 +45,11 @@ public final class SyncQueue {
 
   boolean isSyncPending() {
     return !waiters.isEmpty();
+  }
+
+  /** Returns whether a completed sync has had anything to write. */
+  boolean hasSyncedNewRecords() {
+    return syncedPosition > startPosition;
   }
 
   long getSyncedPosition() {

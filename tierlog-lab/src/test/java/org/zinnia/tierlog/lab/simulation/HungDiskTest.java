@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +50,29 @@ class HungDiskTest {
 
     assertThat(follower.getStatus().checkpoint().executedHeight()).isGreaterThan(height + 8);
     assertThat(follower.getStatus().topLayerLeader()).isNotEqualTo(leader.getMember());
+  }
+
+  /** Bug 240: a restart cleared the samples. */
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 3000})
+  void aRestartedReplicaWithASlowDiskIsNeverReady(int syncMs) {
+    follower.setMinSyncMs(syncMs);
+    cluster.getScheduler().runFor(20_000);
+    follower.killProcess();
+    follower.startProcess();
+    BooleanSupplier isReady =
+        () -> {
+          ReplicaStatus status = follower.getStatus();
+          return status.isVoting()
+              && status.isLaneActive()
+              && status.caughtUpAtMs() != Long.MIN_VALUE
+              && !status.isDiskSlow();
+        };
+
+    assertThat(cluster.getScheduler().runUntil(isReady, 30_000)).isFalse();
+
+    follower.setMinSyncMs(0);
+    assertThat(cluster.getScheduler().runUntil(isReady, syncMs + 2000)).isTrue();
   }
 
   /** Bug 42. */
