@@ -6,11 +6,13 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.audit.BlockSource;
 import org.zinnia.tierlog.core.audit.OrderedBlock;
+import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
@@ -115,11 +117,21 @@ public final class LogCursor implements BlockSource {
       throw new DamagedStoreException("the block is damaged, or has not been backfilled");
     }
     nextHeight++;
-    return new OrderedBlock(
-        found,
-        found.batches().stream()
-            .map(batch -> reader.readUncheckedFields(batch.position()))
-            .toList());
+    return new OrderedBlock(found, found.batches().stream().map(this::readBatch).toList());
+  }
+
+  /** Returns a damaged batch too, so that the audit can name the bundle. */
+  private Bytes readBatch(StoredBatch batch) {
+    long start = batch.position();
+    SegmentReader.Result result = reader.readRecord(start);
+    if (result != null && result.record() instanceof LogRecord.BatchEntry(BatchRecord intact)) {
+      return OrderedBlock.encodeBatch(intact);
+    }
+    // The scan does not reach a position inside another record.
+    if (holes.isIntact(batch)) {
+      recordDamage(start);
+    }
+    return reader.readUncheckedFields(start);
   }
 
   /** Returns the damage met so far, except what the replica has already found and repaired. */
@@ -167,11 +179,15 @@ public final class LogCursor implements BlockSource {
     position = bounds.findIntactRecord(start).orElse(endPosition);
     if (!hasWrapped) {
       holes.addHole(start, position, List.of());
-      if (!isKnownDamage.test(start)) {
-        newDamage.add(
-            new DamagedRange(
-                Positions.getFileName(start), Positions.getOffset(start), highest.logSize()));
-      }
+      recordDamage(start);
+    }
+  }
+
+  private void recordDamage(long start) {
+    if (!isKnownDamage.test(start)) {
+      newDamage.add(
+          new DamagedRange(
+              Positions.getFileName(start), Positions.getOffset(start), highest.logSize()));
     }
   }
 }

@@ -189,6 +189,7 @@ public final class Auditor {
         log.logSize() == checkpoint.logSize()
             && log.accumulator().computeRoot().equals(checkpoint.logRoot()),
         "the batches give another log than the block's checkpoint");
+    checkStoredLayout(block, log, batches);
     executeBlock(block, log, batches);
     counters.advance(log.nextSequences());
     byteCount += ordered.batches().stream().mapToLong(Bytes::getLength).sum();
@@ -270,6 +271,39 @@ public final class Auditor {
         lane -> held.stream().filter(batch -> batch.stored().lane() == lane).toList());
   }
 
+  /**
+   * A replica that opens these records executes and serves their runs without sequencing the
+   * batches again. A source that is not a disk has neither list.
+   */
+  private void checkStoredLayout(CommittedBlock block, LogState log, List<ScannedBatch> batches) {
+    if (block.batches().isEmpty() && block.runs().isEmpty()) {
+      return;
+    }
+    checkCondition(
+        block.batches().size() == batches.size()
+            && log.batches().stream()
+                .allMatch(
+                    computed -> {
+                      StoredBatch stored = block.batches().get((int) computed.position());
+                      return stored.lane() == computed.lane()
+                          && stored.ref().equals(computed.ref());
+                    }),
+        "the commit record names other batches than those at its positions");
+    List<StoredRun> expected =
+        log.runs().stream()
+            .map(
+                run ->
+                    new StoredRun(run.run(), getSourceIndex(log, run), run.offset(), run.length()))
+            .toList();
+    checkCondition(
+        block.runs().equals(expected), "the commit record has other runs than its batches give");
+  }
+
+  /** Returns the index of the run's batch in {@link OrderedBlock#batches}. */
+  private static int getSourceIndex(LogState log, StoredRun run) {
+    return (int) log.batches().get(run.batchIndex()).position();
+  }
+
   private void executeBlock(CommittedBlock block, LogState log, List<ScannedBatch> batches) {
     Checkpoint checkpoint = block.getCheckpoint();
     List<Map<BundleHeader, Bundle>> bundlesByBatch =
@@ -287,7 +321,7 @@ public final class Auditor {
         checkpoint,
         visitor -> {
           for (StoredRun run : log.runs()) {
-            int batchIndex = (int) log.batches().get(run.batchIndex()).position();
+            int batchIndex = getSourceIndex(log, run);
             visitor.accept(
                 run.run(),
                 Objects.requireNonNull(bundlesByBatch.get(batchIndex).get(run.run().bundle())));

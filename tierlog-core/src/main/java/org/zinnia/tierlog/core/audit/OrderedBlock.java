@@ -12,12 +12,12 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /**
  * A committed block as an audit receives it. Nothing in it is trusted.
  *
- * @param block only its proposal, certificate and descendants are used
+ * @param block its batches and runs are empty unless the source is a disk
  * @param batches in the order of sequencing, each as its proposal and its length-prefixed body.
  *     They are undecoded, so that the audit can locate damage within one.
  */
 public record OrderedBlock(CommittedBlock block, List<Bytes> batches) {
-  /** Encodes the parts of {@code block} that an audit uses. */
+  /** Encodes the parts of {@code block} that an audit of a running replica uses. */
   public static Bytes encodeBlock(CommittedBlock block) {
     return new Encoder()
         .write(block.proposal())

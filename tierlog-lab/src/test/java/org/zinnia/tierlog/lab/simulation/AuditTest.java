@@ -22,6 +22,7 @@ import org.zinnia.tierlog.core.audit.OrderedBlock;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -36,6 +37,7 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
@@ -178,6 +180,41 @@ class AuditTest {
             new OrderedBlock(
                 block.block(), block.batches().stream().map(AuditTest::removeBody).toList()),
         "differs from its digest");
+  }
+
+  /** Bug 241: a replica that adopts an archive uses the runs of its commit records. */
+  @Test
+  void rejectsACommitRecordWithFalseRunsOrBatchNames() {
+    long height = log.findHeightByIndex(40).orElseThrow();
+    CommittedBlock block = log.readBlock(height);
+    StoredRun run = block.runs().getFirst();
+    StoredBatch batch = block.batches().getFirst();
+
+    for (StoredRun forged :
+        List.of(
+            new StoredRun(run.run(), run.batchIndex(), run.offset() + 1, run.length()),
+            new StoredRun(run.run(), run.batchIndex() + 1, run.offset(), run.length()),
+            new StoredRun(
+                new Run(run.run().bundle(), 0, 0), run.batchIndex(), run.offset(), run.length()))) {
+      List<StoredRun> runs = new ArrayList<>(block.runs());
+      runs.set(0, forged);
+      checkForgery(height, replaceLayout(block.batches(), runs), "has other runs");
+    }
+    checkForgery(height, replaceLayout(block.batches(), List.of()), "has other runs");
+    List<StoredBatch> batches = new ArrayList<>(block.batches());
+    batches.set(0, new StoredBatch(batch.lane(), block.proposal().getRef(), batch.position()));
+    checkForgery(height, replaceLayout(batches, block.runs()), "names other batches");
+  }
+
+  private static UnaryOperator<OrderedBlock> replaceLayout(
+      List<StoredBatch> batches, List<StoredRun> runs) {
+    return ordered -> {
+      CommittedBlock block = ordered.block();
+      return new OrderedBlock(
+          new CommittedBlock(
+              block.proposal(), block.certificate(), block.descendants(), batches, runs),
+          ordered.batches());
+    };
   }
 
   @Test
