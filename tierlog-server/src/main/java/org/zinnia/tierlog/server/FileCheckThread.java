@@ -12,11 +12,13 @@ import org.zinnia.tierlog.storage.TieredDisk;
 /** Looks every second for files of the store that another process has deleted or changed. */
 final class FileCheckThread implements AutoCloseable {
   private static final Duration ARCHIVE_READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final System.Logger LOGGER = System.getLogger(FileCheckThread.class.getName());
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("file-check").daemon().factory());
   private volatile Optional<String> archiveFailure;
+  private boolean hasLoggedFailure;
 
   FileCheckThread(SegmentStore store, TieredDisk disk, Lifecycle lifecycle) {
     disk.setArchiveReadRunner(new TimedArchiveReads(ARCHIVE_READ_TIMEOUT));
@@ -44,8 +46,14 @@ final class FileCheckThread implements AutoCloseable {
   private void checkFiles(SegmentStore store, TieredDisk disk) {
     try {
       store.checkFiles(disk.getFirstLocalPosition());
+      disk.retryFailedReads();
       archiveFailure = Optional.empty();
+      hasLoggedFailure = false;
     } catch (HistoryUnavailableException e) {
+      if (!hasLoggedFailure) {
+        LOGGER.log(System.Logger.Level.WARNING, e.getMessage());
+      }
+      hasLoggedFailure = true;
       archiveFailure = Optional.ofNullable(e.getMessage());
     }
   }

@@ -41,8 +41,13 @@ final class ScrubThread implements AutoCloseable {
 
   private void runStep() {
     long stepBytes = rate.computeStepBytes(store.getAppendedBytes());
-    if (scrub == null && remainingPauseSteps-- <= 0) {
+    if ((scrub == null || scrub.isStalled()) && remainingPauseSteps-- <= 0) {
+      boolean isStalled = scrub != null;
       scrub = store.startScrub();
+      remainingPauseSteps = PAUSE_STEPS;
+      if (isStalled) {
+        scrub.resetPosition();
+      }
     }
     if (scrub != null && !scrub.checkNextBytes(stepBytes)) {
       scrub = null;

@@ -1,8 +1,11 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -32,14 +35,23 @@ public final class Scrub {
   private static final int READ_COST_BYTES = 1024;
 
   private final Deque<Part> parts;
+  private final Part log;
+
+  /** Where the archive has failed. The rest of each such segment is checked after all parts. */
+  private final SequencedSet<Long> skippedPositions = new LinkedHashSet<>();
+
   private final ChunkFile progressFile;
   private long position;
   private long savedPosition;
   private boolean isInLog = true;
 
+  /** How many retries of {@link #skippedPositions} have failed in a row. */
+  private long failureCount;
+
   /** Resumes the pass that {@code disk} records, if any. The first of {@code parts} is the log. */
   Scrub(Disk disk, List<Part> parts) {
     this.parts = new ArrayDeque<>(parts);
+    this.log = parts.getFirst();
     this.progressFile = new ChunkFile(disk, "scrub-position");
     for (Bytes chunk : progressFile.readChunks()) {
       position = new Decoder(chunk).readLong();
@@ -57,12 +69,31 @@ public final class Scrub {
     try {
       checkItems(maxBytes);
     } catch (HistoryUnavailableException _) {
-      // The archive cannot be read. The next call retries.
+      // The archive cannot be read. A later call retries.
+      if (isInLog) {
+        skippedPositions.add(position);
+        position = Positions.getNextSegmentStart(position);
+      } else if (parts.isEmpty()) {
+        skippedPositions.addLast(skippedPositions.getFirst());
+        failureCount++;
+      }
     }
-    if (isInLog || parts.isEmpty()) {
+    if (!skippedPositions.isEmpty()) {
+      savePosition(Positions.getSegmentStart(Collections.min(skippedPositions)));
+    } else if (isInLog || parts.isEmpty()) {
       savePosition(Positions.getSegmentStart(position));
     }
-    return !parts.isEmpty();
+    return !parts.isEmpty() || !skippedPositions.isEmpty();
+  }
+
+  /** Returns whether the archive keeps failing at everything that is left of the pass. */
+  public boolean isStalled() {
+    return failureCount > skippedPositions.size();
+  }
+
+  /** Makes a new pass start at the first segment, although the previous one is incomplete. */
+  public void resetPosition() {
+    position = 0;
   }
 
   private void savePosition(long segmentStart) {
@@ -74,18 +105,36 @@ public final class Scrub {
   }
 
   private void checkItems(long maxBytes) {
-    for (long byteCount = 0; byteCount < maxBytes && !parts.isEmpty(); ) {
-      if (position >= parts.getFirst().endPosition()) {
+    for (long byteCount = 0; byteCount < maxBytes; ) {
+      if (parts.isEmpty()) {
+        if (skippedPositions.isEmpty()) {
+          return;
+        }
+        byteCount += checkSkippedRecord();
+      } else if (position >= parts.getFirst().endPosition()) {
         parts.removeFirst();
         isInLog = false;
         position = 0;
       } else {
         long next = parts.getFirst().checker().checkItem(position);
-        byteCount +=
-            READ_COST_BYTES
-                + Math.max(0, Positions.getOffset(next) - Positions.getOffset(position));
+        byteCount += computeCost(position, next);
         position = next;
       }
     }
+  }
+
+  private long checkSkippedRecord() {
+    long start = skippedPositions.getFirst();
+    long next = log.checker().checkItem(start);
+    skippedPositions.removeFirst();
+    failureCount = 0;
+    if (next < Math.min(Positions.getNextSegmentStart(start), log.endPosition())) {
+      skippedPositions.addFirst(next);
+    }
+    return computeCost(start, next);
+  }
+
+  private static long computeCost(long start, long end) {
+    return READ_COST_BYTES + Math.max(0, Positions.getOffset(end) - Positions.getOffset(start));
   }
 }

@@ -3,7 +3,9 @@ package org.zinnia.tierlog.storage;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +42,7 @@ public final class TieredDisk extends ForwardingDisk {
       Pattern.compile(LINK_PREFIX + "([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
 
   private final Disk local;
+  private final Map<String, Runnable> failedReadsByName = new ConcurrentHashMap<>();
   private final @Nullable Function<String, Archive> archiveOpener;
   private volatile @Nullable Archive archive;
   private volatile @Nullable String link;
@@ -239,6 +242,19 @@ public final class TieredDisk extends ForwardingDisk {
     local.syncDirectory();
   }
 
+  /**
+   * Repeats the archive reads that have failed, until each has succeeded once.
+   *
+   * @throws HistoryUnavailableException at the first that fails again
+   */
+  public void retryFailedReads() {
+    failedReadsByName.forEach(
+        (name, read) -> {
+          read.run();
+          failedReadsByName.remove(name, read);
+        });
+  }
+
   private <T> T readTier(String name, Function<FileSource, T> read, Predicate<T> isFound) {
     if (!isArchived(name)) {
       T result = read.apply(local);
@@ -260,7 +276,8 @@ public final class TieredDisk extends ForwardingDisk {
       }
       throw HistoryUnavailableException.createForArchive(archive + " has no segments");
     } catch (UncheckedIOException e) {
-      throw HistoryUnavailableException.createForArchive(String.valueOf(e.getMessage()));
+      failedReadsByName.putIfAbsent(name, () -> readTier(name, read, isFound));
+      throw HistoryUnavailableException.createForArchive(name + ": " + e.getMessage());
     }
   }
 

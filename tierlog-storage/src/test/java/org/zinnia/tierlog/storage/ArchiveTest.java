@@ -7,12 +7,14 @@ import static org.zinnia.tierlog.storage.ModelReplica.openStore;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
@@ -274,6 +277,55 @@ class ArchiveTest {
         .hasMessageContaining("has none");
     assertThatThrownBy(() -> new TieredDisk(local, null))
         .hasMessageContaining("no archive directory is configured");
+  }
+
+  /** Bug 242: the scrub stayed at that sector, and only the ends of segments decided readiness. */
+  @Test
+  void reportsAnUnreadableSectorUntilItIsReadAndScrubsBeyondIt() {
+    appendSegments();
+    runUntilIdle(createArchiver(local, archive));
+    List<Long> positions =
+        model.getBlocks().stream()
+            .flatMap(block -> block.batches().stream())
+            .map(StoredBatch::position)
+            .sorted()
+            .toList();
+    long unreadable = positions.getFirst();
+    long nextStart = Positions.getNextSegmentStart(unreadable);
+    long damaged = positions.stream().filter(next -> next > nextStart).findFirst().orElseThrow();
+    AtomicBoolean isFailing = new AtomicBoolean();
+    Disk failing =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> {
+                  if (isFailing.get()
+                      && method.getName().equals("read")
+                      && arguments[0].equals(Positions.getFileName(unreadable))
+                      && arguments[1].equals(Positions.getOffset(unreadable))) {
+                    throw new UncheckedIOException(new IOException("Input/output error"));
+                  }
+                  return method.invoke(archive, arguments);
+                });
+    TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(failing));
+    SegmentStore store = openStore(disk);
+    isFailing.set(true);
+    archive.flipByte(Positions.getFileName(unreadable), Positions.getOffset(unreadable) + 50);
+    archive.flipByte(Positions.getFileName(damaged), Positions.getOffset(damaged) + 50);
+    Scrub scrub = store.startScrub();
+
+    for (int step = 0; step < 4; step++) {
+      assertThat(scrub.checkNextBytes(Long.MAX_VALUE)).isTrue();
+      assertThatThrownBy(disk::retryFailedReads).hasMessageContaining("Input/output error");
+    }
+    assertThat(store.getSalvage().getDamageCount()).isEqualTo(1);
+    assertThat(scrub.isStalled()).isTrue();
+
+    isFailing.set(false);
+    disk.retryFailedReads();
+    assertThat(scrub.checkNextBytes(Long.MAX_VALUE)).isFalse();
+    assertThat(store.getSalvage().getDamageCount()).isEqualTo(2);
   }
 
   @Test
