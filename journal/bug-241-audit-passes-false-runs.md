@@ -1,17 +1,21 @@
-# Bug 241: `audit` passed commit records with false runs
+# Bug 241: `audit` passed false records that an adopter uses
 
-**Found by** a model developer, from a limit in the documentation of adopted archives.
+**Found by** a model developer, from a documented limit of adopted archives, and for repeated records by an independent model tester.
 
-**How it showed.** A real replica's commit record was given another run offset and valid checksums. `audit --data` passed. A replica that adopts such a log
-executes and serves bundles from those offsets.
+**How it showed.** A real replica's commit record was given another run offset and valid checksums, and `audit` passed. A liar appended an altered copy of a batch and
+a second commit record to its archive. `audit` passed, and the adopter was ready but served the altered bytes, which clients refused.
 
-**Cause.** The audit sequenced the batches again, and never compared the result with the record. It also read batches without their checksums.
+**Cause.** The audit never compared its own sequencing with the record's. It read the first complete record of each height, whereas a store uses the last, and it ignored snapshot records.
 
-**Fix.** It compares the record's batch names and runs with its own, and reports a position that is not that of an intact batch record as damage.
+**Fix.**
 
-**Test.** `AuditTest.rejectsACommitRecordWithFalseRunsOrBatchNames`.
+- A record's batch names and runs must be the computed ones, and each position that of an intact batch record.
+- All commit, snapshot and span records of a height must agree in what they have: the proposal, the runs and the batches' bytes. Their certificates and boundaries are verified.
+- A snapshot or span record above the last commit record counts as a missing block.
 
-**Cost.** One more checksum and copy of each batch. Not measured.
+**Tests.** `AuditTest.rejectsACommitRecordWithFalseRunsOrBatchNames`, `rejectsALaterCommitRecordUnlessItIsAnEqualCopy` and `rejectsASnapshotRecordWithAFalseBoundary`.
 
-**Limit.** The audit reads one commit record for each height. A later record of that height, and snapshot, span and leaf records, are still trusted by an adopter.
-Checking them needs the accumulators and the state of any earlier height, which the audit does not keep.
+**Cost.** One more checksum and copy of each batch. A log with a snapshot or a repair is read once more, with some heap for each repeated block. Not measured.
+
+**Limits.** A snapshot's ledger and counters, a span's peaks and the records of missing blocks' roots are still unchecked: that needs the state of any earlier height, which the audit does not keep.
+A resumed audit compares only the records of the blocks that it reads.

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.audit.BlockSource;
 import org.zinnia.tierlog.core.audit.OrderedBlock;
@@ -11,9 +12,10 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.storage.LogRecord.CommitEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 
@@ -39,9 +41,13 @@ public final class LogCursor implements BlockSource {
   private final DamageMap holes = new DamageMap();
   private final List<DamagedRange> newDamage = new ArrayList<>();
   private final LongPredicate isKnownDamage;
+  private final RepeatedRecords repeatedRecords;
+  private long firstHeight = 1;
+  private long firstPosition;
   private long position;
   private long nextHeight = 1;
-  private Checkpoint highest = Checkpoint.GENESIS;
+  private long highestHeight;
+  private long logSize;
 
   /** Whether every record has been read once. */
   private boolean hasWrapped;
@@ -69,6 +75,9 @@ public final class LogCursor implements BlockSource {
             : checkpoint.decodeState(new DamageReporter(disk, /* isReadOnly= */ true));
     this.isKnownDamage =
         start -> state != null && state.queryDamage(damage -> damage.skipHole(start)) > start;
+    this.repeatedRecords =
+        new RepeatedRecords(
+            reader, batch -> holes.isIntact(batch) && !isKnownDamage.test(batch.position()));
   }
 
   /** Makes {@code height} the next one, and skips the segments that seem to lie below it. */
@@ -85,6 +94,8 @@ public final class LogCursor implements BlockSource {
       }
     }
     position = low == 0 ? 0 : starts.get(low);
+    firstHeight = height;
+    firstPosition = position;
   }
 
   /** Prefers a record whose batches are intact, since a repair appends the block again. */
@@ -96,7 +107,7 @@ public final class LogCursor implements BlockSource {
     while (found == null || !holes.hasAllBatches(found)) {
       if (position >= endPosition) {
         hasWrapped = true;
-        if (highest.height() < nextHeight) {
+        if (highestHeight < nextHeight) {
           return null;
         }
         if (isSecondLap) {
@@ -118,6 +129,21 @@ public final class LogCursor implements BlockSource {
     }
     nextHeight++;
     return new OrderedBlock(found, found.batches().stream().map(this::readBatch).toList());
+  }
+
+  /** Reads the log once more if any block that was supplied has several records. */
+  @Override
+  public void checkOtherRecords(Predicate<OrderCertificate> isValid) {
+    if (repeatedRecords.isEmpty()) {
+      return;
+    }
+    for (position = firstPosition; position < endPosition; ) {
+      long start = position;
+      LogRecord record = readNextRecord();
+      if (!isKnownDamage.test(start)) {
+        repeatedRecords.checkRecord(start, record, isValid);
+      }
+    }
   }
 
   /** Returns a damaged batch too, so that the audit can name the bundle. */
@@ -158,19 +184,23 @@ public final class LogCursor implements BlockSource {
       skipHole();
       return null;
     }
-    position = result.nextPosition();
-    switch (result.record()) {
-      case SegmentHeader header ->
-          Checks.checkArgument(
-              header.clusterId().equals(clusterId),
-              "the log in %s belongs to %s, expected cluster %s",
-              bounds.disk(),
-              header,
-              clusterId);
-      case CommitEntry(CommittedBlock block) when block.getHeight() > highest.height() ->
-          highest = block.getCheckpoint();
-      default -> {}
+    if (result.record() instanceof SegmentHeader header) {
+      Checks.checkArgument(
+          header.clusterId().equals(clusterId),
+          "the log in %s belongs to %s, expected cluster %s",
+          bounds.disk(),
+          header,
+          clusterId);
     }
+    Proposal block = RepeatedRecords.findBlock(result.record());
+    if (block != null && block.getHeight() > highestHeight) {
+      highestHeight = block.getHeight();
+      logSize = block.getBlock().checkpoint().logSize();
+    }
+    if (block != null && block.getHeight() >= firstHeight && !hasWrapped) {
+      repeatedRecords.addHeight(block.getHeight());
+    }
+    position = result.nextPosition();
     return result.record();
   }
 
@@ -186,8 +216,7 @@ public final class LogCursor implements BlockSource {
   private void recordDamage(long start) {
     if (!isKnownDamage.test(start)) {
       newDamage.add(
-          new DamagedRange(
-              Positions.getFileName(start), Positions.getOffset(start), highest.logSize()));
+          new DamagedRange(Positions.getFileName(start), Positions.getOffset(start), logSize));
     }
   }
 }

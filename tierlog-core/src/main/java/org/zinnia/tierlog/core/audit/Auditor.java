@@ -60,6 +60,7 @@ public final class Auditor {
   }
 
   private final Function<List<Bytes>, Stream<Bytes>> batchStreamer;
+  private final Epoch firstEpoch;
   private final ExecutionState state;
   private final StreamCounters counters = new StreamCounters(Map.of());
 
@@ -81,6 +82,7 @@ public final class Auditor {
   public Auditor(
       Epoch firstEpoch, StateMachine machine, Function<List<Bytes>, Stream<Bytes>> batchStreamer) {
     this.batchStreamer = batchStreamer;
+    this.firstEpoch = firstEpoch;
     this.state = new ExecutionState(firstEpoch.getGenesis(), machine);
     this.end = EpochStart.createAtTip(firstEpoch, RecoveredState.EMPTY.tip(), List.of());
   }
@@ -153,6 +155,7 @@ public final class Auditor {
             "the source ends here, but the log has %d instructions in %d blocks"
                 .formatted(missingCheckpoint.logSize(), missingCheckpoint.height()));
       }
+      checkOtherRecords(source);
       return createReport(null);
     } catch (ViolationException e) {
       return createReport(
@@ -167,6 +170,28 @@ public final class Auditor {
     } catch (DamagedStoreException | DecodeException e) {
       throw createViolation(String.valueOf(e.getMessage()));
     }
+  }
+
+  private void checkOtherRecords(BlockSource source) {
+    List<Epoch> epochs = new ArrayList<>(List.of(firstEpoch));
+    try {
+      source.checkOtherRecords(certificate -> verifyCertificate(certificate, epochs));
+    } catch (DamagedStoreException | DecodeException e) {
+      throw createViolation(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Verifies a certificate of any audited epoch, and extends {@code epochs} up to that one. */
+  private boolean verifyCertificate(OrderCertificate certificate, List<Epoch> epochs) {
+    Checkpoint checkpoint = certificate.checkpoint();
+    if (checkpoint.epoch() > boundaries.size()
+        || (checkpoint.isBoundary() && !boundaries.contains(checkpoint))) {
+      return false;
+    }
+    while (epochs.size() <= checkpoint.epoch()) {
+      epochs.add(epochs.getLast().createNext(boundaries.get(epochs.size() - 1)));
+    }
+    return certificate.verify(epochs.get((int) checkpoint.epoch()));
   }
 
   private void auditBlock(OrderedBlock ordered) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ import org.zinnia.tierlog.core.audit.Auditor;
 import org.zinnia.tierlog.core.audit.BlockSource;
 import org.zinnia.tierlog.core.audit.OrderedBlock;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -30,12 +34,15 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.ledger.SettlementLedger;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -44,6 +51,7 @@ import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.DiskArchive;
 import org.zinnia.tierlog.storage.LogCursor;
 import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
 import org.zinnia.tierlog.storage.TieredDisk;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
@@ -204,6 +212,90 @@ class AuditTest {
     List<StoredBatch> batches = new ArrayList<>(block.batches());
     batches.set(0, new StoredBatch(batch.lane(), block.proposal().getRef(), batch.position()));
     checkForgery(height, replaceLayout(batches, block.runs()), "names other batches");
+  }
+
+  /** Bug 241: a store uses the last commit record of a height, and the audit read the first. */
+  @Test
+  void rejectsALaterCommitRecordUnlessItIsAnEqualCopy() {
+    CommittedBlock block = log.readBlock(log.findHeightByIndex(40).orElseThrow());
+    Bytes body = log.readBatch(block.batches().getFirst().position()).body();
+    QuorumCertificate certificate = block.certificate();
+
+    assertThat(auditAfterAppend(store -> appendCopy(store, block, certificate, body))).isNull();
+    assertThat(
+            auditAfterAppend(
+                store -> appendCopy(store, block, certificate, Bytes.wrap(new byte[1]))))
+        .contains("contradicts another record of block " + block.getHeight());
+    assertThat(
+            auditAfterAppend(
+                store -> appendCopy(store, block, block.proposal().getJustify(), body)))
+        .contains("contradicts another record of block " + block.getHeight());
+  }
+
+  /** Bug 241: a replica takes the boundaries of its snapshot records as verified. */
+  @Test
+  void rejectsASnapshotRecordWithAFalseBoundary() {
+    OrderCertificate boundary = log.getBoundaries().getFirst();
+    OrderCertificate forged =
+        new OrderCertificate(boundary.checkpoint(), Hash.ZERO, boundary.certificate());
+    RUN.commitBlocks(8);
+    LogStore later = RUN.getMachine(1).getLog();
+    long height = log.getCommittedHeight() + 1;
+    CommittedBlock block = later.readBlock(height);
+    Function<OrderCertificate, Consumer<SegmentStore>> appendSnapshot =
+        certificate ->
+            store ->
+                store.appendSnapshot(
+                    new CertifiedSnapshot(
+                        block.proposal(),
+                        List.of(certificate),
+                        later.readAccumulator(height),
+                        later.readAccumulator(height),
+                        Map.of(),
+                        List.of()));
+    Consumer<SegmentStore> backfill =
+        store -> {
+          List<StoredBatch> batches = new ArrayList<>();
+          for (StoredBatch stored : block.batches()) {
+            BatchRecord batch = later.readBatch(stored.position());
+            long position = store.appendBatch(batch.proposal(), batch.body());
+            batches.add(new StoredBatch(stored.lane(), stored.ref(), position));
+          }
+          store.appendCommit(
+              new CommittedBlock(
+                  block.proposal(),
+                  block.certificate(),
+                  block.descendants(),
+                  batches,
+                  block.runs()));
+        };
+
+    assertThat(auditAfterAppend(appendSnapshot.apply(boundary).andThen(backfill))).isNull();
+    assertThat(auditAfterAppend(appendSnapshot.apply(forged).andThen(backfill)))
+        .contains("contradicts");
+    assertThat(auditAfterAppend(appendSnapshot.apply(forged))).contains("not been backfilled");
+  }
+
+  private static void appendCopy(
+      SegmentStore store, CommittedBlock block, QuorumCertificate certificate, Bytes firstBody) {
+    List<StoredBatch> batches = new ArrayList<>(block.batches());
+    StoredBatch first = batches.getFirst();
+    long position = store.appendBatch(log.readBatch(first.position()).proposal(), firstBody);
+    batches.set(0, new StoredBatch(first.lane(), first.ref(), position));
+    store.appendCertifiedCommit(
+        new CommittedBlock(
+            block.proposal(), certificate, block.descendants(), batches, block.runs()));
+  }
+
+  /** Returns the cause of the violation on a changed copy of the first disk, or null. */
+  private static String auditAfterAppend(Consumer<SegmentStore> append) {
+    MemoryDisk disk = DISKS.getFirst().copy();
+    try (SegmentStore store =
+        SegmentStore.open(disk, RUN.cluster.getEpoch(0).getClusterId(), 0, StoreOptions.TINY)) {
+      append.accept(store);
+    }
+    AuditReport.Violation violation = auditLog(createCursor(disk)).violation();
+    return violation == null ? null : violation.cause();
   }
 
   private static UnaryOperator<OrderedBlock> replaceLayout(
