@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptVerifier;
@@ -66,8 +68,9 @@ class GovernanceCommandsTest {
     cluster.close();
   }
 
-  @Test
-  void aQuorumResumesTheLogAfterHalfOfTheDisksAreLost() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--ignore-member 2 "})
+  void aQuorumResumesTheLogAfterHalfOfTheDisksAreLost(String submitOptions) throws Exception {
     TierlogClient client = connect(context, 0);
     Receipt first = pay(client, 0, 1).join();
     Path plan = directory.resolve("plan.json");
@@ -97,7 +100,7 @@ class GovernanceCommandsTest {
     // Bug 181: each step must be able to disregard the answers that the draft did.
     assertThat(runRecovery("show", 0, "client", "--ignore-member 3 " + plan).err())
         .contains("member 3 does not confirm");
-    runRecovery("submit", 0, "client", "--ignore-member 2 " + files).assertSuccess();
+    runRecovery("submit", 0, "client", submitOptions + files).assertSuccess();
     cluster.applyChanges("--parameter bundle_linger_ms=51");
 
     Receipt last = pay(client, 0, 1).join();
