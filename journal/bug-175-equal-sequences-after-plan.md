@@ -8,7 +8,7 @@ The first then called the dropped key settled, and paid the other one again. A r
 **Fix.** A writer fails once the log's term differs from that at its start, and no table takes a record from a later term before it is verified again. Replicas of 0.2.0 start no term,
 so before protocol version 3 a writer also reads its last record after a long outage.
 
-**Open.** As in bug 170, a writer that was paused throughout can sign a waiting payment before it learns of the plan.
+A writer that was paused throughout could still sign a waiting payment before it learned of the plan: [bug 225](bug-225-paused-writer-misses-plan.md).
 
 **Test.** `WriterOutageTest.provesNoOwnershipAfterAPlanDespiteEqualSequences`.
 

@@ -104,6 +104,10 @@ final class ClusterAccess {
     return verifier.getEpochs();
   }
 
+  long getLatestTerm() {
+    return verifier.getLatestTerm();
+  }
+
   Configuration getConfiguration() {
     return getEpochs().getLatestEpoch().getConfiguration();
   }

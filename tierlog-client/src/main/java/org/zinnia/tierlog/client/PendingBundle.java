@@ -78,6 +78,10 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     return unresolved.isEmpty();
   }
 
+  boolean isRevokedIn(long term) {
+    return header.isRevokedIn(term);
+  }
+
   boolean hasConflict() {
     return hasConflict;
   }

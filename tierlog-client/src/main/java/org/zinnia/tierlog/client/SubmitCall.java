@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.api.SubmitResult;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -83,6 +84,9 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
             : cluster
                 .verifySaved(replica, response.getSavedCheckpoint(), 0)
                 .thenApply(Optional::of);
+    if (response.getResultsList().stream().anyMatch(this::claimsLaterTerm)) {
+      evidence = evidence.thenCombine(cluster.fetchBoundaries(replica), (verified, _) -> verified);
+    }
     cluster.handleResult(
         evidence.thenCompose(verified -> acquireLeases(response).thenApply(_ -> verified)),
         verified -> {
@@ -132,11 +136,26 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
       }
       case SUPERSEDED -> resolver.addBundle(requestId);
       case REFUSED -> failover.onRefused(this, requestId, result.getRefused().getRetryAfterMs());
-      // The client has checked its key against the genesis and has encoded the bundle itself.
-      case INVALID, RESULT_NOT_SET ->
-          throw new InvalidProofException(
-              "the replica rejected a valid bundle: " + result.getInvalid());
+      case INVALID, RESULT_NOT_SET -> {
+        // The client has checked its key against the genesis and has encoded the bundle itself.
+        InvalidProofException.checkProof(
+            bundle.isRevokedIn(cluster.getLatestTerm()),
+            "the replica rejected a valid bundle: %s",
+            result.getInvalid());
+        failover.onResolved(requestId);
+        bundle.fail(
+            new TierlogException(
+                "a recovery plan has revoked the bundle, which may have been ordered before it"));
+      }
     }
+  }
+
+  /** Returns whether only a recovery plan that the client has not seen can justify the result. */
+  private boolean claimsLaterTerm(SubmitResult result) {
+    PendingBundle bundle = result.hasInvalid() ? failover.findBundle(result.getRequestId()) : null;
+    return bundle != null
+        && bundle.isRevokedIn(Term.MAX_NUMBER)
+        && !bundle.isRevokedIn(cluster.getLatestTerm());
   }
 
   private void fail(Throwable error) {

@@ -145,7 +145,8 @@ public final class TierlogClient implements AutoCloseable {
   /**
    * Signs exactly one bundle, for a caller that assigns identifiers itself, on streams that {@link
    * #submit} does not use. The caller must leave no gap, keep within the size of a bundle and bound
-   * what is in flight. Each future completes as that of {@link #submit} does.
+   * what is in flight. Each future completes as that of {@link #submit} does. On a gateway's
+   * streams it also fails once a recovery plan has started a term above the token's writer id.
    */
   public List<CompletableFuture<Receipt>> submitBundle(
       RetryToken firstToken, List<Bytes> instructions) {

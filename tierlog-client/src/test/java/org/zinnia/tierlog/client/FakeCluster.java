@@ -180,6 +180,10 @@ public final class FakeCluster implements AutoCloseable {
     setBehaviorOfAll(FakeReplica.Behavior.REFUSING);
   }
 
+  public void startTerm(long number) {
+    log.startTerm(number);
+  }
+
   public void endEpoch() {
     log.endEpoch();
   }

@@ -82,6 +82,8 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     WRONG_SUBJECT,
     /** Says that each bundle is superseded without ordering it. */
     FALSE_SUPERSEDED,
+    /** Says that each bundle is invalid. */
+    FALSE_INVALID,
     /** Answers from the first checkpoint, whatever the floor is. */
     STALE,
     /** Shows the latest checkpoint, but denies every instruction in look-ups and last runs. */
@@ -144,6 +146,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
         if (remainingRefusals.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
           result.setRefused(SubmitResult.Refused.newBuilder().setRetryAfterMs(retryAfterMs));
           responses.onNext(SubmitResponse.newBuilder().addResults(result.build()).build());
+        } else if (behavior == Behavior.FALSE_INVALID
+            || bundle.computeHeader().isRevokedIn(log.getLatest().epoch.getTerm().number())) {
+          responses.onNext(
+              SubmitResponse.newBuilder().addResults(result.setInvalid("revoked")).build());
         } else if (behavior == Behavior.FALSE_SUPERSEDED) {
           result.setSuperseded(SubmitResult.Superseded.getDefaultInstance());
           responses.onNext(SubmitResponse.newBuilder().addResults(result.build()).build());

@@ -32,9 +32,6 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   private static final int FIRST_READ_TIMEOUT_S = 3;
   private static final int SECOND_READ_TIMEOUT_S = 6;
 
-  /** Claims tell gateway processes apart, so all of them use the same writer id. */
-  private static final long WRITER_ID = 0;
-
   private final TierlogClient client;
   private final ClientContext context;
   private final long startNs = System.nanoTime();
@@ -50,9 +47,9 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   @Override
   public CompletableFuture<List<LogEntry>> submitBundle(
-      InstructionId firstId, List<Bytes> instructions) {
+      InstructionId firstId, List<Bytes> instructions, long logTerm) {
     List<CompletableFuture<Receipt>> receipts =
-        client.submitBundle(new RetryToken(firstId, WRITER_ID), instructions).stream()
+        client.submitBundle(new RetryToken(firstId, logTerm), instructions).stream()
             .map(receipt -> receipt.exceptionally(SdkLogAccess::getWinner))
             .toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))

@@ -124,6 +124,8 @@ final class BlockBuilder {
         return null;
       }
       cut = rules.skipLanes(parent, evidence);
+    } else if (rules.startsTerm(view)) {
+      cut = rules.skipLanes(parent, evidence);
     }
     return assemble(parent, view, cut, state, evidence);
   }

@@ -106,9 +106,12 @@ final class BlockRules {
   /** A governance record or a view of a new term ends the epoch at once, whatever the schedule. */
   boolean isBoundary(
       Checkpoint parent, View view, long timestampMs, @Nullable GovernanceRecord record) {
-    return record != null
-        || view.getTerm() > epoch.getTerm().number()
-        || isBoundaryDue(parent, timestampMs);
+    return record != null || startsTerm(view) || isBoundaryDue(parent, timestampMs);
+  }
+
+  /** A term's first block orders no batch, because its epoch still accepts revoked bundles. */
+  boolean startsTerm(View view) {
+    return view.getTerm() > epoch.getTerm().number();
   }
 
   SeedStatement getSeedStatement() {
@@ -179,8 +182,11 @@ final class BlockRules {
         || checkpoint.executedHeight() > previous.height()) {
       return "its timestamp or executed height is out of range";
     }
-    if (block.cut().stream().anyMatch(tip -> tip.certificate() != null)
-        && isExecutionLagging(proposal.getHeight(), checkpoint.executedHeight())) {
+    boolean ordersBatches = block.cut().stream().anyMatch(tip -> tip.certificate() != null);
+    if (ordersBatches && startsTerm(proposal.getView())) {
+      return "it orders batches from before its recovery plan";
+    }
+    if (ordersBatches && isExecutionLagging(proposal.getHeight(), checkpoint.executedHeight())) {
       return "it orders batches while execution lags";
     }
     GovernanceRecord record = checkpoint.getGovernanceRecord();

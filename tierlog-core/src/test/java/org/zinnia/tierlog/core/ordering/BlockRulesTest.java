@@ -59,6 +59,7 @@ class BlockRulesTest {
   private List<LaneTip> cut = List.of(tip, skippedTip);
   private long timestampMs = PARENT_TIMESTAMP_MS;
   private long executedHeight = 96;
+  private View view = View.FIRST;
   private Bytes seedSignature;
   private LaneEvidence evidence;
   private GovernanceRecord record;
@@ -94,6 +95,16 @@ class BlockRulesTest {
     assertThat(findFault()).isNull();
     executedHeight--;
     assertThat(findFault()).contains("execution lags");
+    cut = BlockRules.repeatCut(parent);
+    assertThat(findFault()).isNull();
+  }
+
+  /** Bug 170. */
+  @Test
+  void theFirstBlockOfATermOrdersNoBatch() {
+    view = View.createFirst(7);
+    seedSignature = cluster.sign(epoch.getValidators().getLeader(view), rules.getSeedStatement());
+    assertThat(findFault()).contains("before its recovery plan");
     cut = BlockRules.repeatCut(parent);
     assertThat(findFault()).isNull();
   }
@@ -343,10 +354,6 @@ class BlockRulesTest {
     return rules.findHeaderFault(
         parent,
         new Proposal(
-            View.FIRST,
-            parent.ref(),
-            epoch.getValidators().getGenesisCertificate(),
-            List.of(),
-            block));
+            view, parent.ref(), epoch.getValidators().getGenesisCertificate(), List.of(), block));
   }
 }

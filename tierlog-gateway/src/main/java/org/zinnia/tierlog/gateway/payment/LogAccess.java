@@ -15,9 +15,12 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
 public interface LogAccess {
   /**
    * Signs one bundle, and completes with the entries that hold its identifiers, whoever wrote them.
-   * Once signed, any suffix of the bundle may be ordered at any later time.
+   * Once signed, any suffix of the bundle may be ordered at any later time of {@code logTerm}.
+   *
+   * @param logTerm the {@link #getLogTerm term} before the reads on which the bundle relies
    */
-  CompletableFuture<List<LogEntry>> submitBundle(InstructionId firstId, List<Bytes> instructions);
+  CompletableFuture<List<LogEntry>> submitBundle(
+      InstructionId firstId, List<Bytes> instructions, long logTerm);
 
   /** Stops sending the undecided bundles, and fails their futures. */
   void cancelBundles();

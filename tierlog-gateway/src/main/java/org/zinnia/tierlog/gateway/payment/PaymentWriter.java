@@ -91,6 +91,8 @@ public final class PaymentWriter {
   private final Executor executor;
   private final long logTerm;
   private long lastProofStartMs;
+  private long lastActivityMs;
+  private int pauseCount;
   private final List<StreamState> streamStates = new ArrayList<>();
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
@@ -111,6 +113,7 @@ public final class PaymentWriter {
     this.executor = executor;
     this.logTerm = log.getLogTerm();
     this.lastProofStartMs = log.getHostTimeMs();
+    this.lastActivityMs = log.estimateTimeMs();
   }
 
   /**
@@ -128,7 +131,8 @@ public final class PaymentWriter {
       RetentionClock clock,
       Executor executor) {
     PaymentWriter writer = new PaymentWriter(log, streams, table, clock, executor);
-    Map<Integer, Long> firstSequences = StreamFence.acquireStreams(log, streams, tableUpdate);
+    Map<Integer, Long> firstSequences =
+        StreamFence.acquireStreams(log, streams, tableUpdate, writer.logTerm);
     Checks.checkState(
         TableCheck.matchesLog(
             log, table, Maps.transformValues(firstSequences, first -> first - 1), clock),
@@ -183,6 +187,7 @@ public final class PaymentWriter {
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
+    suspendAfterPause();
     while (!unsentPayments.isEmpty() && !termination.isDone() && !isSuspended()) {
       StreamState state =
           Collections.min(streamStates, Comparator.comparingInt(other -> other.inFlightCount));
@@ -206,8 +211,8 @@ public final class PaymentWriter {
     if (++unprovenRoundCount == MAX_UNPROVEN_ROUNDS) {
       log.cancelBundles();
     }
-    // Replicas that do not answer show nothing, so a failure of the read is ignored.
-    var _ = proveOwnership().thenRunAsync(this::onOwnershipProven, executor);
+    suspendAfterPause();
+    startOwnershipProof();
   }
 
   /**
@@ -241,7 +246,11 @@ public final class PaymentWriter {
   /** Accepts nothing more, saves what is pending and then releases the streams. */
   public void releaseStreams() {
     if (!isStopping) {
+      suspendAfterPause();
       isStopping = true;
+      if (isSuspended()) {
+        fail(new IllegalStateException("the writer has no recent proof that it owns its streams"));
+      }
       sendReleasesIfDrained();
     }
   }
@@ -259,8 +268,30 @@ public final class PaymentWriter {
     return unprovenRoundCount >= MAX_UNPROVEN_ROUNDS;
   }
 
+  /**
+   * A paused process counts no rounds. A plan may have dropped the payments whose receipts it
+   * holds, and one that starts no term revokes none of its bundles.
+   */
+  private void suspendAfterPause() {
+    long previousMs = lastActivityMs;
+    lastActivityMs = log.estimateTimeMs();
+    if (Math.abs(lastActivityMs - previousMs) >= MIN_OUTAGE_MS && !termination.isDone()) {
+      pauseCount++;
+      unprovenRoundCount = MAX_UNPROVEN_ROUNDS;
+      log.cancelBundles();
+      startOwnershipProof();
+    }
+  }
+
+  /** Replicas that do not answer show nothing, so a failure of the read is ignored. */
+  private void startOwnershipProof() {
+    int startPauseCount = pauseCount;
+    var _ = proveOwnership().thenRunAsync(() -> onOwnershipProven(startPauseCount), executor);
+  }
+
   /** After a plan that starts no term, another process may have restored the same sequences. */
   private CompletableFuture<Boolean> verifyAnchorAfterOutage() {
+    suspendAfterPause();
     boolean wasPaused = Math.abs(log.getHostTimeMs() - lastProofStartMs) >= MIN_OUTAGE_MS;
     if (log.hasLogTerms() || !(isSuspended() || wasPaused)) {
       return CompletableFuture.completedFuture(true);
@@ -270,7 +301,11 @@ public final class PaymentWriter {
         .thenApply(entry -> entry.filter(anchor::matchesEntry).isPresent());
   }
 
-  private void onOwnershipProven() {
+  private void onOwnershipProven(int startPauseCount) {
+    suspendAfterPause();
+    if (pauseCount != startPauseCount) {
+      return;
+    }
     if (isSuspended() && !termination.isDone()) {
       for (StreamState state : streamStates) {
         List<SentBundle> cancelled = List.copyOf(state.sentBundles);
@@ -356,7 +391,8 @@ public final class PaymentWriter {
     CompletableFuture<List<LogEntry>> entries =
         log.submitBundle(
             streams.createId(state.stream, state.getNextSequence()),
-            payments.stream().map(pending -> pending.payment().instruction()).toList());
+            payments.stream().map(pending -> pending.payment().instruction()).toList(),
+            logTerm);
     state.inFlightCount += payments.size();
     CompletableFuture<List<Long>> times =
         entries.thenCompose(ordered -> new BlockTimes(log, table).fetchTimes(ordered, minTimeMs));
@@ -367,6 +403,7 @@ public final class PaymentWriter {
   /** Takes results in the order of sequence, so that the table covers a prefix of the stream. */
   private void recordResults(StreamState state) {
     try {
+      suspendAfterPause();
       while (!termination.isDone()
           && !isSuspended()
           && !state.sentBundles.isEmpty()
@@ -452,7 +489,7 @@ public final class PaymentWriter {
                       .map(state -> streams.createId(state.stream, state.verifiedSequence))
                       .map(
                           id ->
-                              log.submitBundle(id, release)
+                              log.submitBundle(id, release, logTerm)
                                   .thenAcceptAsync(this::recordRelease, executor))
                       .toArray(CompletableFuture[]::new))
               .thenRun(() -> termination.complete(null));

@@ -30,7 +30,9 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  *       Two processes that start together could otherwise each keep some of the streams.
  * </ol>
  *
- * <p>Step 2 is unnecessary if {@code c} is 0 or follows a release that can still be read.
+ * <p>Step 2 is unnecessary if {@code c} is 0 or follows a release that can still be read. The
+ * argument needs the predecessors' records, which a recovery plan can drop, so a plan revokes their
+ * bundles.
  */
 final class StreamFence {
   /** A claim loses to a predecessor's last bundles a few times, and to a busy process each time. */
@@ -39,11 +41,13 @@ final class StreamFence {
   private final LogAccess log;
   private final StreamSet streams;
   private final int stream;
+  private final long logTerm;
 
-  private StreamFence(LogAccess log, StreamSet streams, int stream) {
+  private StreamFence(LogAccess log, StreamSet streams, int stream, long logTerm) {
     this.log = log;
     this.streams = streams;
     this.stream = stream;
+    this.logTerm = logTerm;
   }
 
   /**
@@ -53,9 +57,11 @@ final class StreamFence {
    * @param tableUpdate is awaited before step 3, so that the key table stays below the result
    */
   static Map<Integer, Long> acquireStreams(
-      LogAccess log, StreamSet streams, CompletableFuture<?> tableUpdate) {
+      LogAccess log, StreamSet streams, CompletableFuture<?> tableUpdate, long logTerm) {
     List<StreamFence> fences =
-        streams.getStreams().stream().map(stream -> new StreamFence(log, streams, stream)).toList();
+        streams.getStreams().stream()
+            .map(stream -> new StreamFence(log, streams, stream, logTerm))
+            .toList();
     Map<Integer, Long> filledEnds = runOnAll(fences, StreamFence::fencePredecessors);
     tableUpdate.join();
     return runOnAll(
@@ -64,8 +70,11 @@ final class StreamFence {
 
   /** Makes the predecessors' part of each of {@code retiredStreams} final. It blocks. */
   static void retireStreams(LogAccess log, StreamSet streams, List<Integer> retiredStreams) {
+    long logTerm = log.getLogTerm();
     runOnAll(
-        retiredStreams.stream().map(stream -> new StreamFence(log, streams, stream)).toList(),
+        retiredStreams.stream()
+            .map(stream -> new StreamFence(log, streams, stream, logTerm))
+            .toList(),
         StreamFence::fencePredecessors);
   }
 
@@ -112,7 +121,7 @@ final class StreamFence {
 
   private CompletableFuture<Boolean> submitClaim(long sequence) {
     Bytes claim = GatewayRecord.encodeClaim(log.estimateTimeMs());
-    return log.submitBundle(createId(sequence), List.of(claim))
+    return log.submitBundle(createId(sequence), List.of(claim), logTerm)
         .thenApply(entries -> entries.getFirst().instruction().equals(claim));
   }
 
@@ -136,7 +145,7 @@ final class StreamFence {
     for (long next = firstSequence; next < endSequence; next += Limits.MAX_BUNDLE_INSTRUCTIONS) {
       int count = (int) Math.min(Limits.MAX_BUNDLE_INSTRUCTIONS, endSequence - next);
       bundles.add(
-          log.submitBundle(createId(next), Collections.nCopies(count, filler))
+          log.submitBundle(createId(next), Collections.nCopies(count, filler), logTerm)
               .thenAccept(this::checkNoLaterClaim));
     }
     return CompletableFuture.allOf(bundles.toArray(CompletableFuture[]::new))

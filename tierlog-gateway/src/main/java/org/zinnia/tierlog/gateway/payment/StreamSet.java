@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.protocol.log.StreamId;
 
 /**
  * Consecutive streams of a member's gateways.
@@ -15,16 +16,16 @@ import org.zinnia.tierlog.client.InstructionId;
  */
 public record StreamSet(int member, int firstStream, int streamCount, int window) {
   /** The last stream that is reserved for gateways. Its last record names the writer. */
-  public static final int ELECTION_STREAM = 511;
+  public static final int ELECTION_STREAM = StreamId.LAST_GATEWAY_STREAM;
 
-  private static final int FIRST_GATEWAY_STREAM = 256;
+  private static final int FIRST_GATEWAY_STREAM = StreamId.FIRST_GATEWAY_STREAM;
   private static final int WRITABLE_STREAM_COUNT = 8;
 
   /** All streams together then hold 2.2 s of traffic at 30,000 payments/s. */
   private static final int WINDOW = 8192;
 
   public static boolean isGatewayStream(int stream) {
-    return stream >= FIRST_GATEWAY_STREAM && stream <= ELECTION_STREAM;
+    return StreamId.isGatewayStream(stream);
   }
 
   /** Returns the streams to which the member's writer submits payments. */

@@ -149,6 +149,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
   }
 
   private void runTerm() throws SSLException {
+    long logTerm = log.getLogTerm();
     long termCount = fetchTermCount().join();
     // An announcement whose block is lost is replaced. The fence makes that safe.
     Optional<Announcement> writer =
@@ -187,7 +188,9 @@ public final class WriterElection implements TermSource, AutoCloseable {
       boolean requiresUpgrade =
           upgradeRequest.isDone() || writer.map(Announcement::requiresUpgrade).orElse(true);
       runCandidate(
-          termCount, requiresUpgrade ? ownAnnouncement.withRequiredUpgrade() : ownAnnouncement);
+          termCount,
+          requiresUpgrade ? ownAnnouncement.withRequiredUpgrade() : ownAnnouncement,
+          logTerm);
     }
   }
 
@@ -261,16 +264,16 @@ public final class WriterElection implements TermSource, AutoCloseable {
   }
 
   /** Returns at once if another gateway wins the term, and otherwise when the term ends. */
-  private void runCandidate(long termNumber, Announcement candidate) {
+  private void runCandidate(long termNumber, Announcement candidate, long logTerm) {
     CompletableFuture<PaymentStore> store = new CompletableFuture<>();
     peerService.setWriter(store);
     try {
       Bytes announcement = candidate.toBytes();
       LogEntry winner =
-          log.submitBundle(createId(termNumber), List.of(announcement)).join().getFirst();
+          log.submitBundle(createId(termNumber), List.of(announcement), logTerm).join().getFirst();
       if (winner.instruction().equals(announcement)) {
         LOGGER.log(Logger.Level.INFO, "taking over the streams for term " + termNumber);
-        runWriter(termNumber, candidate, store);
+        runWriter(termNumber, candidate, store, logTerm);
       }
     } finally {
       peerService.setWriter(null);
@@ -279,7 +282,10 @@ public final class WriterElection implements TermSource, AutoCloseable {
   }
 
   private void runWriter(
-      long termNumber, Announcement announcement, CompletableFuture<PaymentStore> store) {
+      long termNumber,
+      Announcement announcement,
+      CompletableFuture<PaymentStore> store,
+      long logTerm) {
     Duration linger =
         Duration.ofMillis(
             Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
@@ -294,7 +300,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
       AtomicLong lastOwnTerm = new AtomicLong(termNumber);
       while (!termEnd.isDone()) {
         if (needsNewTerm(announcement) && lastOwnTerm.compareAndSet(termNumber, termNumber + 1)) {
-          announceRequiredUpgrade(termNumber + 1, termEnd);
+          announceRequiredUpgrade(termNumber + 1, termEnd, logTerm);
         }
         writer.runMaintenance();
         var _ =
@@ -317,10 +323,11 @@ public final class WriterElection implements TermSource, AutoCloseable {
   }
 
   /** The writer keeps its streams, because a release would let a standby of 0.2.0 take over. */
-  private void announceRequiredUpgrade(long termNumber, CompletableFuture<Object> termEnd) {
+  private void announceRequiredUpgrade(
+      long termNumber, CompletableFuture<Object> termEnd, long logTerm) {
     Bytes announcement = ownAnnouncement.withRequiredUpgrade().toBytes();
     var _ =
-        log.submitBundle(createId(termNumber), List.of(announcement))
+        log.submitBundle(createId(termNumber), List.of(announcement), logTerm)
             .whenComplete(
                 (entries, failure) -> {
                   if (failure == null && entries.getFirst().instruction().equals(announcement)) {

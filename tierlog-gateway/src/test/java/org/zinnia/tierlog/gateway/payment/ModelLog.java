@@ -12,15 +12,24 @@ import java.util.function.LongPredicate;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** The log's sequencing rules, and a replica that keeps every signed bundle for later. */
 final class ModelLog {
   static final int MEMBER = 0;
 
-  record SignedBundle(InstructionId firstId, List<Bytes> instructions) {
+  record SignedBundle(InstructionId firstId, List<Bytes> instructions, long logTerm) {
     long getEndSequence() {
       return firstId.sequence() + instructions.size();
+    }
+
+    boolean isRevokedIn(long term) {
+      StreamId stream = new StreamId(MEMBER, firstId.stream());
+      return term > 0
+          && Bundle.createHeader(stream, firstId.sequence(), logTerm, instructions)
+              .isRevokedIn(term);
     }
   }
 
@@ -46,7 +55,11 @@ final class ModelLog {
   }
 
   SignedBundle signBundle(InstructionId firstId, List<Bytes> instructions) {
-    signedBundles.add(new SignedBundle(firstId, instructions));
+    return signBundle(firstId, instructions, term);
+  }
+
+  SignedBundle signBundle(InstructionId firstId, List<Bytes> instructions, long logTerm) {
+    signedBundles.add(new SignedBundle(firstId, instructions, logTerm));
     return signedBundles.getLast();
   }
 
@@ -69,8 +82,11 @@ final class ModelLog {
         .toList();
   }
 
-  /** Trims the bundle's duplicates, or drops it if it follows a gap. */
+  /** Trims the bundle's duplicates, or drops it if it follows a gap or is revoked. */
   void orderBundle(SignedBundle bundle) {
+    if (bundle.isRevokedIn(term)) {
+      return;
+    }
     InstructionId firstId = bundle.firstId();
     List<LogEntry> stream = getStream(firstId.stream());
     while (firstId.sequence() <= stream.size() && stream.size() < bundle.getEndSequence()) {

@@ -35,6 +35,9 @@ final class ModelProcess implements LogAccess {
   int minPageEntries = 1;
   long clockErrorMs;
 
+  /** If set, the process has seen no later term. */
+  Long knownLogTerm;
+
   /** Runs during the start, between signing a bundle and ordering it. */
   Runnable onStartBundleSigned = () -> {};
 
@@ -68,11 +71,25 @@ final class ModelProcess implements LogAccess {
   /** Delivers each decided bundle's result with the given probability, so in any order. */
   void deliverResults(double probability) {
     for (Submission submission : List.copyOf(submissions)) {
-      if (log.isDecided(submission.bundle()) && random.nextDouble() < probability) {
+      if (submission.bundle().isRevokedIn(log.term)) {
+        submissions.remove(submission);
+        submission.result().completeExceptionally(new IllegalStateException("revoked"));
+      } else if (log.isDecided(submission.bundle()) && random.nextDouble() < probability) {
         submissions.remove(submission);
         submission.result().complete(log.getWinners(submission.bundle()));
       }
     }
+  }
+
+  /** Returns a task that delivers the present results. Every bundle must be decided. */
+  Runnable delayResults() {
+    List<Runnable> deliveries = new ArrayList<>();
+    for (Submission submission : submissions) {
+      List<LogEntry> winners = log.getWinners(submission.bundle());
+      deliveries.add(() -> submission.result().complete(winners));
+    }
+    submissions.clear();
+    return () -> deliveries.forEach(Runnable::run);
   }
 
   /** Runs without faults until nothing is in flight. */
@@ -87,11 +104,11 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public CompletableFuture<List<LogEntry>> submitBundle(
-      InstructionId firstId, List<Bytes> instructions) {
+      InstructionId firstId, List<Bytes> instructions, long logTerm) {
     if (isKilled) {
       return CompletableFuture.failedFuture(new KilledException());
     }
-    ModelLog.SignedBundle bundle = log.signBundle(firstId, instructions);
+    ModelLog.SignedBundle bundle = log.signBundle(firstId, instructions, logTerm);
     if (writer != null) {
       submissions.add(new Submission(bundle, new CompletableFuture<>()));
       return submissions.getLast().result();
@@ -176,7 +193,7 @@ final class ModelProcess implements LogAccess {
 
   @Override
   public long getLogTerm() {
-    return log.term;
+    return knownLogTerm == null ? log.term : knownLogTerm;
   }
 
   @Override

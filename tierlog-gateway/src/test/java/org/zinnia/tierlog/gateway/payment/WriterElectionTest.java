@@ -293,7 +293,7 @@ class WriterElectionTest {
     }
   }
 
-  /** Returns thread-safe access to the log. An election's first call reads the term count. */
+  /** Returns thread-safe access to the log. An election's first read is the term count. */
   private LogAccess createLogAccess(MemoryKeyTable table) {
     ModelProcess process = new ModelProcess(log, table, new Random(1));
     process.hasExactSequences = true;
@@ -301,7 +301,7 @@ class WriterElectionTest {
     return Reflection.newProxy(
         LogAccess.class,
         (_, method, arguments) -> {
-          if (isStale.getAndSet(false)) {
+          if (method.getName().equals("getNextSequences") && isStale.getAndSet(false)) {
             return CompletableFuture.completedFuture(List.of(0L));
           }
           synchronized (log) {

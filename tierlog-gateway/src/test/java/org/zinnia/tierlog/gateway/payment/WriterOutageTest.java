@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,9 +35,19 @@ class WriterOutageTest {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 170: a bundle from before a plan stays valid, and may lie beyond every fence",
+      value = "Bug 170: a plan of replicas of 0.2.0 revokes no bundle",
       withExceptions = AssertionError.class)
+  void ordersNoBundleThatALiarHasKeptFromBeforeAPlanWithoutTerms() {
+    log.hasTerms = false;
+    assertKeptBundleIsNotOrdered();
+  }
+
+  @Test
   void ordersNoBundleThatALiarHasKeptFromBeforeAPlan() {
+    assertKeptBundleIsNotOrdered();
+  }
+
+  private void assertKeptBundleIsNotOrdered() {
     savePayments(first, "dropped", () -> {});
     var _ = submitPayment(first, "pending");
     ModelLog.SignedBundle kept = log.findOrderableBundles().getFirst();
@@ -95,14 +106,31 @@ class WriterOutageTest {
     assertThat(first.writer.checkOwnership()).isCompletedExceptionally();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 225: a resumed writer signs a waiting retry before its next proof",
-      withExceptions = AssertionError.class)
-  void paysNoKeyAgainAfterAPauseThroughAPlan() {
+  /** Bug 225. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsNoDroppedPaymentAfterAPauseThroughAPlan(boolean hasTerms) {
+    log.hasTerms = hasTerms;
+    CompletableFuture<SubmitResult> result = submitPayment(first, "dropped");
+    first.resendBundles();
+    Runnable delayedReceipts = first.delayResults();
+    first.knownLogTerm = log.term;
+    log.truncateLog(2);
+    log.skipTime(60_000);
+
+    delayedReceipts.run();
+
+    assertThat(result).isNotCompleted();
+  }
+
+  /** Bug 225. A hypervisor can hide the pause from every clock. */
+  @ParameterizedTest
+  @CsvSource({"true, 60000", "true, 0", "false, 60000"})
+  void paysNoKeyAgainAfterAPauseThroughAPlan(boolean hasTerms, long observedPauseMs) {
+    log.hasTerms = hasTerms;
     savePayments(first, "dropped", () -> {});
     log.truncateLog(0);
-    log.skipTime(60_000);
+    log.skipTime(observedPauseMs);
     savePayments(startProcess(), "new", () -> {});
 
     var _ = submitPayment(first, "new0");

@@ -13,8 +13,8 @@ import org.zinnia.tierlog.protocol.merkle.LeafKind;
 /**
  * What a client signs: consecutive instructions of one stream. Sequences count from 0.
  *
- * @param writerId tells apart writers that assign the same identifiers to equal bytes. Replicas do
- *     not interpret it.
+ * @param writerId tells apart writers that assign the same identifiers to equal bytes. Replicas
+ *     interpret it only in {@link #isRevokedIn}.
  * @param root the Merkle root of the instructions, as {@link LeafKind#INSTRUCTION} leaves
  */
 public record BundleHeader(
@@ -37,6 +37,15 @@ public record BundleHeader(
   /** Returns the sequence that follows the bundle's last instruction. */
   public long getEndSequence() {
     return firstSequence + instructionCount;
+  }
+
+  /**
+   * Returns whether the recovery plan that started {@code term} has revoked the bundle. A gateway's
+   * writer id is the term of the log in which it found the bundle's keys unpaid. A plan can drop
+   * the records that bound its sequences, so no successor could fence it.
+   */
+  public boolean isRevokedIn(long term) {
+    return StreamId.isGatewayStream(stream.stream()) && writerId >= 0 && writerId < term;
   }
 
   public Bytes createMessage(Hash clusterId) {

@@ -9,9 +9,16 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /** One of a member's FIFO streams. A stream and a sequence number identify an instruction. */
 public record StreamId(int member, int stream) implements Encodable, Comparable<StreamId> {
+  public static final int FIRST_GATEWAY_STREAM = 256;
+  public static final int LAST_GATEWAY_STREAM = 511;
+
   public StreamId {
     Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     Checks.checkRange("stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
+  }
+
+  public static boolean isGatewayStream(int stream) {
+    return stream >= FIRST_GATEWAY_STREAM && stream <= LAST_GATEWAY_STREAM;
   }
 
   public static StreamId decode(Decoder decoder) {

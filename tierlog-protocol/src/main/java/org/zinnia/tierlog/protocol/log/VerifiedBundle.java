@@ -34,11 +34,12 @@ public final class VerifiedBundle {
   }
 
   /**
-   * Returns whether the key that verified the bundle is valid in {@code epoch} too. It checks no
-   * signature.
+   * Returns whether the bundle and the key that verified it are valid in {@code epoch} too. It
+   * checks no signature.
    */
   public boolean isAuthorized(Epoch epoch) {
-    return clientKey.equals(findClientKey(summary, epoch));
+    return clientKey.equals(findClientKey(summary, epoch))
+        && !getHeader().isRevokedIn(epoch.getTerm().number());
   }
 
   private static @Nullable Bytes findClientKey(BundleSummary summary, Epoch epoch) {
