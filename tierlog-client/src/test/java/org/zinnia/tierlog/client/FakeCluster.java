@@ -184,6 +184,10 @@ public final class FakeCluster implements AutoCloseable {
     log.startTerm(number);
   }
 
+  public void runBeforeOutcomeReads(Runnable task) {
+    replicas.forEach(replica -> replica.beforeOutcomes = task);
+  }
+
   public void endEpoch() {
     log.endEpoch();
   }

@@ -108,6 +108,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   final AtomicInteger remainingRefusals = new AtomicInteger();
   volatile int retryAfterMs;
   volatile Runnable beforeRead = () -> {};
+  volatile Runnable beforeOutcomes = () -> {};
 
   /** If set, it runs after the counters of an answer are taken, and before its certificate. */
   volatile Runnable afterCounters;
@@ -335,6 +336,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   @Override
   public void getOutcomes(GetOutcomesRequest request, StreamObserver<StateResponse> responses) {
+    beforeOutcomes.run();
     boolean isAltered = behavior == Behavior.ALTERED_STATE;
     answerRead(
         responses,

@@ -104,6 +104,7 @@ public final class Gateway implements AutoCloseable {
           new GatewayService(
               identity,
               client,
+              log::getLogTerm,
               election,
               admission.getMetrics(),
               cipher,

@@ -51,6 +51,7 @@ public final class FileSettlement {
   private final WriterRouter router;
   private final Supplier<CompletableFuture<Void>> requireUpgrade;
   private final TierlogClient client;
+  private final LogTermGuard termGuard;
   private final FreshCheckpoints checkpoints;
   private final Duration timeout;
 
@@ -61,6 +62,7 @@ public final class FileSettlement {
       WriterRouter router,
       Supplier<CompletableFuture<Void>> requireUpgrade,
       TierlogClient client,
+      LogTermGuard termGuard,
       FreshCheckpoints checkpoints,
       Duration timeout) {
     this.participants = participants;
@@ -69,6 +71,7 @@ public final class FileSettlement {
     this.router = router;
     this.requireUpgrade = requireUpgrade;
     this.client = client;
+    this.termGuard = termGuard;
     this.checkpoints = checkpoints;
     this.timeout = timeout;
   }
@@ -92,7 +95,9 @@ public final class FileSettlement {
               lease::acquireMore);
       router.checkExpiries(file.listPayments());
       ApiException.runAfterSubmission(
-          () -> sink.accept(settleTransactions(file, configurationNumber)));
+          () ->
+              sink.accept(
+                  termGuard.runInOneTerm(() -> settleTransactions(file, configurationNumber))));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Balance;
@@ -58,6 +59,7 @@ public final class GatewayService {
   private final MemberIdentity identity;
   private final int member;
   private final TierlogClient client;
+  private final LogTermGuard termGuard;
   private final WriterElection election;
   private final WriterRouter router;
 
@@ -69,6 +71,7 @@ public final class GatewayService {
   public GatewayService(
       MemberIdentity identity,
       TierlogClient client,
+      LongSupplier logTerm,
       WriterElection election,
       GatewayMetrics metrics,
       MessageCipher cipher,
@@ -77,6 +80,7 @@ public final class GatewayService {
     this.identity = identity;
     this.member = identity.member();
     this.client = client;
+    this.termGuard = new LogTermGuard(logTerm);
     this.floorRefreshes = new CoalescedRead<>(client::refreshFloor);
     this.election = election;
     this.router =
@@ -92,6 +96,7 @@ public final class GatewayService {
                 router,
                 election::requireUpgrade,
                 client,
+                termGuard,
                 new FreshCheckpoints(floorRefreshes),
                 timeout);
     this.timeout = timeout;
@@ -137,11 +142,15 @@ public final class GatewayService {
           member);
     }
     try (Quota.Lease _ = requestKeys.acquireLease(payments.size())) {
-      return router.submitPayments(payments, createDeadlineNs());
+      return termGuard.runInOneTerm(() -> router.submitPayments(payments, createDeadlineNs()));
     }
   }
 
   public PaymentState getPayment(String key) {
+    return termGuard.runInOneTerm(() -> readState(key));
+  }
+
+  private PaymentState readState(String key) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     return new PaymentState(
@@ -155,7 +164,7 @@ public final class GatewayService {
     Checks.checkRange("number of idempotency_keys", keys.size(), 1, MAX_KEYS_PER_REQUEST);
     keys.forEach(Payment::checkKey);
     try (Quota.Lease _ = requestKeys.acquireLease(keys.size())) {
-      return readStates(keys);
+      return termGuard.runInOneTerm(() -> readStates(keys));
     }
   }
 
@@ -188,6 +197,11 @@ public final class GatewayService {
    */
   public MemberStatement getStatement(
       int owner, @Nullable String since, @Nullable String asOf, BooleanSupplier isAbandoned) {
+    return termGuard.runInOneTerm(() -> readStatement(owner, since, asOf, isAbandoned));
+  }
+
+  private MemberStatement readStatement(
+      int owner, @Nullable String since, @Nullable String asOf, BooleanSupplier isAbandoned) {
     long deadlineNs = createDeadlineNs();
     Runnable checkCaller =
         () -> {
@@ -211,6 +225,10 @@ public final class GatewayService {
   }
 
   public ReceiptFile getReceipt(String key, boolean provesOutcome) {
+    return termGuard.runInOneTerm(() -> readReceipt(key, provesOutcome));
+  }
+
+  private ReceiptFile readReceipt(String key, boolean provesOutcome) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     if (saved.index() >= client.getFloor()) {

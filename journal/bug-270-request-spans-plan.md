@@ -1,0 +1,11 @@
+# Bug 270: a request that spanned a recovery plan reported another payment's outcome
+
+**Found by** a model developer, who read the gateway for the mistake of [bug 225](bug-225-paused-writer-misses-plan.md).
+
+**Cause.** A request gets its payment's index from the writer, and then reads the outcome at that index. A plan between the two steps can give the index to another instruction.
+
+**Fix.** A request answers 503 if the log's term has changed while it ran. That covers payments, pacs.008 files, states, receipts and statements. Replicas of 0.2.0 start no term, so their gateways must be stopped before a plan.
+
+**Test.** `RecoveryPlanRequestTest`.
+
+**Cost.** A request during which its gateway learns of a plan must be repeated.
