@@ -42,7 +42,19 @@ A gateway that starts with the replicas' wrong time has no witness against it. A
 A jump within an epoch's first 16 blocks starts no epoch. The proposer then has to raise `--valid-hours`, which allows a year.
 
 **Cost.** A true forward step of nearly all clocks stops the log for its own size, instead of a hundredth of it, unless more than `f` replicas restart.
-After a true outage, a gateway with a slow clock keeps keys longer by its error. It searches for the jump with about 180 reads at most, and [can miss small ones](bug-190-several-time-jumps.md).
+After a true outage, a gateway with a slow clock keeps keys longer by its error. It [searches for the jump](bug-190-several-time-jumps.md) with one read for each two minutes of the retention.
+
+### Why a gateway cannot do better
+
+In each pair of runs, the gateway has the same disk, clock and log, and gets the same request.
+
+| The key must be kept, since the request is a retry | The key must have expired, since the request is a new payment |
+|---|---|
+| All hosts restart within a second, two days ahead | All hosts are down for two days |
+| While the gateway is down, the replicas' clocks gain a day in steps too small to show | The gateway is down for a day longer, and starts with its clock a day behind |
+
+So it must answer both alike. Counting only the time in which the log commits, or the lower of the two clocks, would be right on the left. On the right it would answer `replayed`
+for a standing order that reuses its key after the documented retention, and never pay it. The gateway follows the time that a quorum certifies. `RetentionClockTest` has an expected failure for each row.
 
 ### Why the log's time itself cannot be protected
 

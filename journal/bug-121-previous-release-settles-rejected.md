@@ -20,6 +20,11 @@ started and rejected a transaction, it can settle a waiting attempt before it ex
 | A record on the payment streams that stops its recovery of keys | 0.2.0 skips every record that it cannot parse or decrypt |
 | Write each rejection as an unsettled payment under its key, which 0.2.0 honours | Its table keeps the first row of a key. It would then answer `RJCT` for a corrected transaction that has settled, and every reader would see two payments under one key |
 | From version 3, the ledger rejects messages in the format of 0.2.0 | Gateways are upgraded under version 2, so the rule would start after the risk has ended |
+| Replicas refuse its bundles, as [after a plan](bug-170-bundle-outlives-plan.md) | Likewise: they still run 0.2.0, which accepts every bundle of a valid key |
+| Keep a claim ready that breaks its fence | The upgraded gateway may be down when the other resumes |
+| Reject nothing while an announcement has no claim | Claims name no process, and both versions announce alike, so a later claim accounts for nobody. Any crash during a takeover, ever, would block rejections until the client key is replaced |
+
+From its announcement to its first payment, that gateway only orders claims and fillers and reads its streams, and no record makes it fail. So only a new client key stops it for certain.
 
 **Tests.** `PeerListenerTest.refusesAMessageWithoutARejectionId`; `WriterElectionTest.stopsGatewaysOfThePreviousVersionOnceAnyGatewayAcceptsMessages`.
 `IsoRetryTest.keepsARejectionThatAWriterOfThePreviousVersionIgnores` is expected to fail.

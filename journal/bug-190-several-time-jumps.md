@@ -6,10 +6,13 @@
 
 **Cause.** `RetentionClock` looked for one jump of half the difference between the log and the host. It found none, and took the host for slow.
 
-**Fix.** Any jump of over two minutes that a probe meets now counts, and the probes are a sixteenth of that difference apart.
-They are at least 1/160 of the retention apart, nine minutes by default. Jumps that all fall between probes still shorten the retention by their sum.
+**First fix.** Any jump of over two minutes that a probe met counted. The probes were at least nine minutes apart by default, so jumps between them still shortened the retention by their sum.
 
-**Tests.** `RetentionClockTest.keepsAKeyThroughSeveralJumps` and `.keepsAKeyThroughAJumpThatIsSmallerThanTheHostsError` fail without the fix.
-`.keepsAKeyForItsLastMinuteAfterAShortJump` is expected to fail.
+**Fix.** The probes are two minutes apart, so each such jump contains one. They cover only the log's last retention: if that has no jump, every earlier key has truly lasted so long.
+After a jump, keys expire by the host's time, no longer two minutes ahead of it.
+Smaller steps are within the error that replicas tolerate in a block's time, and belong to [bug 6](bug-06-clock-step.md#why-a-gateway-cannot-do-better).
 
-**Cost.** A slow host can keep keys longer after shorter outages than before.
+**Tests.** In `RetentionClockTest`: `keepsAKeyThroughSeveralJumps`, `keepsAKeyThroughAJumpThatIsSmallerThanTheHostsError`,
+`keepsAKeyForItsLastMinuteAfterAShortJump` and `findsTheSmallestJumpAnywhereInTheRetention`.
+
+**Cost.** A slow host can keep keys longer after shorter outages than before. One that is over two minutes behind the log starts after up to 720 reads for each day of the retention, 128 at a time, instead of 180 in all.

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
@@ -18,11 +19,8 @@ final class RetentionClock {
 
   private static final long SEARCH_INTERVAL_MS = 600_000;
 
-  /** Keeps a search below the SDK's 200 concurrent reads. It can miss jumps between its probes. */
-  private static final int MAX_PROBES_PER_RETENTION = 160;
-
-  /** The probes between the host's time and the log's. */
-  private static final int PROBES_PER_DIFFERENCE = 16;
+  /** Keeps a search below the SDK's 200 concurrent reads. */
+  private static final int MAX_CONCURRENT_PROBES = 128;
 
   private final LogAccess log;
   private final Duration retention;
@@ -52,15 +50,16 @@ final class RetentionClock {
       hostLagMs = Math.clamp(logTimeMs - hostTimeMs, 0, hostLagMs);
     }
     certifiedTimeMs = logTimeMs;
-    if (logTimeMs <= hostTimeMs + hostLagMs + MAX_DRIFT_MS) {
+    if (isConfirmed(logTimeMs, hostTimeMs)) {
       hasUnconfirmedJump = false;
     } else if (search.isDone() && (!hasUnconfirmedJump || hostTimeMs >= nextSearchMs)) {
       nextSearchMs = hostTimeMs + SEARCH_INTERVAL_MS;
       search =
-          searchJump(hostTimeMs + hostLagMs, logTimeMs)
+          searchJump(logTimeMs - retention.toMillis(), logTimeMs - 1)
               .thenAccept(hasJump -> onSearched(hasJump, logTimeMs - hostTimeMs));
     }
-    return Math.min(logTimeMs, hostTimeMs + hostLagMs + MAX_DRIFT_MS) - retention.toMillis();
+    long nowMs = isConfirmed(logTimeMs, hostTimeMs) ? logTimeMs : hostTimeMs + hostLagMs;
+    return nowMs - retention.toMillis();
   }
 
   /** Like {@link #getCutoffMs}, but blocks until a search that is due has ended. */
@@ -79,6 +78,10 @@ final class RetentionClock {
     return tableCutoffMs > getCutoffMs() + MAX_DRIFT_MS && hasUnconfirmedJump;
   }
 
+  private boolean isConfirmed(long logTimeMs, long hostTimeMs) {
+    return logTimeMs <= hostTimeMs + hostLagMs + MAX_DRIFT_MS;
+  }
+
   private synchronized void onSearched(boolean hasJump, long lagMs) {
     hasUnconfirmedJump = hasJump;
     if (!hasJump) {
@@ -87,24 +90,29 @@ final class RetentionClock {
   }
 
   /**
-   * Returns whether the log has a jump within the retention, of any size above the drift. A block
-   * that no replica serves may follow one.
+   * Returns whether a jump overlaps the times from {@code firstMs} to {@code lastMs}. Every jump is
+   * longer than the distance between two probes. A block that no replica serves may follow one.
    */
-  private CompletableFuture<Boolean> searchJump(long hostTimeMs, long logTimeMs) {
-    long stepMs =
-        Math.max(
-            (logTimeMs - hostTimeMs) / PROBES_PER_DIFFERENCE,
-            retention.toMillis() / MAX_PROBES_PER_RETENTION);
-    List<CompletableFuture<Boolean>> probes =
+  private CompletableFuture<Boolean> searchJump(long firstMs, long lastMs) {
+    List<CompletableFuture<Optional<BlockBounds>>> probes =
         LongStream.iterate(
-                hostTimeMs - retention.toMillis(),
-                timeMs -> timeMs < logTimeMs,
-                timeMs -> timeMs + stepMs)
-            .mapToObj(log::findBlockAfter)
-            .map(read -> read.thenApply(block -> block.isEmpty() || followsJump(block.get())))
+                lastMs, timeMs -> timeMs > firstMs - MAX_DRIFT_MS, timeMs -> timeMs - MAX_DRIFT_MS)
+            .limit(MAX_CONCURRENT_PROBES)
+            .mapToObj(timeMs -> log.findBlockAfter(Math.max(firstMs, timeMs)))
             .toList();
     return CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> probes.stream().anyMatch(CompletableFuture::join));
+        .thenCompose(
+            _ -> {
+              boolean hasJump =
+                  probes.stream()
+                      .anyMatch(
+                          probe -> probe.join().map(RetentionClock::followsJump).orElse(true));
+              return hasJump
+                      || probes.size() < MAX_CONCURRENT_PROBES
+                      || probes.getLast().join().orElseThrow().previousTimestampMs() <= 0
+                  ? CompletableFuture.completedFuture(hasJump)
+                  : searchJump(firstMs, lastMs - MAX_CONCURRENT_PROBES * MAX_DRIFT_MS);
+            });
   }
 
   /** The genesis has the timestamp 0. */

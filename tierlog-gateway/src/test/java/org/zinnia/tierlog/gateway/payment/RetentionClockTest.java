@@ -73,10 +73,44 @@ class RetentionClockTest {
     assertKeyPresence(-8 * HOUR_MS, true);
   }
 
+  /** Bug 190. */
+  @Test
+  void findsTheSmallestJumpAnywhereInTheRetention() {
+    long jumpMs = 120_001;
+    log.skipTime(jumpMs);
+    process.clockErrorMs = -HOUR_MS;
+    for (long ageMs = 0; ageMs < RETENTION.toMillis(); ageMs += 59_999, log.timeMs += 59_999) {
+      assertThat(new RetentionClock(process, RETENTION).fetchCutoffMs())
+          .as("cutoff %d ms after the jump", ageMs)
+          .isLessThanOrEqualTo(log.timeMs - jumpMs - RETENTION.toMillis());
+    }
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Bug 190: a jump of a few minutes can fall between two probes",
+      value = "Bug 6: clocks that go wrong in steps of up to two minutes look like a slow host",
       withExceptions = AssertionError.class)
+  void keepsAKeyWhileTheLogGainsTimeGradually() {
+    for (int count = 0; count < 60; count++) {
+      log.skipTime(HOUR_MS / 60);
+    }
+    log.timeMs += RETENTION.minusMinutes(30).toMillis();
+
+    assertKeyPresence(-HOUR_MS, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 6: a gateway that starts with the replicas' wrong time sees a true outage",
+      withExceptions = AssertionError.class)
+  void keepsAKeyOnAHostThatStartsWithTheSameWrongTime() {
+    log.skipTime(48 * HOUR_MS);
+
+    assertKeyPresence(0, true);
+  }
+
+  /** Bug 190. */
+  @Test
   void keepsAKeyForItsLastMinuteAfterAShortJump() {
     log.timeMs += 2 * HOUR_MS / 60;
     log.skipTime(HOUR_MS / 12);
