@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,16 @@ final class EpochOptions {
 
   /** Extends {@code epochs} from more than f replicas, and returns its latest epoch. */
   Epoch fetchLatestEpoch(EpochChain epochs) throws IOException {
+    return fetchLatestEpoch(epochs, Set.of());
+  }
+
+  /**
+   * Like {@link #fetchLatestEpoch(EpochChain)}, without the boundaries that only {@code
+   * ignoredMembers} have.
+   */
+  Epoch fetchLatestEpoch(EpochChain epochs, Set<Integer> ignoredMembers) throws IOException {
     bootstrapEpochs(epochs);
-    if (!BoundaryFetcher.fetchLatest(epochs)) {
+    if (!BoundaryFetcher.fetchLatest(epochs, ignoredMembers)) {
       throw new IOException(TOO_FEW_ANSWERS);
     }
     return epochs.getLatestEpoch();

@@ -21,12 +21,15 @@ final class RecoveryClient {
   /** Covers a TLS handshake with each member of the largest cluster. */
   private static final int MAX_CALL_TIMEOUT_S = 20;
 
+  private final Set<Integer> ignoredMembers;
   private final Epoch epoch;
   private final TierlogClient client;
   private final long timeoutMs;
 
-  RecoveryClient(ClientOptions options, ClientContext context) throws IOException {
-    this.epoch = options.epochOptions.fetchLatestEpoch(context.getEpochs());
+  RecoveryClient(ClientOptions options, ClientContext context, Set<Integer> ignoredMembers)
+      throws IOException {
+    this.ignoredMembers = ignoredMembers;
+    this.epoch = options.epochOptions.fetchLatestEpoch(context.getEpochs(), ignoredMembers);
     this.client = options.newClient(context).createStatusClient();
     this.timeoutMs = Math.min(options.timeoutS, MAX_CALL_TIMEOUT_S) * 1000L;
   }
@@ -36,7 +39,7 @@ final class RecoveryClient {
   }
 
   /** Returns the reports of the replicas that answer, by member. */
-  Map<Integer, RecoveryReport> fetchReports(Set<Integer> ignoredMembers) throws IOException {
+  Map<Integer, RecoveryReport> fetchReports() throws IOException {
     Map<Integer, RecoveryReport> reports = callReplicas(RecoverRequest.getDefaultInstance());
     reports.keySet().removeAll(ignoredMembers);
     return reports;

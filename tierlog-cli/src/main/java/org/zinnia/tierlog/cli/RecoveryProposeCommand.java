@@ -34,11 +34,10 @@ final class RecoveryProposeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context);
+      RecoveryClient replicas = new RecoveryClient(client, context, ignored.members);
       Epoch epoch = replicas.getEpoch();
 
-      RecoveryPlan plan =
-          RecoveryPlan.draft(epoch, replicas.fetchReports(ignored.members), Instant.now());
+      RecoveryPlan plan = RecoveryPlan.draft(epoch, replicas.fetchReports(), Instant.now());
       RecoveryPlanFile.FORMAT.write(
           planFile, new RecoveryPlanFile(epoch.getClusterId(), plan.toBytes()));
       RecoverySummary summary = RecoverySummary.create(plan, epoch);

@@ -27,10 +27,10 @@ final class RecoveryShowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context);
+      RecoveryClient replicas = new RecoveryClient(client, context, ignored.members);
       Epoch epoch = replicas.getEpoch();
       RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
-      plan.checkReports(epoch, replicas.fetchReports(ignored.members));
+      plan.checkReports(epoch, replicas.fetchReports());
       RecoverySummary summary = RecoverySummary.create(plan, epoch);
       output.printResult(summary, summary::formatText);
     }

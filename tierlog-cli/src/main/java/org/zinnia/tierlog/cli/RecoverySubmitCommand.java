@@ -35,11 +35,11 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context);
+      RecoveryClient replicas = new RecoveryClient(client, context, ignored.members);
       Epoch epoch = replicas.getEpoch();
       RecoveryCertificate certificate =
           assembleCertificate(epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch));
-      certificate.statement().checkReports(epoch, replicas.fetchReports(ignored.members));
+      certificate.statement().checkReports(epoch, replicas.fetchReports());
       Result result = new Result(submitUntilRecovered(replicas, certificate));
       output.printResult(
           result,

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.FakeLog;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -20,11 +19,9 @@ class DiscardedConfigurationTest extends ClientCommandsTestBase {
 
   private OrderCertificate discarded;
 
-  /** A call for boundaries has four block timeouts, which must cover a cold TLS handshake. */
   @Override
   FakeCluster createCluster() throws Exception {
-    return new FakeCluster(
-        new Parameters(1000, 1000, 1000, 20_000, 20_000, 60_000, 500, 8 << 20, 3_600_000, ""));
+    return FakeCluster.createWithLongTimeouts();
   }
 
   @BeforeEach

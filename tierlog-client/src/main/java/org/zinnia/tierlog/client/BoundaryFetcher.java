@@ -67,7 +67,13 @@ public final class BoundaryFetcher {
    * them is correct.
    */
   public static boolean fetchLatest(EpochChain epochs) {
-    return fetchFromMembers(epochs, memberCount -> Quorums.getFaultTolerance(memberCount) + 1);
+    return fetchLatest(epochs, Set.of());
+  }
+
+  /** Like {@link #fetchLatest(EpochChain)}, as if {@code ignoredMembers} did not answer. */
+  public static boolean fetchLatest(EpochChain epochs, Set<Integer> ignoredMembers) {
+    return fetchFromMembers(
+        epochs, ignoredMembers, memberCount -> Quorums.getFaultTolerance(memberCount) + 1);
   }
 
   /**
@@ -75,17 +81,19 @@ public final class BoundaryFetcher {
    * includes a correct member that has taken part in the latest recovery plan.
    */
   public static boolean fetchFromQuorum(EpochChain epochs) {
-    return fetchFromMembers(epochs, Quorums::getQuorum);
+    return fetchFromMembers(epochs, Set.of(), Quorums::getQuorum);
   }
 
-  private static boolean fetchFromMembers(EpochChain epochs, IntUnaryOperator requiredCountBySize) {
+  private static boolean fetchFromMembers(
+      EpochChain epochs, Set<Integer> ignoredMembers, IntUnaryOperator requiredCountBySize) {
     Set<Address> asked = new HashSet<>();
     Set<Address> answered = ConcurrentHashMap.newKeySet();
     while (true) {
       // Each group of answers may change the membership, and only its current members count.
-      List<Address> addresses = shuffleAddresses(epochs);
+      Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+      List<Address> addresses = shuffleAddresses(configuration, ignoredMembers);
       long answerCount = addresses.stream().filter(answered::contains).count();
-      int memberCount = addresses.size();
+      int memberCount = configuration.listActiveMembers().size();
       long missingCount = Quorums.getQuorum(memberCount) - answerCount;
       addresses.removeAll(asked);
       if (missingCount <= 0 || addresses.isEmpty()) {
@@ -160,7 +168,8 @@ public final class BoundaryFetcher {
   private static void askMembers(EpochChain epochs, int maxSourceCount, BooleanSupplier isDone) {
     Set<Address> asked = new HashSet<>();
     while (asked.size() < maxSourceCount && !isDone.getAsBoolean()) {
-      List<Address> unasked = shuffleAddresses(epochs);
+      List<Address> unasked =
+          shuffleAddresses(epochs.getLatestEpoch().getConfiguration(), Set.of());
       unasked.removeAll(asked);
       if (unasked.isEmpty()) {
         return;
@@ -170,11 +179,12 @@ public final class BoundaryFetcher {
     }
   }
 
-  /** Returns the client addresses of the latest configuration, as a mutable list. */
-  private static List<Address> shuffleAddresses(EpochChain epochs) {
-    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+  /** Returns the client addresses of the current members, as a mutable list. */
+  private static List<Address> shuffleAddresses(
+      Configuration configuration, Set<Integer> ignoredMembers) {
     List<Address> addresses =
         configuration.listActiveMembers().stream()
+            .filter(id -> !ignoredMembers.contains(id))
             .map(id -> configuration.getMember(id).clientAddress())
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(addresses);

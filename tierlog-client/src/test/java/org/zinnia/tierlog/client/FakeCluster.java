@@ -84,7 +84,7 @@ public final class FakeCluster implements AutoCloseable {
     this(new Parameters(10, 10, 10, 100, 100, resendTimeoutMs, 20, 8 << 20, 1000, ""));
   }
 
-  public FakeCluster(Parameters parameters) throws IOException, GeneralSecurityException {
+  private FakeCluster(Parameters parameters) throws IOException, GeneralSecurityException {
     List<MutableHandlerRegistry> registries = new ArrayList<>();
     List<Member> members = new ArrayList<>();
     for (int id = 0; id < MEMBER_COUNT; id++) {
@@ -103,6 +103,12 @@ public final class FakeCluster implements AutoCloseable {
               ServerInterceptors.intercept(
                   replicas.getLast(), createTokenCheck(replicas.getLast(), id)));
     }
+  }
+
+  /** A call for boundaries has four block timeouts, which then cover a cold TLS handshake. */
+  public static FakeCluster createWithLongTimeouts() throws IOException, GeneralSecurityException {
+    return new FakeCluster(
+        new Parameters(1000, 1000, 1000, 20_000, 20_000, 60_000, 500, 8 << 20, 3_600_000, ""));
   }
 
   /** Makes every replica report a healthy status, and refuse all other calls. */
@@ -200,8 +206,13 @@ public final class FakeCluster implements AutoCloseable {
    * Resumes from {@code backup} by a recovery plan. The first {@code holderCount} replicas miss it.
    */
   public void resumeLog(FakeLog backup, long term, int holderCount) {
+    backup.startTerm(term);
+    restoreLog(backup, holderCount);
+  }
+
+  /** Gives {@code backup} to all but the first {@code holderCount} replicas. */
+  public void restoreLog(FakeLog backup, int holderCount) {
     log = backup;
-    log.startTerm(term);
     replicas.stream().skip(holderCount).forEach(replica -> replica.log = backup);
   }
 

@@ -33,6 +33,8 @@ import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
+import org.zinnia.tierlog.protocol.api.RecoverRequest;
+import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
@@ -43,6 +45,7 @@ import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -384,6 +387,15 @@ final class FakeReplica extends LogGrpc.LogImplBase {
             .toList();
     answerRead(
         responses, _ -> GetBoundariesResponse.newBuilder().addAllOrderCertificates(fields).build());
+  }
+
+  @Override
+  public void recover(RecoverRequest request, StreamObserver<RecoverResponse> responses) {
+    RecoveryReport report =
+        new RecoveryReport(new Nonce(0, 0), false, getSnapshot().order.certificate(), true);
+    answerRead(
+        responses,
+        _ -> RecoverResponse.newBuilder().setReport(WireBytes.encodeField(report)).build());
   }
 
   @Override

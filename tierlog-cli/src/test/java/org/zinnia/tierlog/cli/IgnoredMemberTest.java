@@ -1,0 +1,27 @@
+package org.zinnia.tierlog.cli;
+
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.FakeLog;
+
+/** Bug 264: member 0 has ended the epoch in which the other members' backups end. */
+class IgnoredMemberTest extends ClientCommandsTestBase {
+  @Override
+  FakeCluster createCluster() throws Exception {
+    return FakeCluster.createWithLongTimeouts();
+  }
+
+  @Test
+  void aPlanIsDraftedAndShownWithoutTheBoundaryOfAnIgnoredMember() throws Exception {
+    FakeLog backup = cluster.copyLog();
+    cluster.endEpoch();
+    cluster.restoreLog(backup, 1);
+    String options = "--genesis @genesis.json --member 0 --key @client.key --ignore-member 0";
+
+    // The members that a command asks are random.
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertExit(execute("recovery propose " + options + " --out @plan-" + attempt), 0, "");
+      assertExit(execute("recovery show " + options + " @plan-" + attempt), 0, "");
+    }
+  }
+}
