@@ -58,7 +58,7 @@ for a standing order that reuses its key after the documented retention, and nev
 
 ### Why the log's time itself cannot be protected
 
-Take a run in which all replicas are down for a day, and one in which they are down for a second and start a day ahead. Disks, clocks and messages
+Take a run in which all hosts are without power for a day, and one in which they reboot at once with clocks that are a day ahead. Monotonic clocks start anew, so disks, clocks and messages
 are the same in both, so the replicas do the same. In the first they must commit within 5 s, and the block must carry their clocks' time, or a transfer that expired
 during the outage settles ([bug 7](bug-07-backdated-blocks.md)). So that block exists in the second run too.
 
@@ -66,6 +66,11 @@ Its certificate is a proof, valid offline and for good, that no absent transfer 
 on that basis. Replicas cannot know which transfers it was used for, since a signed transfer need never have reached them. So after the correction they must still expire every transfer whose
 expiry is below that time. That rejection moves no money, and a transfer without an expiry, or with a later one, settles.
 `LogTimeTest.aQuorumThatStartsWithAWrongTimeDoesNotMoveTheLogsTime` stays an expected failure.
+
+That test restarts only the processes, and a replica could store its offset from the monotonic clock, with the boot id, to notice such a step. This was not built. The same readings arise if operators stop the replicas to correct slow clocks,
+or if stopped replicas' virtual machines are paused overnight. The log would then wait for a night after a plain start, and a restart would no longer end the wait of [bug 114](bug-114-suspended-hosts.md). A reboot would remain.
+
+A start thus counts as its member's word that the clock is right. If a quorum's clocks share a wrong time, it becomes the log's once more than `f` members have started with it or lie.
 
 | Design, rejected by reasoning | Why |
 |---|---|

@@ -6,11 +6,32 @@
 
 **Fix.** Steps are measured against `CLOCK_BOOTTIME`.
 
-**What cannot be fixed.** After a hypervisor's pause that the guest kernel does not count, the wall clock has advanced and no other clock has. That is also what a wrong step shows:
-`LogTimeTest.theLogResumesAtOnceAfterHypervisorsHavePausedAllHosts`, which is expected to fail, gives the replicas the same clock readings as the three-minute case of
-`.aBriefStepOfAllClocksDoesNotMoveTheLogsTime`. A block with the new time is [bug 6](bug-06-clock-step.md) in one run, and a block with the old time is [bug 7](bug-07-backdated-blocks.md) in the other.
-Up to `f` hosts that were not paused prove nothing, since they may lie. So the log waits for as long as the pause, five minutes at least, or until more than `f` replicas restart.
-
 **Test.** `MonotonicClockTest` failed before the fix.
 
 **Cost.** None.
+
+## A pause that the kernel does not count (open)
+
+In run A, hypervisors pause all but `f` hosts for a time `d`, and a time server then corrects their wall clocks. In run B nothing pauses, the time server is wrong by `d`, and those `f` members lie.
+The other replicas have the same disks, clock readings and messages in both. A block must be within two minutes of the true time: a later one is [bug 6](bug-06-clock-step.md), and an earlier one is [bug 7](bug-07-backdated-blocks.md).
+
+**Above four minutes no timestamp is right in both runs,** so no fix is possible. A wait of any length only bets that run B would have been corrected by then.
+The log waits for `d`, five minutes at least, or until more than `f` replicas restart. `LogTimeTest.theLogResumesAtOnceAfterAPauseOfAnHour` is run A, and is expected to fail.
+Run B is the 60-minute case of `.aBriefStepOfAllClocksDoesNotMoveTheLogsTime`.
+
+**From two to four minutes** the midpoint is right in both. A model developer tried that in the simulator: a replica whose clock has stepped proposes the midpoint, and votes for timestamps within two minutes of both times.
+
+| Step of all four clocks | Saved within 5 s | Error of the log's time, in either run |
+|---|---|---|
+| 130 s | Yes | 65 s |
+| 180 s | Yes | 90 s |
+| 230 s | Yes | 115 s |
+| 250 s | No | None |
+
+The other cases of `LogTimeTest` still passed. It was not kept: a wrong step that now moves nothing would expire transfers up to two minutes early, for good, to save one wait of five minutes.
+So the three-minute case, `.theLogResumesAtOnceAfterHypervisorsHavePausedAllHosts`, stays an expected failure by choice.
+
+| Another witness, rejected by reasoning | Why it does not tell the runs apart |
+|---|---|
+| The guest's hardware clock | Time daemons copy the wall clock to it, and a virtual one follows a host that may use the same time server |
+| Clients' clocks | They may use the same time server |

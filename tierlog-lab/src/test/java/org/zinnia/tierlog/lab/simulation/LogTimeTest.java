@@ -151,6 +151,18 @@ class LogTimeTest {
     assertThat(client.getSavedCount()).isPositive();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 114: no timestamp is right both after this pause and after a wrong step",
+      withExceptions = AssertionError.class)
+  void theLogResumesAtOnceAfterAPauseOfAnHour() {
+    SimulatedClient client = addClient(leader);
+    setAllSkewsMs(HOUR_MS);
+    runFor(5000);
+
+    assertThat(client.getSavedCount()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {7, 60})
   void aLastingStepIsAcceptedAndSoIsItsCorrection(int stepMinutes) {
