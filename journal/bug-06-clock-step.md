@@ -72,6 +72,9 @@ or if stopped replicas' virtual machines are paused overnight. The log would the
 
 A start thus counts as its member's word that the clock is right. If a quorum's clocks share a wrong time, it becomes the log's once more than `f` members have started with it or lie.
 
+**A fix is left to try for starts that no operator has asked for.** By reading, from an independent model tester's lead: a restart after a crash, for an upgrade, or within the process to repair the store also forgets a step that was noticed.
+Handing the reference to the next start, unless an operator has stopped the replica, would cover those. It has not been reproduced or tried.
+
 | Design, rejected by reasoning | Why |
 |---|---|
 | Lower the time after the correction, by rule or by a governance record | It contradicts those proofs |
