@@ -21,9 +21,14 @@ Testers broke that fence four times (bugs 131, 132, 134 and 136), and a liar cou
 **Fix.** [Terms](bug-136-new-disk-adopts-discarded-log.md) replaced it. Once a plan has committed, the discarded certificates are refused from any sender.
 
 **Still open.** Before that commit, a replica follows a higher certificate than the plan's. A liar that shows one and withholds its block blocks the plan until it is cut off. If it feeds blocks to some replicas while the others commit, those exit with code 2.
-Nothing that was saved after the plan is lost. Binding replicas to the plan's certificate was rejected on paper: it would give up saved instructions that a late, honest survivor still offers, and the liar can show its certificate before the draft anyway.
+Nothing that was saved after the plan is lost.
+
+**Failed attempt.** A prototype rebuilt the engine when it got the plan, and ignored every earlier term's certificate above the plan's. The plan then committed despite the liar.
+With an honest survivor whose blocks were 20 s late, it discarded the committed blocks 22 to 200, which the present rule keeps. Until its blocks arrive that survivor sends what the liar sends,
+so any timeout that overcomes the liar loses a slower survivor's saved instructions. The higher certificate also shows that the signers knew too little, so the replicas wait.
+Only the members can give that data up. A plan that names the certificate to give up would spare them the cut-off and the restart; it needs new report and plan formats, and was not built.
 
 **Tests.** `DiskLossTest.aReplicaWithALogThatAPlanDiscardedStopsAndLeavesTheOthersUnchanged`, and `.aFaultyReplicaCannotSpreadALogThatAPlanDiscarded`, which failed with the fence.
-`DiscardedLogTest.aLiarThatShowsCertificatesWithoutBlocksDoesNotBlockAPlan` is expected to fail.
+`DiscardedLogTest.aLiarThatShowsCertificatesWithoutBlocksDoesNotBlockAPlan` is expected to fail, and `.aPlanKeepsTheBlocksOfASurvivorThatShowsCertificatesFirst` failed with the prototype.
 
 **Cost.** See bug 136.

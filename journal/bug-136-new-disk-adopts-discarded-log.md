@@ -18,14 +18,22 @@ A certificate is now judged by its view and the known boundaries, whoever sends 
 
 The first version compared boundaries from the receiver's latest epoch on, so a running replica that was an epoch ahead never stopped. The new test showed that.
 
+## A new disk that reaches only holders
+
+It copied their log, exited when it met the others, and had to be emptied again. We had called that unavoidable, since the one reachable log may be the last copy.
+But nothing can resume before a quorum runs, so the copy can wait for one. A replica that starts untrusted now commits no block, and fetches no snapshot, until `q - 1` peers have announced no later term than its own.
+That costs a round trip, and the last copy of a log is not duplicated while fewer than a quorum run.
+
+**Still open.** A trusted replica that missed the plan does not wait, since every start of the cluster would become all-to-all. `DiscardedLogTest.aTrustedReplicaThatMissedThePlanDoesNotFollowTheDiscardedLog` is expected to fail.
+
 ## What cannot be fixed
 
-- **A replica or client that has not heard of the plan.** In run A the other members resume by a plan, and their messages are delayed. In run B they are destroyed, and the one reachable log is the last copy. A new disk gets the same messages in both, and should copy the log in B.
-  It can only refrain from voting and answering, which it does until its nonce commits. An offline verifier likewise cannot know that a receipt was given up afterwards.
+- **A replica that hears of no plan from a quorum.** Its `q - 1` peers share at least `f` with the plan's other members, and those can all lie or have lost their disks. It cannot wait for more, since `f` may be down.
+  An offline verifier likewise cannot know that a receipt was given up afterwards.
 - **The order of two plans without a clock.** Members that restore backups from before the first plan hold the same bytes as if it had never existed, so no counter can make the second one higher. The time is the only input that differs.
   It is now signed, printed, and checked against each signer's clock, whereas the fence used a leader's block timestamp.
 
-**Tests.** `DiskLossTest.aNewDiskThatIsCatchingUpTakesNoBlockOfADiscardedLog` failed before the fix. `DiscardedLogTest` adds a liar, snapshots and discarded epochs. Its `aNewDiskThatHasHeardOnlyTheDiscardedLogDoesNotCopyIt` is run A, and is expected to fail.
+**Tests.** `DiskLossTest.aNewDiskThatIsCatchingUpTakesNoBlockOfADiscardedLog` failed before the fix. `DiscardedLogTest` adds a liar, snapshots and discarded epochs. Its `aNewDiskThatHasHeardOnlyTheDiscardedLogDoesNotCopyIt` failed before the wait for a quorum.
 
 **Cost.** The plan file has version 2, so a plan needs this release's commands. A plan ends its epoch. After one, seeds have 96 random bits instead of 256, and a replica sends a notice of 21 bytes to each peer that addresses it, once in a block timeout.
-A plan that 0.2.0 carried out has no term. Clusters that never use a plan send and store what they did before.
+A plan that 0.2.0 carried out has no term.

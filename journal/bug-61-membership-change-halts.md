@@ -15,11 +15,13 @@ the log stopped until that member returned or the new bank started its replica.
 |---|---|
 | The leader or the voters repeat the check | A liar passes any check and then stops voting |
 | Require a quorum of old members beyond `f` | Four members could never become five |
-| A member that counts only once it has caught up | It closes the gap, but changes the configuration that every verifier derives. There was no attempt |
+| A member that counts only once it has caught up | It removes this trigger, but changes the configuration that every verifier derives. There was no attempt |
 | Refuse the record until the new replica answers | It can stop a moment later. It would also refuse the procedure of 0.2.0, whose replica could not start before its record |
 
-No rule at the admission can close it. Every released verifier needs four signatures of five members, so two that are silent stop the log, whether one of them has ever run or not.
-With a quorum of three of five, two quorums could share only the liar. The wait loses nothing, and ends when either replica starts.
+No protocol lets five members commit while two are silent. Three would have to be a quorum, and two such quorums can share only the one liar, which then forks the log.
+No rule at the admission avoids that state either. Whatever the new replica must do to be admitted, it can do that and crash as the boundary commits, and from then on the others get the same messages as if it had never started.
+A rule can only turn "never started" into "crashed", which is two faults with `f = 1`. That would still guard against an operator's mistake, but needs a replica that speaks to the cluster before it is a member, and was not built.
+The wait loses nothing, and ends when either replica starts.
 
 **Tests.** `GovernanceCommandsTest.aNewMemberThatRunsBeforeItsRecordReplacesOneThatFailsAfterTheCheck`.
 `GovernanceSimulationTest.theLogOutlastsOneCrashAfterAddingAMemberThatNeverStarts` is expected to fail.

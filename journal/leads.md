@@ -17,3 +17,8 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 | `audit --data` on a hole that was just repaired | It fails, as docs/audit.md allows until the next index checkpoint. It was not run again after one |
 | No boundary in an epoch's first 16 blocks | Only read; it is documented |
 | The systemd unit and the alerts | `systemd-analyze verify` and `promtool` pass. The unit was not run, and no alert was fired |
+
+## Read, but not tried
+
+- A replica that a recovery plan names, and that freezes before it has recovered, keeps the plan's permission to sign and to skip the second nonce. If it is replaced and then wakes, it may count as a liar.
+- A frozen process appends a few safety records before it finds its [mark taken over](bug-233-two-processes-share-mark.md). If its successor on a copy had made even fewer changes, the earlier directory would pass the next start's check.

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,7 +50,6 @@ import org.zinnia.tierlog.core.sync.SnapshotFetcher;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -332,13 +332,17 @@ public final class Replica {
           report.nonce(), isDiskTrusted, report.highest(), report.holdsProposal());
     }
     // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
-    Optional<QuorumCertificate> lock =
-        context.store().getRecoveredState().engineStates().stream()
-            .filter(state -> state.getEngine().isTopLayer())
-            .map(EngineState::lock)
-            .findAny();
+    // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
+    long epoch = context.store().getBoundaries().size();
+    Optional<EngineState> stored =
+        context.store().getSalvage().listEngineStates().stream()
+            .filter(state -> state.getEngine().isTopLayer() || state.getEngine().epoch() > epoch)
+            .max(Comparator.comparing(state -> state.getEngine().isTopLayer()));
     return new RecoveryReport(
-        report.nonce(), isDiskTrusted && lock.isPresent(), lock.orElse(report.highest()), false);
+        report.nonce(),
+        isDiskTrusted && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
+        stored.map(EngineState::lock).orElse(report.highest()),
+        false);
   }
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
@@ -426,7 +430,9 @@ public final class Replica {
       }
       followKnownBoundary();
       governance.poll();
-      commitBlocks();
+      if (termExchange.isTermConfirmed()) {
+        commitBlocks();
+      }
       if (isHalted()) {
         clock.requestPoll();
         continue;
@@ -569,7 +575,9 @@ public final class Replica {
     TopLayer topLayer = runtime.getTopLayer();
     history.setBusy(runtime.isLeading() || runtime.getFlowControl().isOverloaded());
     history.poll();
-    snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
+    if (termExchange.isTermConfirmed()) {
+      snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
+    }
     if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
       backfill.onCongestion(history.getLogBytesPerSecond());
     }
@@ -688,6 +696,9 @@ public final class Replica {
     if (isRestoringTip
         && !(envelope.message() instanceof PeerMessage.Sync
             || envelope.message() instanceof PeerMessage.DiskCheck)) {
+      if (envelope.message() instanceof PeerMessage.Scoped message) {
+        history.serveIntactPrefix(envelope.sender(), message);
+      }
       return;
     }
     int sender = envelope.sender();

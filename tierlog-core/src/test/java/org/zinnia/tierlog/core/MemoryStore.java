@@ -154,6 +154,11 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   public Salvage getSalvage() {
     return new Salvage() {
       @Override
+      public List<EngineState> listEngineStates() {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
       public @Nullable StoredState findStoredState() {
         return null;
       }

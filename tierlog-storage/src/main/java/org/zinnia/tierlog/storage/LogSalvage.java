@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -41,6 +42,11 @@ record LogSalvage(Disk disk, DerivedState state, CommittedLog log, SnapshotStore
   @Override
   public List<ProposalRef> listOrphans() {
     return state.queryDamage(DamageMap::listOrphanBatches);
+  }
+
+  @Override
+  public List<EngineState> listEngineStates() {
+    return state.getSafetyState().engineStates();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
@@ -24,6 +25,9 @@ public interface Salvage {
    * disk's.
    */
   long getLoggedTipLag();
+
+  /** Returns the stored safety state of each engine, even if its epoch is above the log's. */
+  List<EngineState> listEngineStates();
 
   /** Returns the highest stored state above the committed height, or null. */
   @Nullable StoredState findStoredState();

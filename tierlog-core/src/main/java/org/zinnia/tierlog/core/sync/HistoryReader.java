@@ -79,7 +79,12 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
   }
 
   long sendBlocks(int peer, BlockRequest request) {
-    Blocks answer = readBlocks(request.blockHeight());
+    return sendBlocks(peer, request, null);
+  }
+
+  /** Sends no block above the one that {@code lastCommit} commits. */
+  long sendBlocks(int peer, BlockRequest request, @Nullable QuorumCertificate lastCommit) {
+    Blocks answer = readBlocks(request.blockHeight(), lastCommit);
     boolean isUsable =
         answer.certificate() != null
             && answer.blocks().stream()
@@ -104,7 +109,7 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
   }
 
   long sendBackfillBlocks(int peer, long height) {
-    Blocks answer = readBlocks(height);
+    Blocks answer = readBlocks(height, null);
     network.send(peer, new PeerMessage.Sync(answer));
     return computeCost(answer.blocks());
   }
@@ -216,7 +221,7 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
    * Reads blocks of one epoch above {@code baseHeight}, ending with one that has a certificate if
    * any has.
    */
-  private Blocks readBlocks(long baseHeight) {
+  private Blocks readBlocks(long baseHeight, @Nullable QuorumCertificate lastCommit) {
     List<Proposal> blocks = new ArrayList<>();
     int answerCount = 0;
     long byteCount = 0;
@@ -238,6 +243,9 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
           || blocks.size()
               > (certificate == null ? BlockResponse.MAX_BLOCKS : BatchesRequest.MAX_BLOCKS)) {
         break;
+      }
+      if (lastCommit != null && lastCommit.commits(block.proposal().getRef())) {
+        return new Blocks(baseHeight, List.copyOf(blocks), lastCommit);
       }
       if (block.certificate() != null || certificate == null) {
         certificate = block.certificate();

@@ -3,9 +3,11 @@ package org.zinnia.tierlog.core.sync;
 import java.util.List;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.fetch.Fetcher;
+import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
@@ -45,6 +47,7 @@ public final class HistoryServer {
   private final LogStore store;
   private final Network network;
   private final HistoryReader reader;
+  private final IntactPrefixReader prefixReader;
   private final SweepReader sweepReader;
   private final SnapshotSource snapshots;
   private final ReadQueue recentReads;
@@ -62,6 +65,7 @@ public final class HistoryServer {
     this.store = context.store();
     this.network = network;
     this.reader = new HistoryReader(context.store(), network, context.epochs());
+    this.prefixReader = new IntactPrefixReader(context.store(), network, reader);
     this.sweepReader = new SweepReader(context.store(), network);
     this.snapshots = new SnapshotSource(context, network, states, options);
     Predicate<Runnable> readThreads = context.listener()::submitRead;
@@ -144,6 +148,39 @@ public final class HistoryServer {
           network.send(peer, response);
           return 0;
         });
+  }
+
+  /**
+   * Lets a peer replay the blocks below damage that has cut off the end of the log. It offers none
+   * unless it has them all, since the peer would wait for the rest.
+   */
+  public void serveIntactPrefix(int peer, PeerMessage.Scoped message) {
+    EngineId engine = message.engine();
+    int lastEpoch = store.getBoundaries().size();
+    if (engine.epoch() > Math.min(lastEpoch, context.getLatestEpoch().getNumber())
+        || store.getContiguousHeight(0) < store.getCommittedHeight()
+        || !context.store().getSalvage().listLostRanges().isEmpty()) {
+      return;
+    }
+    switch (message) {
+      case BatchRequest request
+          when MessageReader.isValidIn(
+              context.epochs().getEpoch(engine.epoch()), request, List.of()) ->
+          serveBatches(peer, request, List.of());
+      case BlockRequest request when engine.epoch() < lastEpoch ->
+          serveCommittedBlocks(peer, request);
+      case BlockRequest request ->
+          getQueue(request.blockHeight())
+              .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
+      case PeerMessage.Agreement(EngineMessage.RecoveryQuery _) when engine.isTopLayer() -> {
+        if (engine.epoch() < lastEpoch) {
+          serveBoundary(peer, engine.epoch());
+        } else {
+          recentReads.addRead(peer, () -> prefixReader.sendLastCommit(peer, engine));
+        }
+      }
+      default -> {}
+    }
   }
 
   /** Answers a request of snapshot transfer or of backfill. */

@@ -29,6 +29,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Archiver;
@@ -129,29 +130,19 @@ class DiscardedLogTest {
         .isInstanceOf(DiscardedLogException.class);
   }
 
-  @Test
-  void aNewDiskThatHasHeardOnlyTheDiscardedLogNeverVotesAndThenStops() {
-    Runnable healPartition = startNewDiskBesideDiscardedLog();
+  @ParameterizedTest(name = "boundaryCount={0}, usesSnapshots={1}")
+  @CsvSource({"0, false", "0, true", "1, false", "2, true"})
+  void aNewDiskThatHasHeardOnlyTheDiscardedLogDoesNotCopyIt(
+      int boundaryCount, boolean usesSnapshots) {
+    Runnable healPartition = startNewDiskBesideDiscardedLog(boundaryCount, usesSnapshots);
     Machine replaced = getHonestMachines().getFirst();
     assertThat(replaced.getStatus().isActive()).isFalse();
+    assertThat(replaced.getLog().getCommittedHeight()).isZero();
 
     healPartition.run();
 
-    assertThatThrownBy(() -> cluster.getScheduler().runFor(5000))
-        .isInstanceOf(DiscardedLogException.class);
-    replaced.killProcess();
-    waitForInstructions(getHonestMachines().subList(1, 6));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 136: a new disk that cannot hear of the plan copies the only log that it finds",
-      withExceptions = AssertionError.class)
-  void aNewDiskThatHasHeardOnlyTheDiscardedLogDoesNotCopyIt() {
-    startNewDiskBesideDiscardedLog();
-
-    assertThat(getHonestMachines().getFirst().getLog().getCommittedHeight())
-        .isLessThan(DISCARDED_BLOCKS);
+    assertLogIsComplete(replaced);
+    assertInstructionsAreOrdered();
   }
 
   @Test
@@ -174,10 +165,66 @@ class DiscardedLogTest {
     submitPlan(plan);
   }
 
+  /** Bug 102: until its blocks arrive, this survivor sends what the liar above does. */
+  @Test
+  void aPlanKeepsTheBlocksOfASurvivorThatShowsCertificatesFirst() {
+    startCluster(ServerHooks.NONE, false);
+    Runnable healPartition = restoreBackups(0);
+    Proposal saved = getSurvivor().getLog().readBlock(DISCARDED_BLOCKS).proposal();
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines());
+    cluster
+        .getNetwork()
+        .stallConnections(
+            List.of(getSurvivor()),
+            getHonestMachines(),
+            TrafficClass.BULK,
+            cluster.getScheduler().getNowMs() + 20_000);
+    healPartition.run();
+    cluster.getScheduler().runFor(3000);
+
+    submitPlan(plan);
+
+    LogStore log = getHonestMachines().getFirst().getLog();
+    waitUntil(() -> log.getCommittedHeight() >= DISCARDED_BLOCKS);
+    assertThat(log.readBlock(DISCARDED_BLOCKS).proposal()).isEqualTo(saved);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 136: a trusted replica that missed the plan follows the only log that it finds",
+      withExceptions = DiscardedLogException.class)
+  void aTrustedReplicaThatMissedThePlanDoesNotFollowTheDiscardedLog() {
+    startCluster(createLiarHooks(), false);
+    Machine absent = getHonestMachines().getLast();
+    List<Machine> restored = getHonestMachines().subList(0, 5);
+    waitUntil(() -> absent.getLog().getCommittedHeight() >= 10);
+    absent.killProcess();
+    waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= 20);
+    restored.forEach(Machine::backUpDisk);
+    waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= DISCARDED_BLOCKS);
+    Runnable healPartition = Fixtures.partition(cluster, List.of(absent, getSurvivor()));
+    restored.forEach(Machine::restoreDataDirectory);
+    cluster.getScheduler().runFor(2000);
+    restored.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(3000);
+    RecoveryCertificate plan = operators.signPlan(restored);
+    restored.forEach(machine -> machine.submitRecoveryPlan(plan));
+    waitUntil(() -> restored.stream().allMatch(machine -> machine.getStatus().isActive()));
+    absent.startProcess();
+    cluster.getScheduler().runFor(20_000);
+
+    healPartition.run();
+    cluster.getScheduler().runFor(5000);
+
+    assertLogIsComplete(absent);
+  }
+
   /** Bug 213: the shell can extend the epoch chain at any time. */
   @Test
   void aReplicaThatFetchesADiscardedBoundaryBeforeItCommitsThePlansRecovers() {
     Deque<OrderCertificate> fetched = new ArrayDeque<>();
+    // The restart may lose the unsynced boundary, and the next process must hear of the term.
+    AtomicBoolean acceptsTerms = new AtomicBoolean();
     startCluster(
         new ServerHooks() {
           @Override
@@ -185,19 +232,27 @@ class DiscardedLogTest {
             if (!fetched.isEmpty()) {
               replica.getEpochs().addBoundary(fetched.remove());
             }
-            return replica.poll();
+            try {
+              return replica.poll();
+            } finally {
+              if (!getSurvivor().getLog().getBoundaries().isEmpty()) {
+                acceptsTerms.set(true);
+              }
+            }
           }
 
           @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
-            return !(message.getMessage() instanceof PeerMessage.TermNotice)
-                || !getSurvivor().getLog().getBoundaries().isEmpty();
+            return !(message.getMessage() instanceof PeerMessage.TermNotice notice
+                    && notice.term() > 0)
+                || acceptsTerms.get();
           }
         },
         false);
     Runnable healPartition = restoreBackups(1);
     OrderCertificate discarded = getSurvivor().getLog().getBoundaries().getFirst();
     getSurvivor().wipeDisk();
+    acceptsTerms.set(false);
     cluster.getScheduler().runFor(5000);
     healPartition.run();
     getSurvivor().startProcess();
@@ -210,9 +265,9 @@ class DiscardedLogTest {
     assertLogIsComplete(getSurvivor());
   }
 
-  private Runnable startNewDiskBesideDiscardedLog() {
-    startCluster(createLiarHooks(), false);
-    Runnable reconnectSurvivor = discardLog(0);
+  private Runnable startNewDiskBesideDiscardedLog(int boundaryCount, boolean usesSnapshots) {
+    startCluster(createLiarHooks(), usesSnapshots);
+    Runnable reconnectSurvivor = discardLog(boundaryCount);
     Machine replaced = getHonestMachines().getFirst();
     replaced.wipeDisk();
     Runnable healPartition = Fixtures.partition(cluster, List.of(replaced, getSurvivor()));

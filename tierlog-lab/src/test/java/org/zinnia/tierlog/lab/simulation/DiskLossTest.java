@@ -3,11 +3,16 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -29,6 +34,8 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -123,6 +130,53 @@ class DiskLossTest {
     assertThatThrownBy(operators::signPlan).hasMessageContaining("holds the certified block");
   }
 
+  /** Bug 234: the damage detaches the boundary, so the lock is of a later epoch than the log. */
+  @Test
+  void noPlanIsDraftedBelowAnEpochThatDamageHasDetached() {
+    damageLastCopyOfTheLog(0, 1);
+
+    Map<Integer, RecoveryReport> reports =
+        cluster.getMachines().stream()
+            .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport));
+    assertThatThrownBy(() -> RecoveryPlan.draft(cluster.getEpoch(0), reports, Instant.EPOCH))
+        .hasMessageContaining("member 0 reports epoch 1");
+    RecoveryPlan plan = operators.signPlan(getMachines(1, 2, 3)).statement();
+    assertThatThrownBy(() -> plan.checkReports(cluster.getEpoch(0), reports))
+        .hasMessageContaining("member 0 reports epoch 1");
+  }
+
+  /** Bug 235. */
+  @ParameterizedTest(name = "boundariesBelow={0}, boundariesAbove={1}")
+  @CsvSource({"0, 0", "0, 1", "2, 0"})
+  void aPlanThatIgnoresADamagedReplicaKeepsItsBlocksBelowTheDamage(
+      int boundariesBelow, int boundariesAbove) {
+    Proposal intact = damageLastCopyOfTheLog(boundariesBelow, boundariesAbove);
+    List<Machine> emptied = getMachines(1, 2, 3);
+    getMachines(0).forEach(Machine::killProcess);
+
+    operators.submitPlan(operators.signPlan(emptied));
+
+    waitForHeight(emptied, intact.getHeight() + 64);
+    assertThat(emptied)
+        .allMatch(
+            machine -> machine.getLog().readBlock(intact.getHeight()).proposal().equals(intact));
+  }
+
+  /** Leaves only member 0 with a log, and returns a block of it just below a damaged batch. */
+  private Proposal damageLastCopyOfTheLog(int boundariesBelow, int boundariesAbove) {
+    cluster =
+        Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 0);
+    operators = new SimulatedOperators(cluster);
+    Machine survivor = getMachines(0).getFirst();
+    IntStream.range(0, boundariesBelow).forEach(_ -> operators.endEpoch());
+    long height = cluster.getCommittedHeight() + 100;
+    waitForHeight(List.of(survivor), height + 16);
+    Proposal intact = survivor.getLog().readBlock(height).proposal();
+    IntStream.range(0, boundariesAbove).forEach(_ -> operators.endEpoch());
+    damageLastCopyOfABatch(height + 1, getMachines(1, 2, 3));
+    return intact;
+  }
+
   /** Bug 181: its discarded blocks are detached by the damage, and so in no span. */
   @Test
   void aReplicaThatRestoresItsTipStopsIfAPlanHasIgnoredIt() {
@@ -145,6 +199,10 @@ class DiskLossTest {
   }
 
   private void damageLastCopyOfABatch(long firstHeight) {
+    damageLastCopyOfABatch(firstHeight, getMachines(1, 2));
+  }
+
+  private void damageLastCopyOfABatch(long firstHeight, List<Machine> emptied) {
     Machine survivor = getMachines(0).getFirst();
     LogStore log = survivor.getLog();
 
@@ -157,7 +215,7 @@ class DiskLossTest {
             .orElseThrow()
             .position();
     survivor.damageDisk(disk -> disk.flipByte("00000000.log", position));
-    getMachines(1, 2).forEach(Machine::wipeDisk);
+    emptied.forEach(Machine::wipeDisk);
     cluster.getScheduler().runFor(1000);
     cluster.getMachines().forEach(Machine::startProcess);
     assertStall();

@@ -66,13 +66,14 @@ public record RecoveryPlan(
   }
 
   /**
-   * Drafts the plan that resumes from the highest reported certificate. A report of another epoch,
-   * or with an invalid certificate, counts as missing.
+   * Drafts the plan that resumes from the highest reported certificate. A report of an earlier
+   * epoch, or with an invalid certificate, counts as missing.
    *
    * @throws IllegalArgumentException if the cluster needs no plan, or none can succeed
    */
   public static RecoveryPlan draft(
       Epoch epoch, Map<Integer, RecoveryReport> reportsByMember, Instant now) {
+    checkNoLaterEpoch(epoch, reportsByMember);
     ValidatorSet validators = epoch.getValidators();
     Map<Integer, RecoveryReport> reports = new TreeMap<>(reportsByMember);
     reports.values().removeIf(report -> !validators.verifyCertificate(report.highest()));
@@ -112,6 +113,22 @@ public record RecoveryPlan(
         List.copyOf(lostReplicas));
   }
 
+  /**
+   * Without its boundary, a later epoch's certificate cannot be verified, nor shown to be false.
+   */
+  private static void checkNoLaterEpoch(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+    reportsByMember.forEach(
+        (member, report) -> {
+          long reportedEpoch = report.highest().statement().engine().epoch();
+          Checks.checkArgument(
+              reportedEpoch <= epoch.getNumber(),
+              "member %d reports epoch %d, expected at most %d: connect the others to a replica that holds the certified block at the boundary, restore a later backup, or give up that data with --ignore-member",
+              member,
+              reportedEpoch,
+              epoch.getNumber());
+        });
+  }
+
   /** Restored disks may have forgotten an earlier plan, so only the time can order the two. */
   private static long selectTerm(QuorumCertificate certificate, Instant now) {
     return Math.max(certificate.getView().getTerm() + 1, now.getEpochSecond());
@@ -131,6 +148,7 @@ public record RecoveryPlan(
    * @throws IllegalArgumentException if they do not confirm it
    */
   public void checkReports(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+    checkNoLaterEpoch(epoch, reportsByMember);
     reportsByMember.forEach(
         (member, report) ->
             Checks.checkArgument(
