@@ -2,6 +2,8 @@
 
 **Found by** a model developer, who read the gateway for the mistake of [bug 225](bug-225-paused-writer-misses-plan.md).
 
+**How it showed.** Four replicas were restored from backups while 30 pacs.008 requests were in progress at a gateway that was not paused. Each exceeded the balance, yet four got `ACSC`. With the fix, none did (one run each).
+
 **Cause.** A request gets its payment's index from the writer, and then reads the outcome at that index. A plan between the two steps can give the index to another instruction.
 
 **Fix.** A request answers 503 if the log's term has changed while it ran. That covers payments, pacs.008 files, states, receipts and statements. Replicas of 0.2.0 start no term, so their gateways must be stopped before a plan.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Bug 170: after a recovery plan, a writer's old bundle paid a key for the second time. */
 class WriterOutageTest {
@@ -117,6 +118,7 @@ class WriterOutageTest {
     first.knownLogTerm = log.term;
     log.truncateLog(2);
     log.skipTime(60_000);
+    log.orderForeignInstruction(STREAMS.createId(256, 2), Bytes.EMPTY);
 
     delayedReceipts.run();
 
