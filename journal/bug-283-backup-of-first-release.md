@@ -4,12 +4,14 @@
 
 **Cause.** Release 0.1.0 kept no mark, so a directory that only it had written was trusted on any host without one.
 
-**Fix.** Its file `synced` must also have been created before the time of its last block. Every copy is created after it.
+**Fix.** Its file `synced` must also have been created before the time of its last block. A second tester forked the log with a backup that `cp -a` had refreshed in place (2 of 2 runs),
+so the file's change time must also equal its modification time.
 
 **Rejected.** Distrusting all such directories: a direct start on an original one would need a recovery plan.
 
-**What remains.** A volume snapshot keeps creation times; that is bug 2. So does a copy on a host whose clock is behind the block's time.
+**What remains.** These leave no such trace, and belong to bug 2: a volume snapshot, a host that was left under 0.1.0, a copy on a host whose clock is behind the block's time,
+and a copy that keeps no times and was made over an earlier one or while the replica ran. Only the rejected fix covers them.
 
-**Test.** `ReleasedDataTest.distrustsARestoredDirectory`. Its other cases unpack copies too, so their fixture now attaches the first mark itself.
+**Tests.** `MarkFileTest.givesNoCreationTimeForFilesWhoseTimesACopyHasSet`, and `ReleasedDataTest.distrustsARestoredDirectory`. Its other cases unpack copies too, so their fixture now attaches the first mark itself.
 
-**Cost.** Where no creation times are recorded, or the directory was moved since the stop, the upgrade from 0.1.0 must pass through 0.2.0, as the changelog already says.
+**Cost.** Where no creation times are recorded, or the directory was moved or given another owner since the stop, the upgrade from 0.1.0 must pass through 0.2.0, as the changelog already says.

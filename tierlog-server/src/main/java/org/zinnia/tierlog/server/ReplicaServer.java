@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.Checks;
@@ -333,15 +334,18 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private SegmentStore openStore(Disk disk, ReplicaConfig config, EpochChain epochs)
       throws IOException {
     Hash clusterId = epochs.getLatestEpoch().getClusterId();
+    long creationTimeMs = DataDirectory.readCreationTimeMs(config.dataDirectory());
     SegmentStore store =
         addResource(SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT));
     epochs.addVerifiedBoundaries(store.getBoundaries());
     MarkFile mark = new MarkFile(config, clusterId);
     LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());
+    CommittedBlock lastBlock = store.getRecoveredState().tip().lastBlock();
     store.attachMark(
         mark,
         epochs.getEpoch(store.getBoundaries().size()).getConfiguration().version() == 1
-            && DataDirectory.isOriginal(config.dataDirectory(), store.getRecoveredState().tip()));
+            && lastBlock != null
+            && creationTimeMs < lastBlock.getCheckpoint().timestampMs());
     store.getRepairReport().ifPresent(report -> LOGGER.log(Level.WARNING, report));
     return store;
   }

@@ -6,7 +6,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.stream.Stream;
-import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.FileDisk;
@@ -26,15 +25,17 @@ public final class DataDirectory {
     }
   }
 
-  /** Returns whether the files existed before the last block of their log, as no copy's did. */
-  public static boolean isOriginal(Path dataDirectory, LogTip tip) throws IOException {
-    return tip.lastBlock() != null
-        && Files.readAttributes(
-                    dataDirectory.resolve(SegmentStore.WATERMARK_FILE_NAME),
-                    BasicFileAttributes.class)
-                .creationTime()
-                .toMillis()
-            < tip.lastBlock().getCheckpoint().timestampMs();
+  /**
+   * Returns when the files were created, which for a copy is after the last block of their log.
+   * Returns {@link Long#MAX_VALUE} if they are missing, or if their times were set after their last
+   * write, as by a copy over an earlier one. Opening the store writes them.
+   */
+  public static long readCreationTimeMs(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(SegmentStore.WATERMARK_FILE_NAME);
+    return Files.exists(file)
+            && Files.getAttribute(file, "unix:ctime").equals(Files.getLastModifiedTime(file))
+        ? Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis()
+        : Long.MAX_VALUE;
   }
 
   /**

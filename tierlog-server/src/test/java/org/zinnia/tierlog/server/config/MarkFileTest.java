@@ -9,6 +9,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -271,5 +272,17 @@ class MarkFileTest {
             StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
+  }
+
+  /** Bug 283. */
+  @Test
+  void givesNoCreationTimeForFilesWhoseTimesACopyHasSet() throws IOException {
+    Path data = root.resolve("host/var/data");
+    assertThat(DataDirectory.readCreationTimeMs(data)).isLessThan(Long.MAX_VALUE);
+
+    Files.setLastModifiedTime(
+        data.resolve(SegmentStore.WATERMARK_FILE_NAME), FileTime.fromMillis(1));
+
+    assertThat(DataDirectory.readCreationTimeMs(data)).isEqualTo(Long.MAX_VALUE);
   }
 }
