@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.OutcomeTransfer.MissingOutcomes;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 
@@ -22,6 +23,12 @@ final class HistoryExecutor {
    */
   static final int CALLS_PER_RETRY = 16;
 
+  private record LeafRange(long firstIndex, long endIndex) {
+    boolean overlapsRange(MissingOutcomes other) {
+      return Math.max(firstIndex, other.firstIndex()) < Math.min(endIndex, other.endIndex());
+    }
+  }
+
   private final Genesis genesis;
   private final LogStore log;
   private final ExecutionStore store;
@@ -29,6 +36,9 @@ final class HistoryExecutor {
 
   /** By base height: how far execution has gone from the span's snapshot. */
   private final Map<Long, Long> reachedHeights = new HashMap<>();
+
+  /** By base height: the leaves of each span that has been executed up to the next state. */
+  private final Map<Long, LeafRange> completedSpans = new HashMap<>();
 
   private @Nullable BlockExecutor executor;
 
@@ -82,15 +92,31 @@ final class HistoryExecutor {
         && store.getExecutableHeight(executor.getExecutedHeight()) > executor.getExecutedHeight();
   }
 
+  /** Runs whenever execution is idle, so it skips the store's queries for completed spans. */
   private boolean selectSpan() {
+    List<MissingOutcomes> missing = store.getOutcomeTransfer().listMissingOutcomes();
     List<Long> baseHeights =
-        log.getSpans().stream().map(Span::baseHeight).filter(store::hasBaseState).toList();
+        log.getSpans().stream()
+            .map(Span::baseHeight)
+            .filter(height -> completedSpans.containsKey(height) || store.hasBaseState(height))
+            .toList();
     for (int index = 0; index < baseHeights.size(); index++) {
       long baseHeight = baseHeights.get(index);
+      LeafRange completed = completedSpans.get(baseHeight);
+      if (completed != null && missing.stream().noneMatch(completed::overlapsRange)) {
+        continue;
+      }
       long nextBaseHeight = index + 1 < baseHeights.size() ? baseHeights.get(index + 1) : 0;
       long snapshotHeight = store.getSnapshotHeight(baseHeight);
-      if (Math.min(nextBaseHeight, store.getExecutableHeight(snapshotHeight))
-          > Math.max(snapshotHeight, reachedHeights.getOrDefault(baseHeight, 0L))) {
+      long reachedHeight = Math.max(snapshotHeight, reachedHeights.getOrDefault(baseHeight, 0L));
+      if (completed == null && nextBaseHeight > 0 && reachedHeight >= nextBaseHeight) {
+        completedSpans.put(
+            baseHeight,
+            new LeafRange(
+                log.readAccumulator(baseHeight).leafCount(),
+                log.readAccumulator(nextBaseHeight).leafCount()));
+      }
+      if (Math.min(nextBaseHeight, store.getExecutableHeight(snapshotHeight)) > reachedHeight) {
         startExecutor(baseHeight, nextBaseHeight, /* isRepair= */ false);
         return true;
       }

@@ -60,6 +60,8 @@ public interface ExecutionStore {
    */
   boolean lacksOutcomes(long firstIndex, long endIndex);
 
+  OutcomeTransfer getOutcomeTransfer();
+
   /** Makes all recorded outcomes durable. */
   void syncOutcomes();
 
