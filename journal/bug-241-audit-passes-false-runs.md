@@ -18,4 +18,4 @@ a second commit record to its archive. `audit` passed, and the adopter was ready
 **Cost.** One more checksum and copy of each batch. A log with a snapshot or a repair is read once more, with some heap for each repeated block. Not measured.
 
 **Limits.** A snapshot's ledger and counters, a span's peaks and the records of missing blocks' roots are still unchecked: that needs the state of any earlier height, which the audit does not keep.
-A resumed audit compares only the records of the blocks that it reads.
+`rejectsASnapshotRecordWithAFalseCounter` is expected to fail. A resumed audit compares only the records of the blocks that it reads.

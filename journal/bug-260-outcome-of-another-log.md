@@ -11,4 +11,4 @@
 
 **Tests.** `DiscardedReceiptTest`, and a case in `receipt.test.ts` with the two receipts of the real run.
 
-**Cost.** None. Verifiers of earlier releases still accept such a file, and so do all after a plan of release 0.2.0, whose certificates name no term.
+**Cost.** None. Verifiers of earlier releases still accept such a file, and so do all after a plan of release 0.2.0, whose certificates name no term. `aFileWithTheOutcomeOfAnotherLogOfTheSameTermIsInvalid` is expected to fail.

@@ -392,4 +392,20 @@ class IsoRetryTest {
                 new HttpCaller(fixture.gateway).postXml(ascii, "", "text/xml; charset=iso-8859-1")))
         .isEqualTo(first);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 286: the group header is checked before the keys are looked up",
+      withExceptions = AssertionError.class)
+  void repeatsTheStatusOfWhatThePreviousVersionSettledWithAWrongSum() throws Exception {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    fixture.gateway.close();
+    long index = fixture.orderMessage(256, "key", 1250, file);
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      assertThat(postFile(upgraded, file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>")))
+          .extracting(status -> status.getTxSts() + status.getClrSysRef())
+          .containsExactly("ACSC" + index);
+    }
+  }
 }

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.audit.AuditReport;
 import org.zinnia.tierlog.core.audit.AuditState;
 import org.zinnia.tierlog.core.audit.Auditor;
@@ -239,41 +239,56 @@ class AuditTest {
     OrderCertificate forged =
         new OrderCertificate(boundary.checkpoint(), Hash.ZERO, boundary.certificate());
     RUN.commitBlocks(8);
+
+    assertThat(auditWithSnapshot(boundary, Map.of(), true)).isNull();
+    assertThat(auditWithSnapshot(forged, Map.of(), true)).contains("contradicts");
+    assertThat(auditWithSnapshot(forged, Map.of(), false)).contains("not been backfilled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 241: the audit does not check a snapshot's counters",
+      withExceptions = AssertionError.class)
+  void rejectsASnapshotRecordWithAFalseCounter() {
+    RUN.commitBlocks(8);
+
+    assertThat(
+            auditWithSnapshot(
+                log.getBoundaries().getFirst(), Map.of(new StreamId(0, 0), 1L << 40), true))
+        .isNotNull();
+  }
+
+  private static String auditWithSnapshot(
+      OrderCertificate boundary, Map<StreamId, Long> nextSequences, boolean isBackfilled) {
     LogStore later = RUN.getMachine(1).getLog();
     long height = log.getCommittedHeight() + 1;
     CommittedBlock block = later.readBlock(height);
-    Function<OrderCertificate, Consumer<SegmentStore>> appendSnapshot =
-        certificate ->
-            store ->
-                store.appendSnapshot(
-                    new CertifiedSnapshot(
-                        block.proposal(),
-                        List.of(certificate),
-                        later.readAccumulator(height),
-                        later.readAccumulator(height),
-                        Map.of(),
-                        List.of()));
-    Consumer<SegmentStore> backfill =
+    return auditAfterAppend(
         store -> {
-          List<StoredBatch> batches = new ArrayList<>();
-          for (StoredBatch stored : block.batches()) {
-            BatchRecord batch = later.readBatch(stored.position());
-            long position = store.appendBatch(batch.proposal(), batch.body());
-            batches.add(new StoredBatch(stored.lane(), stored.ref(), position));
-          }
-          store.appendCommit(
-              new CommittedBlock(
+          store.appendSnapshot(
+              new CertifiedSnapshot(
                   block.proposal(),
-                  block.certificate(),
-                  block.descendants(),
-                  batches,
-                  block.runs()));
-        };
-
-    assertThat(auditAfterAppend(appendSnapshot.apply(boundary).andThen(backfill))).isNull();
-    assertThat(auditAfterAppend(appendSnapshot.apply(forged).andThen(backfill)))
-        .contains("contradicts");
-    assertThat(auditAfterAppend(appendSnapshot.apply(forged))).contains("not been backfilled");
+                  List.of(boundary),
+                  later.readAccumulator(height),
+                  later.readAccumulator(height),
+                  nextSequences,
+                  List.of()));
+          if (isBackfilled) {
+            List<StoredBatch> batches = new ArrayList<>();
+            for (StoredBatch stored : block.batches()) {
+              BatchRecord batch = later.readBatch(stored.position());
+              long position = store.appendBatch(batch.proposal(), batch.body());
+              batches.add(new StoredBatch(stored.lane(), stored.ref(), position));
+            }
+            store.appendCommit(
+                new CommittedBlock(
+                    block.proposal(),
+                    block.certificate(),
+                    block.descendants(),
+                    batches,
+                    block.runs()));
+          }
+        });
   }
 
   private static void appendCopy(
