@@ -274,21 +274,37 @@ class AuditTest {
                   nextSequences,
                   List.of()));
           if (isBackfilled) {
-            List<StoredBatch> batches = new ArrayList<>();
-            for (StoredBatch stored : block.batches()) {
-              BatchRecord batch = later.readBatch(stored.position());
-              long position = store.appendBatch(batch.proposal(), batch.body());
-              batches.add(new StoredBatch(stored.lane(), stored.ref(), position));
-            }
-            store.appendCommit(
-                new CommittedBlock(
-                    block.proposal(),
-                    block.certificate(),
-                    block.descendants(),
-                    batches,
-                    block.runs()));
+            appendNextBlock(store, true);
           }
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 287: an adopter commits the blocks above the last certified one",
+      withExceptions = AssertionError.class)
+  void verifiesEveryBlockThatAStoreTakesAsCommitted() {
+    RUN.commitBlocks(8);
+
+    assertThat(auditAfterAppend(store -> appendNextBlock(store, false))).isNotNull();
+  }
+
+  private static void appendNextBlock(SegmentStore store, boolean isCertified) {
+    LogStore later = RUN.getMachine(1).getLog();
+    CommittedBlock block = later.readBlock(log.getCommittedHeight() + 1);
+    List<StoredBatch> batches = new ArrayList<>();
+    for (StoredBatch stored : block.batches()) {
+      BatchRecord batch = later.readBatch(stored.position());
+      long position = store.appendBatch(batch.proposal(), batch.body());
+      batches.add(new StoredBatch(stored.lane(), stored.ref(), position));
+    }
+    store.appendCommit(
+        new CommittedBlock(
+            block.proposal(),
+            isCertified ? block.certificate() : null,
+            isCertified ? block.descendants() : List.of(),
+            batches,
+            block.runs()));
   }
 
   private static void appendCopy(
