@@ -6,6 +6,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Endorsement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
+import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NonceRequest;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
@@ -50,6 +51,7 @@ public final class Engine {
 
   private final CommitTimer commitTimer;
   private final OverloadSlack overloadSlack;
+  private final TransferSlack transferSlack;
   private final PauseDetector pauseDetector;
   private final Recovery recovery;
   private final NoncePool nonces;
@@ -101,6 +103,7 @@ public final class Engine {
 
     this.commitTimer = new CommitTimer(config, clock);
     this.overloadSlack = new OverloadSlack(config.baseTimeoutMs(), host::isOverloaded, clock);
+    this.transferSlack = new TransferSlack(config.baseTimeoutMs(), clock);
     this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
     this.nonces = new NoncePool(config, peers, clock);
@@ -143,6 +146,11 @@ public final class Engine {
     return deposition.isRecentlyDeposed();
   }
 
+  /** Returns how much longer than a timeout this lane's large batches have recently needed. */
+  public long getTransferSlackMs() {
+    return transferSlack.getEarnedSlackMs();
+  }
+
   public RecoveryStage getRecoveryStage() {
     return recovery.getStage();
   }
@@ -177,6 +185,7 @@ public final class Engine {
       case Propose _ -> throw new IllegalArgumentException("a proposal goes to acceptProposal");
       case Vote vote -> onVote(sender, vote, false);
       case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+      case Keepalive keepalive -> onKeepalive(sender, keepalive);
       case Complaint complaint -> onComplaint(sender, complaint);
       case RoundStart start -> {
         onProgress(sender, start.progress());
@@ -262,12 +271,6 @@ public final class Engine {
     long depth = proposal.getHeight() - justify.getProposal().height();
     if (!peers.isAccepted(sender)) {
       return false;
-    }
-    if (!proposal.getEngine().isTopLayer()
-        && sender == validators.getLeader(proposal.getView())
-        && (getView().isAbove(proposal.getView())
-            || handover.isLeaderSilent(proposal.getView().round()))) {
-      overloadSlack.onLateBatch(proposal.getBatch().byteCount());
     }
     if (getView().isAbove(proposal.getView())) {
       answerLowerLeader(sender, proposal.getView());
@@ -365,6 +368,9 @@ public final class Engine {
    */
   public void onCommitted(Proposal proposal) {
     nonces.onCommitted(proposal);
+    if (config.usesKeepalives()) {
+      transferSlack.onCommitted(proposal.getBatch().byteCount());
+    }
     if (highestCommit != null && getCommittedHeight() >= proposal.getHeight()) {
       recovery.onCommitted(proposal, highestCommit);
     }
@@ -404,7 +410,9 @@ public final class Engine {
     if (wasPaused || !recovery.mayComplain()) {
       return;
     }
-    long slackMs = overloadSlack.pollSlackMs() + config.computeSyncSlackMs(host.getMedianSyncMs());
+    long slackMs =
+        Math.max(overloadSlack.pollSlackMs(), transferSlack.getSlackMs())
+            + config.computeSyncSlackMs(host.getMedianSyncMs());
     pacemaker.poll(
         handover.hasLeaderResigned(pacemaker.getRound())
             || (getView().round() == pacemaker.getRound() && commitTimer.isLeaderSlow(slackMs)),
@@ -481,6 +489,13 @@ public final class Engine {
           && highest.getProposal().height() > getCommittedHeight()) {
         voter.sendCommitVote(highest);
       }
+    }
+  }
+
+  private void onKeepalive(int sender, Keepalive keepalive) {
+    if (config.usesKeepalives() && sender == getLeader() && keepalive.view().equals(getView())) {
+      handover.onLeaderAlive();
+      transferSlack.onKeepalive(keepalive.byteCount());
     }
   }
 
@@ -583,6 +598,7 @@ public final class Engine {
     if (view.isAbove(getView()) && isUsable(view)) {
       if (view.round() > getView().round()) {
         overloadSlack.onNewRound();
+        transferSlack.onNewRound();
         deposition.onNewRound();
       }
       safety.enterView(view);

@@ -59,6 +59,11 @@ public record EngineConfig(
     return !isTopLayer();
   }
 
+  /** Returns true for a lane, whose repeated proposals wait behind the batch that they repeat. */
+  boolean usesKeepalives() {
+    return !isTopLayer();
+  }
+
   int baseTimeoutMs() {
     return isTopLayer() ? timing.blockTimeoutMs() : timing.laneTimeoutMs();
   }

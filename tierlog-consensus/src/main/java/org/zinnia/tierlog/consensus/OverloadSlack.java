@@ -13,20 +13,15 @@ final class OverloadSlack {
   /** The view changes are forgotten after this long without overload or a further one. */
   private static final int RESET_TIMEOUTS = 8;
 
-  /** From this size on, a batch's transmission can make its leader look silent. */
-  private static final int LARGE_BATCH_BYTES = 128 << 10;
-
   private final int timeoutMs;
   private final BooleanSupplier isOverloaded;
   private final Deadline reset;
-  private final Deadline lateBatchExpiry;
   private int viewChangeCount;
 
   OverloadSlack(int timeoutMs, BooleanSupplier isOverloaded, StepClock clock) {
     this.timeoutMs = timeoutMs;
     this.isOverloaded = isOverloaded;
     this.reset = new Deadline(clock);
-    this.lateBatchExpiry = new Deadline(clock);
   }
 
   void onNewRound() {
@@ -34,19 +29,9 @@ final class OverloadSlack {
     postponeReset();
   }
 
-  /**
-   * Reports a batch that has arrived after its leader was taken for silent or replaced. A large one
-   * shows overloaded links, although no leader has a queue to announce.
-   */
-  void onLateBatch(int byteCount) {
-    if (byteCount >= LARGE_BATCH_BYTES) {
-      lateBatchExpiry.restart((long) RESET_TIMEOUTS * timeoutMs);
-    }
-  }
-
   /** Samples the overload, and returns the current slack. */
   long pollSlackMs() {
-    if (reset.hasExpired() || (!isOverloaded.getAsBoolean() && lateBatchExpiry.hasExpired())) {
+    if (reset.hasExpired() || !isOverloaded.getAsBoolean()) {
       return 0;
     }
     postponeReset();

@@ -52,6 +52,7 @@ class EncodingTest {
             new NewView(2, progress.complaints(), commit),
             new ViewAnswer(proposal.viewCertificate().statement(), vote.signature()),
             new ViewConflict(vote.getEngine(), view),
+            new EngineMessage.Keepalive(vote.getEngine(), view, 1000),
             new Resignation(vote.getEngine(), view),
             new NonceRequest(vote.getEngine(), ValidatorFixture.NONCE, true),
             new EngineMessage.Endorsement(vote.getEngine(), ValidatorFixture.NONCE, Hash.ZERO),

@@ -118,6 +118,22 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
+  /**
+   * From a lane's leader whose certificate is late. It overtakes the batches in transit.
+   *
+   * @param byteCount the size of the largest batch without a certificate. Nothing proves it.
+   */
+  record Keepalive(EngineId engine, View view, int byteCount) implements EngineMessage {
+    public Keepalive {
+      Checks.checkRange("byteCount", byteCount, 0, Limits.MAX_BATCH_BYTES);
+    }
+
+    @Override
+    public EngineId getEngine() {
+      return engine;
+    }
+  }
+
   /** From the leader of {@code view} to all: asks them to complain now. */
   record Resignation(EngineId engine, View view) implements EngineMessage {
     @Override

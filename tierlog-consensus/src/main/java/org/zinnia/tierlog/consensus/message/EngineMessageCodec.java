@@ -3,6 +3,7 @@ package org.zinnia.tierlog.consensus.message;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Endorsement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
+import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NonceRequest;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
@@ -42,6 +43,7 @@ final class EngineMessageCodec {
   private static final int VIEW_CONFLICT = 12;
   private static final int RESIGNATION = 13;
   private static final int ENDORSEMENT = 20;
+  private static final int KEEPALIVE = 21;
 
   private EngineMessageCodec() {}
 
@@ -51,6 +53,8 @@ final class EngineMessageCodec {
           out.writeByte(PROPOSE).write(m.proposal()).writeOptional(m.viewCertificate());
       case Vote m -> m.encodeFields(out.writeByte(VOTE));
       case Heartbeat m -> out.writeByte(HEARTBEAT).write(m.highest());
+      case Keepalive m ->
+          out.writeByte(KEEPALIVE).write(m.engine()).write(m.view()).writeInt(m.byteCount());
       case Complaint m ->
           out.writeByte(COMPLAINT)
               .writeLong(m.round())
@@ -90,6 +94,7 @@ final class EngineMessageCodec {
       case PROPOSE -> new Propose(Proposal.decode(in), in.readOptional(ViewCertificate::decode));
       case VOTE -> Vote.decodeFields(in);
       case HEARTBEAT -> new Heartbeat(QuorumCertificate.decode(in));
+      case KEEPALIVE -> new Keepalive(EngineId.decode(in), View.decode(in), in.readInt());
       case COMPLAINT -> new Complaint(in.readLong(), readSignature(in), Progress.decode(in));
       case ROUND_START -> new RoundStart(Progress.decode(in));
       case REPORT -> new Report(Progress.decode(in));

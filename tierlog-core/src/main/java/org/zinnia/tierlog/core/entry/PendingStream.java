@@ -44,6 +44,7 @@ final class PendingStream {
 
   private boolean isProbed;
   private int failureCount;
+  private int moveCount;
   private long pausedUntilMs;
   private long assignedMs;
   private long lastBatchedMs;
@@ -201,6 +202,7 @@ final class PendingStream {
     }
     lastOrderedMs = nowMs;
     failureCount = 0;
+    moveCount = 0;
   }
 
   /**
@@ -236,6 +238,28 @@ final class PendingStream {
 
   void recordFailure() {
     failureCount++;
+  }
+
+  void recordMove() {
+    moveCount++;
+  }
+
+  /** Returns how often lateness has moved the stream since any of it was last ordered. */
+  int getMoveCount() {
+    return moveCount;
+  }
+
+  /** Restarts the timeouts with the same leader, and returns what it has been sent in vain. */
+  List<VerifiedBundle> restartTimeouts(long nowMs) {
+    List<SentBundle> sent = List.copyOf(unbatched);
+    unbatched.clear();
+    sent.forEach(
+        bundle -> unbatched.add(new SentBundle(bundle.endSequence(), bundle.cost(), nowMs)));
+    unbatchedSinceMs = sent.isEmpty() ? Long.MAX_VALUE : nowMs;
+    assignedMs = nowMs;
+    hasChangedLeader = false;
+    isProbed = false;
+    return sent.stream().map(bundle -> findBundle(bundle.endSequence() - 1)).toList();
   }
 
   /** Starts over with the leader of {@code nextLane}, from the first unordered sequence. */

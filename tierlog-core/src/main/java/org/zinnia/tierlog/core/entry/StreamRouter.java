@@ -31,6 +31,9 @@ final class StreamRouter {
    */
   private static final int MIN_ALLOWANCE_DIVISOR = 48;
 
+  /** A bundle may wait for its upload, the batch before it, its own batch and the relay. */
+  private static final int TRANSFERS_PER_BUNDLE = 4;
+
   private final ReplicaContext context;
   private final Timing timing;
   private final List<Lane> lanes;
@@ -122,10 +125,14 @@ final class StreamRouter {
     long allowance = Math.max(freeCost / 2, laneWindow / MIN_ALLOWANCE_DIVISOR);
     for (VerifiedBundle bundle : stream.takeUnsent(allowance, context.getNowMs())) {
       sendBundle(List.of(lane.getLeader()), lane, Route.ENTRY, bundle);
-      int forwarder = selector.getForwarder(lane);
-      if (forwarder != lane.getLeader()) {
-        sendCopies(List.of(forwarder), lane, Route.ENTRY, bundle);
-      }
+      sendToForwarder(lane, bundle);
+    }
+  }
+
+  private void sendToForwarder(Lane lane, VerifiedBundle bundle) {
+    int forwarder = selector.getForwarder(lane);
+    if (forwarder != lane.getLeader()) {
+      sendCopies(List.of(forwarder), lane, Route.ENTRY, bundle);
     }
   }
 
@@ -186,28 +193,64 @@ final class StreamRouter {
     long extendedTimeoutMs = 2L * flow.getBatchingTimeoutMs();
     boolean isStarved = Math.min(unbatchedMs, stream.getUnservedMs(nowMs)) > extendedTimeoutMs;
 
-    if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
+    if (!lane.isSuspended() && stream.getAssignedMs(nowMs) < getBackoffMs(stream)) {
+      continueStream(id, stream, lane, assignedMs, unbatchedMs);
+    } else if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
         || (isLate
             && !isOverloaded
             // If no lane does better, the cause is more likely this replica or the network.
             && (unbatchedMs > extendedTimeoutMs || selector.hasBetterLane(lane)))) {
       onFailure(id, stream, lane);
     } else if (lane.isSuspended() || isWorthLeaving(id, stream, lane, isLate, isStarved)) {
-      moveStream(id, stream, selector.chooseOtherLane(id, lane));
+      moveLateStream(id, stream, selector.chooseOtherLane(id, lane));
     } else if (isLate && selector.isCrowdingSibling(id, lane) && tryChargeMove(stream, lane)) {
       moveStream(id, stream, selector.getHomeLane(id));
     } else {
-      sendUnsent(stream);
-      // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
-      long settledMs = 2L * flow.getTargetDelayMs();
-      if (isLate && (assignedMs < settledMs || unbatchedMs > settledMs)) {
-        sendProbe(id, stream.takeProbeSequence(), lane);
-      } else if (!isLate
-          && !progress.isStalled()
-          && Math.min(stream.getUnbatchedMs(nowMs), stream.getUnservedMs(nowMs)) > getOutageMs()) {
-        // An outage has just ended. If it has lost a bundle, the lane is not to blame.
-        sendProbe(id, stream.takeRepeatedProbeSequence(timing.requestTimeoutMs(), nowMs), lane);
-      }
+      continueStream(id, stream, lane, assignedMs, unbatchedMs);
+    }
+  }
+
+  /**
+   * Returns for how long a stream that has moved in vain stays with its leader. Each move queues
+   * another copy on a link that may be the cause, so that time doubles while the size explains it.
+   */
+  private long getBackoffMs(PendingStream stream) {
+    int byteCount = stream.getFirstBundle().getByteCount();
+    long doubledMs =
+        (long) Math.scalb((double) timing.batchingTimeoutMs(), stream.getMoveCount() - 1);
+    return Math.min(
+        doubledMs + TRANSFERS_PER_BUNDLE * flow.getTransferSlackMs(),
+        Timing.computeMaxTransferMs(byteCount));
+  }
+
+  /** The same leader may hold the bundles or be about to get them, so it is asked first. */
+  private void moveLateStream(StreamId id, PendingStream stream, Lane lane) {
+    stream.recordMove();
+    if (lane.getIndex() != stream.getLane()) {
+      moveStream(id, stream, lane);
+      return;
+    }
+    // The oldest bundle takes the other paths by its escalation.
+    stream.restartTimeouts(context.getNowMs()).stream()
+        .skip(1)
+        .forEach(bundle -> sendToForwarder(lane, bundle));
+    sendProbe(id, stream.takeProbeSequence(), lane);
+  }
+
+  private void continueStream(
+      StreamId id, PendingStream stream, Lane lane, long assignedMs, long unbatchedMs) {
+    long nowMs = context.getNowMs();
+    boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
+    sendUnsent(stream);
+    // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
+    long settledMs = 2L * flow.getTargetDelayMs();
+    if (isLate && (assignedMs < settledMs || unbatchedMs > settledMs)) {
+      sendProbe(id, stream.takeProbeSequence(), lane);
+    } else if (!isLate
+        && !progress.isStalled()
+        && Math.min(stream.getUnbatchedMs(nowMs), stream.getUnservedMs(nowMs)) > getOutageMs()) {
+      // An outage has just ended. If it has lost a bundle, the lane is not to blame.
+      sendProbe(id, stream.takeRepeatedProbeSequence(timing.requestTimeoutMs(), nowMs), lane);
     }
   }
 
@@ -256,12 +299,12 @@ final class StreamRouter {
     VerifiedBundle oldest = stream.getFirstBundle();
     selector.suspectLeader(lane);
     stream.recordFailure();
-    moveStream(id, stream, selector.chooseOtherLane(id, lane));
+    moveLateStream(id, stream, selector.chooseOtherLane(id, lane));
 
     // A stalled lane usually replaces its leader by itself, but a liar can hide the stall from some
     // members.
     boolean isRepeated = stream.getFailureCount() > 1;
-    if (isRepeated || !selector.isStalled(lane)) {
+    if ((isRepeated || !selector.isStalled(lane)) && isEscalationDue(stream, lane)) {
       sendCopies(lane.getCommittee().getMembers(), lane, Route.ESCALATED, oldest);
     }
     if (isRepeated) {
@@ -269,6 +312,13 @@ final class StreamRouter {
           .filter(other -> other.getIndex() != stream.getLane() && selector.isHealthy(other))
           .forEach(other -> sendCopies(List.of(other.getLeader()), other, Route.ENTRY, oldest));
     }
+  }
+
+  /** A bundle is not overdue before the lane could have carried a copy for each of its members. */
+  private boolean isEscalationDue(PendingStream stream, Lane lane) {
+    long byteCount = (long) lane.getCommittee().getSize() * stream.getFirstBundle().getByteCount();
+    return byteCount * flow.getTargetDelayMs()
+        <= stream.getUnorderedMs(context.getNowMs()) * flow.getWindow(lane.getIndex());
   }
 
   private void sendCopies(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {

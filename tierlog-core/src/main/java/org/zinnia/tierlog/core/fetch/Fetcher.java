@@ -61,6 +61,7 @@ public final class Fetcher {
   private final FlowControl flow;
   private final List<Integer> committee;
   private final List<Integer> members;
+  private final boolean fetchesBatches;
 
   /** The peers in this replica's region, the last to have helped first. */
   private final SequencedSet<Integer> nearbyPeers;
@@ -84,6 +85,7 @@ public final class Fetcher {
     this.flow = flow;
     this.committee = committee.getMembers();
     this.members = epoch.getValidators().getMembers();
+    this.fetchesBatches = !committee.getEngine().isTopLayer();
     // A new member replays epochs that do not list it.
     String region =
         members.contains(context.getSelf()) ? epoch.getMember(context.getSelf()).region() : null;
@@ -207,7 +209,9 @@ public final class Fetcher {
 
   /** A second request may duplicate a slow answer, so it waits longer once that is unaffordable. */
   private long getTimeoutMs() {
-    return flow.hasRepairCredit() ? timing.requestTimeoutMs() : 2L * timing.targetDelayMs();
+    long longTimeoutMs = 2L * timing.targetDelayMs();
+    return (flow.hasRepairCredit() ? timing.requestTimeoutMs() : longTimeoutMs)
+        + (fetchesBatches ? Math.min(flow.getTransferSlackMs(), 2 * longTimeoutMs) : 0);
   }
 
   private void avoidSource() {

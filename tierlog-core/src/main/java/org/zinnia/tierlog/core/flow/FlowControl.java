@@ -63,6 +63,7 @@ public final class FlowControl {
 
   private OptionalInt cpuPercent = OptionalInt.empty();
   private long cpuSampledMs;
+  private long transferSlackMs;
   private long uploadQueueExpiryMs = Long.MIN_VALUE;
 
   /** Until then, a queue on the links has refuted the initial rate. */
@@ -246,6 +247,15 @@ public final class FlowControl {
    */
   public boolean hasUploadQueue() {
     return context.getNowMs() < uploadQueueExpiryMs;
+  }
+
+  /** Returns how much longer than a timeout the own lane's large batches have recently needed. */
+  public long getTransferSlackMs() {
+    return transferSlackMs;
+  }
+
+  public void setTransferSlackMs(long slackMs) {
+    transferSlackMs = slackMs;
   }
 
   public boolean isCpuBusy() {

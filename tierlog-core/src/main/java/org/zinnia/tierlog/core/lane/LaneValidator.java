@@ -193,6 +193,7 @@ final class LaneValidator extends TierHost {
       builder.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
     }
     engine.poll();
+    environment.flow().setTransferSlackMs(engine.getTransferSlackMs());
     lane.followView(engine.getView());
     builder.announceOverload();
   }

@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -86,11 +86,31 @@ class SlowLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 196: batches that take several timeouts to send are not committed",
-      withExceptions = AssertionError.class)
   void instructionsWhoseBatchOutlastsFourTimeoutsAreSaved() {
     instructionsWhoseBatchOutlastsTheTimeoutAreSaved(7);
+  }
+
+  /** Bug 196: copies from the entry replicas also filled the links faster than they drained. */
+  @ParameterizedTest
+  @CsvSource({"4, 1, 2, 100000", "4, 1, 2, 1000000", "8, 2, 7, 1000000", "13, 1, 10, 1000000"})
+  void largeInstructionsAreSavedWithAnyLayoutAndTheLeadersThenStay(
+      int memberCount, int committeeCount, int bandwidthMbitS, int attachmentBytes) {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(memberCount, committeeCount, createNetwork(bandwidthMbitS)),
+            Invariant::createSafetyInvariants);
+    LeaderChangeLog leaderChanges = new LeaderChangeLog(cluster);
+    cluster.addObserver(leaderChanges);
+    SimulatedClient client = cluster.addClient(new StreamId(0, 0), 100_000_000, attachmentBytes);
+    cluster.getScheduler().runFor(3000);
+
+    client.createInstruction();
+    cluster.getScheduler().runUntil(() -> client.getSavedCount() > 0, 180_000);
+    assertThat(client.getSavedCount()).isOne();
+
+    cluster.getScheduler().runFor(120_000);
+    assertThat(leaderChanges.listChanges(cluster.getScheduler().getNowMs()))
+        .allMatch(change -> change.timeMs() < -20_000);
   }
 
   private static LoadResult runSplit(int recoveryS, long seed) {

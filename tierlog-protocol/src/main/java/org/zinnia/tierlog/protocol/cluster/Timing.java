@@ -37,6 +37,9 @@ public record Timing(
     int overloadDelayMs,
     int batchingTimeoutMs,
     int targetDelayMs) {
+  /** The lowest rate at which a bundle reaches a quorum, with all its hops and copies. */
+  private static final int MIN_TRANSFER_BYTES_PER_MS = 16;
+
   public Timing {
     // A commit takes two round trips, and one lost message or missing batch as many again.
     Checks.checkRange("roundTripMs", roundTripMs, 1, Math.min(laneTimeoutMs, blockTimeoutMs) / 4);
@@ -56,6 +59,11 @@ public record Timing(
         batchingTimeoutMs,
         Math.max(overloadDelayMs, repairDelayMs) + (long) requestTimeoutMs,
         targetDelayMs);
+  }
+
+  /** Returns the limit of a timeout that grows because {@code byteCount} may be in transit. */
+  public static int computeMaxTransferMs(int byteCount) {
+    return byteCount / MIN_TRANSFER_BYTES_PER_MS;
   }
 
   /** Derives the timeouts. All valid {@code parameters} give a valid order. */
