@@ -50,6 +50,9 @@ final class DeliveryRate {
 
   private double punctualShare = 1;
 
+  /** Whether no batch has completed since none was in flight. */
+  private boolean isFilling;
+
   /** The time of an acknowledgement, and the total that had been acknowledged by then. */
   private record Progress(long timeMs, long cost) {}
 
@@ -58,8 +61,10 @@ final class DeliveryRate {
    *
    * @param spanMs the time over which it and the batches in flight before it were sent
    * @param isOwn whether this replica sent it. A receiver that lags sees bursts, and not the rate.
+   * @param isFilling whether it filled an empty pipeline. Its sample then counts only what was
+   *     sent.
    */
-  private record Flight(Progress start, long spanMs, boolean isOwn) {}
+  private record Flight(Progress start, long spanMs, boolean isOwn, boolean isFilling) {}
 
   /** Creates a rate that assumes {@code headroom} times what a sender without a queue achieves. */
   DeliveryRate(double initialCostPerMs, double headroom, long nowMs) {
@@ -104,8 +109,10 @@ final class DeliveryRate {
   void onSent(long height, boolean hasBundles, boolean isOwn) {
     flights.tailMap(height, true).clear();
     if (hasBundles) {
+      isFilling |= flights.isEmpty();
       Progress oldest = flights.isEmpty() ? progress : flights.firstEntry().getValue().start();
-      flights.put(height, new Flight(progress, progress.timeMs() - oldest.timeMs(), isOwn));
+      flights.put(
+          height, new Flight(progress, progress.timeMs() - oldest.timeMs(), isOwn, isFilling));
     }
   }
 
@@ -127,6 +134,7 @@ final class DeliveryRate {
 
     Flight flight =
         Objects.requireNonNullElse(flights.floorEntry(height), flights.firstEntry()).getValue();
+    isFilling &= height < flights.firstKey();
     flights.headMap(height, true).clear();
     Progress start = flight.start();
     double delayMs = (double) (nowMs - start.timeMs());
@@ -135,12 +143,15 @@ final class DeliveryRate {
     double sample = (progress.cost() - start.cost()) / sampleMs;
     double step = Math.min(gapShare, MAX_STEP_SHARE) / SMOOTHING_TARGET_DELAYS;
     punctualShare += step * ((delayMs > targetDelayMs ? 0 : 1) - punctualShare);
-    if (isSaturated || delayMs > targetDelayMs) {
+    boolean isLate = delayMs > targetDelayMs;
+    // Neither a stall nor a pipeline that fills in time measures the capacity.
+    boolean isCapacitySample = sample > 0 && (isLate || !flight.isFilling());
+    if (!isSaturated && !isLate) {
+      loadPerMs += step * (sample - loadPerMs);
+    } else if (isCapacitySample) {
       costPerMs += step * (sample - costPerMs);
       measuredPerMs += step * (sample - measuredPerMs);
       loadPerMs -= loadPerMs * step / (delayMs > headroom * targetDelayMs ? 1 : LOAD_MEMORY_FACTOR);
-    } else {
-      loadPerMs += step * (sample - loadPerMs);
     }
     double minPerMs = Math.max(headroom * loadPerMs, flight.isOwn() ? sample : 0);
     setCostPerMs(Math.max(costPerMs, minPerMs));
