@@ -1,19 +1,37 @@
 # Bug 196: a large instruction kept deposing honest leaders
 
-**Found by** an independent model tester. **Fixed** for links of 15 Mbit/s and more, in a committee of four.
+**Found by** an independent model tester. The halt is **fixed**. Such an instruction still costs a few leader changes.
 
-**How it showed.** Four replicas had links of 30 Mbit/s, and two members each submitted an instruction of 1 MB. Neither was saved after 60 s and 74 leader changes.
+**How it showed.** Four replicas had links of 30 Mbit/s or less, and two members each submitted an instruction of 1 MB. Neither was ever saved.
 
-**Cause.** The leader's three copies of the batch take 0.8 s, which exceeds the base timeout. Until a whole message arrives, the leader counts as silent. A silent leader
-earns no longer grace, and gets slack only in an overload, which no leader had a queue to announce. Each successor got the same bundle and the same time.
+| Cause | Fix |
+|---|---|
+| A leader's repeated proposal waits behind its batch, so it looked silent, and silence earns no backoff | It sends a `Keepalive` on the control connection |
+| Each successor committed an empty batch while it waited for the bundle, which can reset the backoff | `TransferSlack` triples with each round that ends during keepalives. Only a timely batch of a similar size resets it |
+| Entry replicas resent the bundle every 1.2 s, and copied it to the whole committee: 1,400 MB in 300 s on 7 Mbit/s | The same leader gets a probe. Moves back off, and an escalation waits until the lane could have carried its copies |
+| A request for the batch timed out before any answer could arrive, so every peer was asked | The slack extends that timeout. On 2 Mbit/s, 77 MB were fetched instead of 679 |
 
-**Fix.** A batch of 128 KiB or more that arrives from a silent or replaced leader counts as an overload for eight timeouts. Each view change then adds half a timeout.
+Simulated, with seed 1. The second pair of instructions follows 10 s after the first is saved.
 
-**Result.** With five such instructions from each member, the tester's script saved all within 8.6 s, after three leader changes (one run). In the simulator two take 5.9 s, or 16 s on 15 Mbit/s.
+| Members, lanes, Mbit/s | Before | First and second pair | Leader changes in lanes |
+|---|---|---|---|
+| 4, 1, 30 | 4 and 3 s | 5 and 4 s | 2 |
+| 4, 1, 7 | Unsaved after 300 s | 34 and 13 s | 5 |
+| 4, 1, 2 | The same | 93 and 42 s | 6 |
+| 16, 4, 7 | The same | 55 and 73 s | 49 |
+| 25, 1, 50 | 30 and 32 s | 18 and 9 s | 4 |
+| 25, 1, 10 | Unsaved after 300 s | 84 and 56 s | 5 |
 
-**Test.** `SlowLinkTest.instructionsWhoseBatchOutlastsTheTimeoutAreSaved`.
+**Tests.** `SlowLinkTest.instructionsWhoseBatchOutlastsFourTimeoutsAreSaved` and `.largeInstructionsAreSavedWithAnyLayoutAndTheLeadersThenStay`; `TransferSlackTest`.
 
-**Cost.** A lying leader can earn that slack for its successors, and keep it as one of them. Before, that took overload notices from half of the lanes.
+**Cost.** One new message in wire version 3. Lying lane leaders in a row can claim transfers: the second gains half a timeout, the third 1.5 and the fourth 4.5.
+Small instructions of the lane now wait behind the large one, instead of passing between its failures. Tier 2 still changes its leader while a batch spreads slowly.
 
-**Open.** On 7 Mbit/s, where the copies take 3.4 s, neither instruction is saved within 40 s. That was not traced; `instructionsWhoseBatchOutlastsFourTimeoutsAreSaved` is the expected failure.
-Larger committees were not measured.
+**Not kept.**
+
+| Attempt | Result |
+|---|---|
+| Half a timeout for each view change, after a late batch of 128 KiB | Held down to 15 Mbit/s only |
+| Doubling the slack | 137 s instead of 93 s on 2 Mbit/s |
+| Delaying the members' forwards, or the first fetch, by the slack | No clear gain |
+| Time in proportion to the announced size, also for a first leader | Rejected on paper: each liar could stall a quiet lane for 4 s |

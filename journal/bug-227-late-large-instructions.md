@@ -1,11 +1,23 @@
-# Bug 227: large instructions are late after a fault (open)
+# Bug 227: large instructions were late after a fault
 
 **Found by** the simulator, on commit `d1f28cfc`. Seeds 410001 and 410116 with `--governance`, and 424500, saved new instructions after 15.0, 10.4 and 10.4 s, against a limit of 10 s.
+All have one lane, round trips of 320 ms, and a backlog of 9 MB for each client. They were traced on `399b601d`, where they still fail.
 
-**Cause.** Not traced. All three have one committee, and instructions of 96 KiB.
+| Seed | Where the time went | With the rate forced to at least 2.5 MB/s from the healing on |
+|---|---|---|
+| 410116 | The lane's rate had fallen from 5 to 0.3 MB/s, and took until the end to reach 2.4 | 6.6 s |
+| 410001 | The same, down to 0.4 MB/s. Two epochs also began with a dead first leader, for 3 s each | 8.8 s |
+| 424500 | An epoch's end discarded 4 MB, and tier 2's next first leader was dead: 4.6 s passed before the backlog was ordered. Two entry replicas sent overlapping bundles | 10.4 s |
 
-**Fix.** None attempted.
+**Cause** of the first two. No link was congested. `DeliveryRate` took each block that ordered nothing of a busy lane for a capacity of zero. It did the same with
+a view's first small batches. Each fault or epoch change thus cut the window, and the smaller window lowered the next samples.
 
-**Test.** `SimulateCommandTest.largeInstructionsAreSavedInTimeAfterAFault` is an expected failure. A change of the protocol can make its seed pass without a fix.
+**Fix.** Neither kind of sample lowers the rate. Of 30 new seeds with such a backlog and `--governance`, the slowest took 45% of its bound instead of 57%, and p90 fell from 45 to 27%.
 
-**Cost.** None.
+**Not fixed.** Seed 424500 now passes only because its run differs. Nothing shortens the wait for a first leader that is dead and refuses no connection. That remains part of [bug 72](bug-72-recovery-after-outages.md).
+
+**Tests.** `DeliveryRateTest`. `SimulateCommandTest.largeInstructionsAreSavedInTimeAfterAFault` runs the three seeds.
+
+**Cost.** None showed with 14 members, in six seeds of nine faults.
+
+**Not kept.** Inheriting the target delay across epochs, and ignoring late first batches too, each changed the mean by 1.5% of the bound at most.

@@ -39,6 +39,7 @@ limits the drain to about 100 MB/s, so the 480 MB alone take 4.8 s. The fair que
 
 Such a rule would also delay the replacement of a leader that is really dead, so a split still replaces each leader that it cuts off from its quorum.
 Meeting the bound needs a drain at over three times the load, or clients that refuse instructions during an outage instead of queueing them.
-`TimeBoundTest.instructionsAreSavedWithinFiveSecondsAfterASplit` is the expected failure.
+`TimeBoundTest.instructionsAreSavedWithinFiveSecondsAfterASplit` is the expected failure. In its seed 3, the busiest replica's CPU is saturated from 2 s after the healing on, under 2% of the bytes
+are duplicates, and the log saves 9 MB/s. The backlog of 60 MB alone thus takes over 6 s.
 
 **Not traced:** the cold JVMs after a power cut, and damage that is found only after a replica listens. Nothing was measured again on real machines.

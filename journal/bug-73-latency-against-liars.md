@@ -16,7 +16,7 @@ The 6.0 s of `withhold_data` was not reproduced, here or with 28 members (1.8 to
 
 **Where the time goes.** With throttled leaders at 6 of 50 MB/s, the worst second has 4.6 s. The lanes replace their leaders after 0.9 and 1.3 s. Tier 2's leader still commits
 four to eight blocks a second, and is replaced only after 3.6 s. From 2 s on, the backlog saturates the busiest replica. No honest leader is deposed, and 3% of the bytes are duplicates.
-Replacing a slow leader sooner needs tighter timeouts, with the obstacle of [bug 62](bug-62-limits-against-coalitions.md).
+That leader fetches no batch, and still commits at least every 0.4 s. Replacing a slow leader sooner needs tighter timeouts, with the obstacle of [bug 62](bug-62-limits-against-coalitions.md).
 
 At 48 MB/s with 60 members (seed 1, with the fixes of [bug 56](bug-56-overload-feeds-itself.md); in brackets, before them):
 

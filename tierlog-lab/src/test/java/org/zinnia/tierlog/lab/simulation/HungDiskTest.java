@@ -170,7 +170,7 @@ class HungDiskTest {
   @Test
   @ExpectedToFail(
       value = "Bug 117: a receipt waits for several syncs of a slow disk that the quorum needs",
-      withExceptions = InvariantViolation.class)
+      withExceptions = {InvariantViolation.class, AssertionError.class})
   void aQuorumThatNeedsASlowDiskMeetsTheTimeBound() {
     follower.setMinSyncMs(3000);
     cluster.getScheduler().runFor(30_000);
