@@ -75,6 +75,10 @@ With the final rules, p99 is back within 2 s after 5 to 13 s, instead of 22 to 5
 Seeds 1 to 6 now save 15.3 to 16.0 MB/s, with a fair p99 of 1.88, 1.51, 1.61, 1.43, 1.59 and 2.01 s. That tail belongs to members at about 90% of their share, on the
 slowest lane. More burst credit made it worse, and starved the busiest members until an honest leader was deposed.
 
+A later trace agreed: the late bundles belonged to members just within their share, and waited up to 1.9 s at the two slower leaders. Their small bundles also paid 25% for
+the signature, where full ones paid 6%. A bundle of 8 KiB or more now uses only its bytes of the share. The six seeds then have 1.89, 1.41, 1.42, 1.42, 1.44 and 1.96 s.
+That is within the variation between builds, so no gain is proven, and other seeds may exceed 2 s.
+
 ## Tests and cost
 
 `SlowLinkTest.backlogIsNotSustainedByDuplicates` and `.backlogOfASplitDrainsWithoutALoopOfLeaders`; `FlowControlTest.overloadCostsNoThroughputAndFairMembersSkipTheBacklog`.

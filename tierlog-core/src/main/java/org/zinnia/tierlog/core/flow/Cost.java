@@ -38,6 +38,15 @@ public final class Cost {
     return byteCount + OVERHEAD_BYTES;
   }
 
+  /**
+   * Returns what a bundle uses of its member's fair share. Quiet members cannot fill their bundles,
+   * so the signature is charged only up to twice its own cost, or their share would have fewer
+   * bytes.
+   */
+  public static long computeShareCost(long byteCount) {
+    return Math.max(byteCount, Math.min(computeBundleCost(byteCount), 2L * OVERHEAD_BYTES));
+  }
+
   /** Returns the cost of a batch whose bytes take its leader about as long as its votes do. */
   static long computeRoundCost(int committeeSize) {
     return (long) committeeSize * OVERHEAD_BYTES;

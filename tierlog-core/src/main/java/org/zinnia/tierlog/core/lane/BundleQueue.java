@@ -135,7 +135,8 @@ final class BundleQueue {
         taken.add(bundle);
         takenCost += cost;
         virtualTime = Math.max(virtualTime, turn.startTag());
-        finishTags.put(turn.member(), turn.startTag() + cost);
+        finishTags.put(
+            turn.member(), turn.startTag() + Cost.computeShareCost(bundle.getByteCount()));
       }
       stream.pollFirstEntry();
       queue.streams.pollFirstEntry();

@@ -2,10 +2,11 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Supplier;
-import com.google.common.base.Suppliers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -17,20 +18,6 @@ class FlowControlTest {
 
   /** 100 members of that capacity keep up with 16 MB/s, and fall behind at 17 MB/s. */
   private static final int SUSTAINABLE_MEGABYTES_PER_S = 16;
-
-  private static final Supplier<LoadResult> FIVEFOLD_SEED_6 =
-      Suppliers.memoize(
-          () ->
-              new LoadSimulation(
-                      createScenario(
-                          100,
-                          5 * SUSTAINABLE_MEGABYTES_PER_S,
-                          CAPACITY_MEGABYTES_PER_S,
-                          "none",
-                          10,
-                          0),
-                      6)
-                  .runLoad());
 
   @ParameterizedTest
   @ValueSource(strings = {"crash:lane_leaders", "end_epoch"})
@@ -50,31 +37,17 @@ class FlowControlTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 5})
-  void overloadCostsNoThroughputAndFairMembersSkipTheBacklog(int loadFactor) {
-    LoadResult result =
-        runLoad(
+  @CsvSource({"2, 1", "5, 1", "5, 2", "5, 3", "5, 4", "5, 5", "5, 6"})
+  @Execution(value = ExecutionMode.SAME_THREAD, reason = "each run needs over 2 GB of heap")
+  void overloadCostsNoThroughputAndFairMembersSkipTheBacklog(int loadFactor, long seed) {
+    LoadScenario scenario =
+        createScenario(
             100, loadFactor * SUSTAINABLE_MEGABYTES_PER_S, CAPACITY_MEGABYTES_PER_S, "none", 10, 0);
+
+    LoadResult result = new LoadSimulation(scenario, seed).runLoad();
 
     assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
     assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 56: at five times the capacity, fair members can wait over 2 s",
-      withExceptions = AssertionError.class)
-  void fairMembersSkipAFivefoldBacklogWithAnotherSeed() {
-    assertThat(FIVEFOLD_SEED_6.get().fairP99Ms()).isBetween(1L, 2000L);
-  }
-
-  /** Keeps bug 56 from getting worse while the previous test is an expected failure. */
-  @Test
-  void fivefoldOverloadCostsNoThroughputWithAnotherSeed() {
-    LoadResult result = FIVEFOLD_SEED_6.get();
-
-    assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
-    assertThat(result.fairP99Ms()).isBetween(1L, 2500L);
   }
 
   /** Bug 63: validators held a leader to a rate that its lane had never carried. */
