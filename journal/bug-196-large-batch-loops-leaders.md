@@ -22,6 +22,8 @@ Simulated, with seed 1. The second pair of instructions follows 10 s after the f
 | 25, 1, 50 | 30 and 32 s | 18 and 9 s | 4 |
 | 25, 1, 10 | Unsaved after 300 s | 84 and 56 s | 5 |
 
+On four real processes with 7 Mbit/s, two payments timed out after 90 s. They now take 23 and 27 s, and the next two 10 and 14 s (one run each).
+
 **Tests.** `SlowLinkTest.instructionsWhoseBatchOutlastsFourTimeoutsAreSaved` and `.largeInstructionsAreSavedWithAnyLayoutAndTheLeadersThenStay`; `TransferSlackTest`.
 
 **Cost.** One new message in wire version 3. Lying lane leaders in a row can claim transfers: the second gains half a timeout, the third 1.5 and the fourth 4.5.

@@ -1,4 +1,4 @@
-# Bug 227: large instructions were late after a fault
+# Bug 227: large instructions are late after a fault (partly fixed)
 
 **Found by** the simulator, on commit `d1f28cfc`. Seeds 410001 and 410116 with `--governance`, and 424500, saved new instructions after 15.0, 10.4 and 10.4 s, against a limit of 10 s.
 All have one lane, round trips of 320 ms, and a backlog of 9 MB for each client. They were traced on `399b601d`, where they still fail.
@@ -14,9 +14,10 @@ a view's first small batches. Each fault or epoch change thus cut the window, an
 
 **Fix.** Neither kind of sample lowers the rate. Of 30 new seeds with such a backlog and `--governance`, the slowest took 45% of its bound instead of 57%, and p90 fell from 45 to 27%.
 
-**Not fixed.** Seed 424500 now passes only because its run differs. Nothing shortens the wait for a first leader that is dead and refuses no connection. That remains part of [bug 72](bug-72-recovery-after-outages.md).
+**Open.** Seed 410001 still takes 10.04 s. Both first leaders of its epoch are dead and refuse no connection, which costs over 2 s. The lane then batches 55 MB while 36 MB are saved,
+probably because the clients' resends overlap. Seed 424500 passes only because its run differs.
 
-**Tests.** `DeliveryRateTest`. `SimulateCommandTest.largeInstructionsAreSavedInTimeAfterAFault` runs the three seeds.
+**Tests.** `DeliveryRateTest`. `SimulateCommandTest.largeInstructionsAreSavedInTimeAfterAFault` is the expected failure. A change of the protocol can make its seed pass without a fix.
 
 **Cost.** None showed with 14 members, in six seeds of nine faults.
 
