@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
 public final class PaymentReader {
   private final TierlogClient client;
   private final int member;
+  private final long startTerm;
   private final FeedLagMonitor lagMonitor;
   private @Nullable ExecutedBlock block;
 
@@ -22,6 +23,7 @@ public final class PaymentReader {
   public PaymentReader(TierlogClient client, int member) {
     this.client = client;
     this.member = member;
+    this.startTerm = client.getLatestTerm();
     this.lagMonitor = new FeedLagMonitor(client);
   }
 
@@ -29,10 +31,18 @@ public final class PaymentReader {
    * Returns the member's payments, once their outcomes are certified. It omits a transfer that the
    * payer's member did not sign, which anyone could write.
    *
-   * @throws CompletionException if a read fails
+   * @throws CompletionException if a read fails, or a recovery plan has resumed the log since this
+   *     reader was created
    */
   public List<ExecutedPayment> selectPayments(List<LogEntry> entries) {
-    return entries.stream().filter(this::isPaymentOfMember).map(this::readPayment).toList();
+    List<ExecutedPayment> payments =
+        entries.stream().filter(this::isPaymentOfMember).map(this::readPayment).toList();
+    if (client.getLatestTerm() != startTerm) {
+      throw new CompletionException(
+          new TierlogException(
+              "a recovery plan has resumed the log, so the indexes may hold other instructions; read them again"));
+    }
+    return payments;
   }
 
   private boolean isPaymentOfMember(LogEntry entry) {

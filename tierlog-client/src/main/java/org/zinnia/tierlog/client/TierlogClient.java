@@ -488,4 +488,8 @@ public final class TierlogClient implements AutoCloseable {
           _ -> {});
     }
   }
+
+  long getLatestTerm() {
+    return cluster.getLatestTerm();
+  }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** Bug 270: a request took its index from before a recovery plan, and the outcome from after it. */
@@ -52,6 +53,21 @@ class RecoveryPlanRequestTest {
     assertThat(caller.postPayment("key", 1).join().statusCode()).isEqualTo(201);
 
     assertUnavailable(caller.sendGet(path));
+  }
+
+  /** Bug 288. */
+  @Test
+  void deliversNoOutcomeFromAnotherTermInAFeed() {
+    long index =
+        Json.MAPPER.readTree(caller.postPayment("key", 1).join().body()).get("index").asLong();
+
+    String feed =
+        caller
+            .sendGet(
+                "/v1/members/0/payments?first_index=%d&end_index=%d".formatted(index, index + 1))
+            .body();
+
+    assertThat(feed).contains("recovery plan").doesNotContain("settled");
   }
 
   private static void assertUnavailable(HttpResponse<String> response) {

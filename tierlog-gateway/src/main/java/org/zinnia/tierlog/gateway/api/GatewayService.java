@@ -100,7 +100,7 @@ public final class GatewayService {
                 new FreshCheckpoints(floorRefreshes),
                 timeout);
     this.timeout = timeout;
-    this.feeds = new LogFeeds(identity, cipher, participants, client, timeout);
+    this.feeds = new LogFeeds(identity, cipher, participants, client, termGuard, timeout);
   }
 
   /** Returns why a payment could not be saved now, or empty if it could. */

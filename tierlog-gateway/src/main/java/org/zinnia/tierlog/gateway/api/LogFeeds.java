@@ -62,6 +62,7 @@ public final class LogFeeds {
   private final MessageCipher cipher;
   private final @Nullable Participants participants;
   private final TierlogClient client;
+  private final LogTermGuard termGuard;
   private final Duration timeout;
   private final Quota feeds = new Quota(MAX_FEEDS, "followers");
 
@@ -70,22 +71,28 @@ public final class LogFeeds {
       MessageCipher cipher,
       @Nullable Participants participants,
       TierlogClient client,
+      LogTermGuard termGuard,
       Duration timeout) {
     this.identity = identity;
     this.cipher = cipher;
     this.participants = participants;
     this.client = client;
+    this.termGuard = termGuard;
     this.timeout = timeout;
   }
 
   /** Blocks until {@code sink} has had every entry from {@code firstIndex} to {@code endIndex}. */
   public void followLog(long firstIndex, long endIndex, Consumer<EntryPage> sink) {
     FeedLagMonitor lagMonitor = new FeedLagMonitor(client);
+    Runnable termCheck = termGuard.createTermCheck();
     readPages(
         firstIndex,
         endIndex,
-        (entries, nextIndex) ->
-            sink.accept(new EntryPage(addTimes(entries, lagMonitor), nextIndex)));
+        (entries, nextIndex) -> {
+          EntryPage page = new EntryPage(addTimes(entries, lagMonitor), nextIndex);
+          termCheck.run();
+          sink.accept(page);
+        });
   }
 
   /** Like {@link #followLog}, for the transfers of {@code member} that {@code filter} selects. */

@@ -9,13 +9,21 @@ import java.util.function.Supplier;
  */
 record LogTermGuard(LongSupplier logTerm) {
   <T> T runInOneTerm(Supplier<T> request) {
-    long startTerm = logTerm.getAsLong();
+    Runnable termCheck = createTermCheck();
     T result = request.get();
-    if (logTerm.getAsLong() != startTerm) {
-      throw new ApiException(
-          ApiException.Kind.UNAVAILABLE,
-          "a recovery plan has resumed the log; repeat the same request");
-    }
+    termCheck.run();
     return result;
+  }
+
+  /** Returns a task that throws once the term is no longer the current one. */
+  Runnable createTermCheck() {
+    long startTerm = logTerm.getAsLong();
+    return () -> {
+      if (logTerm.getAsLong() != startTerm) {
+        throw new ApiException(
+            ApiException.Kind.UNAVAILABLE,
+            "a recovery plan has resumed the log; repeat the same request");
+      }
+    };
   }
 }
