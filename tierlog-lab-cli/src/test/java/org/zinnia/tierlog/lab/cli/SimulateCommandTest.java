@@ -47,6 +47,16 @@ class SimulateCommandTest {
         .isEqualTo(ExitCodes.SUCCESS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 289: a record stays refused after a member has run as twins",
+      withExceptions = AssertionError.class)
+  void aRecordIsOrderedAfterAMemberHasRunAsTwins() {
+    runCommand("simulate --seed 514364 --governance");
+
+    assertThat(out.toString() + err).doesNotContain("stuck: record");
+  }
+
   /** Bug 160. */
   @Test
   void aResumedLaneRepeatsNoView() {
