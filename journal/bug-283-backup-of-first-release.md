@@ -12,6 +12,6 @@ so the file's change time must also equal its modification time.
 **What remains.** These leave no such trace, and belong to bug 2: a volume snapshot, a host that was left under 0.1.0, a copy on a host whose clock is behind the block's time,
 and a copy that keeps no times and was made over an earlier one or while the replica ran. Only the rejected fix covers them.
 
-**Tests.** `MarkFileTest.givesNoCreationTimeForFilesWhoseTimesACopyHasSet`, and `ReleasedDataTest.distrustsARestoredDirectory`. Its other cases unpack copies too, so their fixture now attaches the first mark itself.
+**Tests.** `MarkFileTest.givesNoCreationTimeForFilesWhoseTimesACopyHasSet`, and four cases of `ReleasedDataTest`, one an expected failure for the last of these copies. No program can set a creation time, so a hook dates the unpacked files back where a case needs originals.
 
 **Cost.** Where no creation times are recorded, or the directory was moved or given another owner since the stop, the upgrade from 0.1.0 must pass through 0.2.0, as the changelog already says.

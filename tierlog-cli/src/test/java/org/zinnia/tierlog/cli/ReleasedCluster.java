@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +22,6 @@ import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
-import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
@@ -38,6 +38,15 @@ final class ReleasedCluster implements AutoCloseable {
 
   /** The resource that a test locks if it starts the replicas. */
   static final String PORTS = "released-ports";
+
+  /** Dates the unpacked files a century back, so that they predate their log as originals do. */
+  static final ServerHooks ORIGINAL_FILES =
+      new ServerHooks() {
+        @Override
+        public long convertCreationTimeMs(long creationTimeMs) {
+          return creationTimeMs - ChronoUnit.CENTURIES.getDuration().toMillis();
+        }
+      };
 
   private final Path directory;
   private final List<ReplicaServer> servers = new ArrayList<>();
@@ -57,8 +66,10 @@ final class ReleasedCluster implements AutoCloseable {
       for (Path entry : entries.filter(Files::isRegularFile).toList()) {
         Path file = directory.resolve(entry.toString());
         Files.createDirectories(file.getParent());
-        Files.setPosixFilePermissions(
-            Files.copy(entry, file), PosixFilePermissions.fromString("rw-------"));
+        Files.createFile(
+            file,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.write(file, Files.readAllBytes(entry));
       }
     }
   }
@@ -71,8 +82,7 @@ final class ReleasedCluster implements AutoCloseable {
   void startReplicas() throws IOException, InterruptedException {
     portLock.lock();
     for (int member = 0; member < MEMBER_COUNT; member++) {
-      adoptDirectory(readConfig(member));
-      servers.add(ReplicaServer.start(readConfig(member), ServerHooks.NONE));
+      servers.add(ReplicaServer.start(readConfig(member), ORIGINAL_FILES));
     }
     assertThat(
             Polling.waitUntil(
@@ -90,19 +100,11 @@ final class ReleasedCluster implements AutoCloseable {
   }
 
   /** Starts and stops one replica on its unpacked files, and returns the marker that it stored. */
-  RecoveryMarker startRestoredReplica(int member) throws IOException {
+  RecoveryMarker startAndStopReplica(int member, ServerHooks hooks) throws IOException {
     portLock.lock();
-    ReplicaServer.start(readConfig(member), ServerHooks.NONE).close();
+    ReplicaServer.start(readConfig(member), hooks).close();
     try (SegmentStore store = openStore(readConfig(member))) {
       return store.getRecoveredState().marker();
-    }
-  }
-
-  /** Unpacked files are copies, so this attaches the mark as a start on the originals does. */
-  private static void adoptDirectory(ReplicaConfig config) throws IOException {
-    try (SegmentStore store = openStore(config)) {
-      store.attachMark(
-          new MarkFile(config, readClusterId(config)), /* mayBeOfFirstRelease= */ true);
     }
   }
 

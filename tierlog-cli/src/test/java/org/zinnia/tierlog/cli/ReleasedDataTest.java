@@ -9,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.lab.cluster.Polling;
@@ -27,6 +29,7 @@ import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
@@ -126,7 +129,39 @@ class ReleasedDataTest {
   /** Bug 283. */
   @Test
   void distrustsARestoredDirectory() throws IOException {
-    assertThat(cluster.startRestoredReplica(2)).isEqualTo(RecoveryMarker.BOTH);
+    assertThat(cluster.startAndStopReplica(2, ServerHooks.NONE)).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  @Test
+  void trustsAnOriginalDirectory() throws IOException {
+    assertThat(cluster.startAndStopReplica(2, ReleasedCluster.ORIGINAL_FILES))
+        .isEqualTo(RecoveryMarker.NONE);
+  }
+
+  /** Bug 283: {@code cp -a} keeps the target's creation time, and sets its modification time. */
+  @Test
+  void distrustsACopyWithItsTimesOverAnEarlierOne() throws IOException {
+    Files.setLastModifiedTime(rewriteWatermark(2), FileTime.fromMillis(1));
+
+    assertThat(cluster.startAndStopReplica(2, ReleasedCluster.ORIGINAL_FILES))
+        .isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 283: a copy of 0.1.0 without its times, over an earlier one, leaves no trace",
+      withExceptions = AssertionError.class)
+  void distrustsACopyWithoutItsTimesOverAnEarlierOne() throws IOException {
+    rewriteWatermark(2);
+
+    assertThat(cluster.startAndStopReplica(2, ReleasedCluster.ORIGINAL_FILES))
+        .isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  private Path rewriteWatermark(int member) throws IOException {
+    Path file =
+        cluster.readConfig(member).dataDirectory().resolve(SegmentStore.WATERMARK_FILE_NAME);
+    return Files.write(file, Files.readAllBytes(file));
   }
 
   private void checkGateway() throws IOException, InterruptedException {

@@ -112,7 +112,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         fetchIdentity(config, epochs, keyring);
       }
       TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
-      SegmentStore store = openStore(disk, config, epochs);
+      SegmentStore store = openStore(disk, config, epochs, hooks);
       TlsIdentity identity = fetchIdentity(config, epochs, keyring);
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
       TransportSettings settings =
@@ -331,10 +331,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   }
 
   /** Opens the store, and extends {@code epochs} by its boundaries. */
-  private SegmentStore openStore(Disk disk, ReplicaConfig config, EpochChain epochs)
-      throws IOException {
+  private SegmentStore openStore(
+      Disk disk, ReplicaConfig config, EpochChain epochs, ServerHooks hooks) throws IOException {
     Hash clusterId = epochs.getLatestEpoch().getClusterId();
-    long creationTimeMs = DataDirectory.readCreationTimeMs(config.dataDirectory());
+    long creationTimeMs =
+        hooks.convertCreationTimeMs(DataDirectory.readCreationTimeMs(config.dataDirectory()));
     SegmentStore store =
         addResource(SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT));
     epochs.addVerifiedBoundaries(store.getBoundaries());

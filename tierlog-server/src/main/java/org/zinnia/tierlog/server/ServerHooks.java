@@ -24,6 +24,11 @@ public interface ServerHooks extends ConnectionHooks {
     return disk;
   }
 
+  /** Returns the data directory's creation time, which no program can set on a file. */
+  default long convertCreationTimeMs(long creationTimeMs) {
+    return creationTimeMs;
+  }
+
   /** Wraps the network that the replica sends through. */
   default Network decorateNetwork(Network network) {
     return network;

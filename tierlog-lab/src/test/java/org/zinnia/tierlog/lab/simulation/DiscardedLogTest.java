@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.message.InboundMessage;
@@ -143,6 +144,8 @@ class DiscardedLogTest {
 
     assertLogIsComplete(replaced);
     assertInstructionsAreOrdered();
+    replaced.killProcess();
+    waitForInstructions(getHonestMachines().subList(1, 6));
   }
 
   @Test
@@ -194,6 +197,28 @@ class DiscardedLogTest {
       value = "Bug 136: a trusted replica that missed the plan follows the only log that it finds",
       withExceptions = DiscardedLogException.class)
   void aTrustedReplicaThatMissedThePlanDoesNotFollowTheDiscardedLog() {
+    startTrustedReplicaBesideDiscardedLog().run();
+    cluster.getScheduler().runFor(5000);
+
+    assertLogIsComplete(getHonestMachines().getLast());
+  }
+
+  @Test
+  void aReplicaThatHasCopiedTheDiscardedLogStopsAndTheOthersContinue() {
+    Runnable healPartition = startTrustedReplicaBesideDiscardedLog();
+    Machine absent = getHonestMachines().getLast();
+    assertThat(absent.getLog().getCommittedHeight()).isGreaterThanOrEqualTo(DISCARDED_BLOCKS);
+
+    healPartition.run();
+
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(5000))
+        .isInstanceOf(DiscardedLogException.class);
+    absent.killProcess();
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    waitForInstructions(getHonestMachines().subList(0, 5));
+  }
+
+  private Runnable startTrustedReplicaBesideDiscardedLog() {
     startCluster(createLiarHooks(), false);
     Machine absent = getHonestMachines().getLast();
     List<Machine> restored = getHonestMachines().subList(0, 5);
@@ -212,11 +237,7 @@ class DiscardedLogTest {
     waitUntil(() -> restored.stream().allMatch(machine -> machine.getStatus().isActive()));
     absent.startProcess();
     cluster.getScheduler().runFor(20_000);
-
-    healPartition.run();
-    cluster.getScheduler().runFor(5000);
-
-    assertLogIsComplete(absent);
+    return healPartition;
   }
 
   /** Bug 213: the shell can extend the epoch chain at any time. */
@@ -225,6 +246,7 @@ class DiscardedLogTest {
     Deque<OrderCertificate> fetched = new ArrayDeque<>();
     // The restart may lose the unsynced boundary, and the next process must hear of the term.
     AtomicBoolean acceptsTerms = new AtomicBoolean();
+    AtomicBoolean hasRestarted = new AtomicBoolean();
     startCluster(
         new ServerHooks() {
           @Override
@@ -234,6 +256,9 @@ class DiscardedLogTest {
             }
             try {
               return replica.poll();
+            } catch (DiscardedEpochException e) {
+              hasRestarted.set(true);
+              throw e;
             } finally {
               if (!getSurvivor().getLog().getBoundaries().isEmpty()) {
                 acceptsTerms.set(true);
@@ -263,6 +288,7 @@ class DiscardedLogTest {
 
     cluster.getScheduler().runFor(3000);
     assertLogIsComplete(getSurvivor());
+    assertThat(hasRestarted).as("the boundary came before any notice of its term").isTrue();
   }
 
   private Runnable startNewDiskBesideDiscardedLog(int boundaryCount, boolean usesSnapshots) {

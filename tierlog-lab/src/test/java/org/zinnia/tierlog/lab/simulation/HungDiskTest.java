@@ -14,7 +14,6 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
-import org.zinnia.tierlog.lab.simulation.invariant.InvariantViolation;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -170,7 +169,7 @@ class HungDiskTest {
   @Test
   @ExpectedToFail(
       value = "Bug 117: a receipt waits for several syncs of a slow disk that the quorum needs",
-      withExceptions = {InvariantViolation.class, AssertionError.class})
+      withExceptions = AssertionError.class)
   void aQuorumThatNeedsASlowDiskMeetsTheTimeBound() {
     follower.setMinSyncMs(3000);
     cluster.getScheduler().runFor(30_000);
