@@ -1,10 +1,26 @@
-# Bug 286: a pacs.008 gets another answer after the upgrade (open)
+# Bug 286: a pacs.008 got another answer after the upgrade (partly open)
 
 **Found by** an independent model tester. Files that 0.2.0 had settled despite a wrong total, or without `SttlmInf`, got 400 from an upgraded gateway (6 of 6).
 Valid transactions that 0.2.0 had rejected by mistake settled when they were sent again (4 of 4).
 
-**Cause.** The stricter checks of the group header run before the keys are looked up. 0.2.0 recorded no rejection.
+**Cause.** The stricter checks of the whole file ran before the keys were looked up. 0.2.0 recorded no rejection.
 
-**Fix.** None tried. A file with an invalid header could be answered from its keys if all of them are known. The second case would need the mistakes of 0.2.0 to be kept for one retention.
+**Fix.** A wrong sum, an invalid header, a control character, a conflicting charset and an oversized transaction no longer end the reading. Such a file submits no payment, and is compared with the log.
+It gets 400 if none of its transactions is there, its pacs.002 if every valid one is, and otherwise 503 with the error.
 
-**Test.** `IsoRetryTest.repeatsTheStatusOfWhatThePreviousVersionSettledWithAWrongSum` is an expected failure. **Cost.** None.
+| Other answer for a partly settled file | Why not |
+|---|---|
+| Settle the rest, as 0.2.0 would | One repeated transaction would let a new file with a wrong total through |
+| `RJCT` for the rest | A final rejection would make the caller change every key because of one header field |
+
+**Tests.** In `IsoRetryTest`: `repeatsTheStatusOfWhatThePreviousVersionSettledWithAWrongSum`, `repeatsTheStatusesOfFilesThatOnlyThePreviousVersionAccepted` and `neitherRefusesNorCompletesAPartlySettledFileWithAWrongSum`.
+
+**Cost.** Such a file is read to its end before its 400, which also needs the member's writer.
+
+## What remains
+
+- **A rejection by 0.2.0 cannot be repeated.** It left nothing in the log or the key table, so the retry and a first attempt are the same bytes at a gateway in the same state, and a valid first attempt must settle.
+  Keeping the old mistakes for one retention would turn them into final rejections of new, valid payments. Nothing is paid twice under one key, and 0.2.0 called only the statuses in the log final.
+  `repeatsThePreviousVersionsRejectionOfAValidTransaction` is expected to fail.
+- **Three limits that 0.2.0 lacked still end the reading:** 32,768 characters of group header, 256 prefixes, and 8,192 characters of inherited namespaces. Each bounds work that is repeated for every transaction or element,
+  so reading on would undo it. A `GrpHdr` or `CdtTrfTxInf` in a foreign namespace ends it too. `repeatsTheStatusOfWhatThePreviousVersionSettledWithAnOversizedHeader` is expected to fail.

@@ -14,8 +14,10 @@ import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -393,10 +395,92 @@ class IsoRetryTest {
         .isEqualTo(first);
   }
 
+  /** Bug 286. */
+  @Test
+  void repeatsTheStatusesOfFilesThatOnlyThePreviousVersionAccepted() throws Exception {
+    String unknownPayee = createKeyedTransaction("rejected", "").replace("BBBBFRPP", "CCCCFRPP");
+    Function<String, String> createMixedFile =
+        key -> createFile("run", createKeyedTransaction(key, ""), unknownPayee);
+    Map<String, String> filesByKey =
+        Map.of(
+            "header", createMixedFile.apply("header").replaceAll("<SttlmInf>.*</SttlmInf>", ""),
+            "size", createMixedFile.apply("size").replaceFirst("Dupont", ">".repeat(200_000)),
+            "control",
+                "<?xml version='1.1'?>"
+                    + createMixedFile.apply("control").replace("Dupont", "a&#1;b"),
+            "charset", createMixedFile.apply("charset"));
+    fixture.gateway.close();
+    Map<String, Long> indexesByKey = new HashMap<>();
+    for (Map.Entry<String, String> file : filesByKey.entrySet()) {
+      String stored = file.getValue().replace("&#1;", "&#xFFFD;");
+      indexesByKey.put(file.getKey(), fixture.orderMessage(256, file.getKey(), 1250, stored));
+    }
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      filesByKey.forEach(
+          (key, file) -> {
+            String contentType =
+                key.equals("charset") ? "text/xml; charset=iso-8859-1" : "text/xml";
+            var statuses =
+                parseStatuses(
+                    new HttpCaller(upgraded).postXml(file.getBytes(UTF_8), "", contentType));
+            assertThat(statuses.getFirst().getTxSts() + statuses.getFirst().getClrSysRef())
+                .as(key)
+                .isEqualTo("ACSC" + indexesByKey.get(key));
+            assertRejected(statuses.getLast(), "RC01", "CCCCFRPP");
+          });
+    }
+  }
+
+  /** Bug 286. */
+  @Test
+  void neitherRefusesNorCompletesAPartlySettledFileWithAWrongSum() {
+    String settled = createKeyedTransaction("settled", "");
+    postFile(fixture.gateway, createFile("run", settled));
+    String file = createFile("run", settled, createKeyedTransaction("new", ""));
+    String invalid = file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>");
+    HttpCaller caller = new HttpCaller(fixture.gateway);
+
+    assertThat(caller.postXml(invalid.getBytes(UTF_8)).body())
+        .contains("\"status\":503", "CtrlSum is 1");
+    assertThat(caller.postXml(invalid.replace("Dupont", "Durand").getBytes(UTF_8)).body())
+        .contains("\"status\":400", "CtrlSum is 1");
+
+    assertThat(caller.sendGet("/v1/payments/new").statusCode()).isEqualTo(404);
+    assertThat(postFile(fixture.gateway, file))
+        .extracting(status -> status.getTxSts())
+        .containsExactly("ACSC", "ACSC");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Bug 286: the group header is checked before the keys are looked up",
+      value = "Bug 286: a file above a limit that 0.2.0 lacked is refused before its keys are read",
       withExceptions = AssertionError.class)
+  void repeatsTheStatusOfWhatThePreviousVersionSettledWithAnOversizedHeader() throws Exception {
+    String file = createFile("x".repeat(33_000), createKeyedTransaction("key", ""));
+    fixture.gateway.close();
+    fixture.orderMessage(256, "key", 1250, file);
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      assertThat(postFile(upgraded, file).getFirst().getTxSts()).isEqualTo("ACSC");
+    }
+  }
+
+  /** Version 0.2.0 rejected this amount for its 20 digits, and left the log empty. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 286: 0.2.0 recorded no rejection, so its retry equals a first attempt",
+      withExceptions = AssertionError.class)
+  void repeatsThePreviousVersionsRejectionOfAValidTransaction() {
+    String file =
+        createFile("run", createKeyedTransaction("key", ""))
+            .replace("12.50", "1.0000000000000000000");
+
+    assertThat(postFile(fixture.gateway, file).getFirst().getTxSts()).isEqualTo("RJCT");
+  }
+
+  /** Bug 286. */
+  @Test
   void repeatsTheStatusOfWhatThePreviousVersionSettledWithAWrongSum() throws Exception {
     String file = createFile("run", createKeyedTransaction("key", ""));
     fixture.gateway.close();

@@ -93,17 +93,55 @@ public final class FileSettlement {
               charset,
               new PaymentFile.Context(participants, member, cipher, logTimeMs, expiresAtMs),
               lease::acquireMore);
-      router.checkExpiries(file.listPayments());
-      ApiException.runAfterSubmission(
-          () ->
-              sink.accept(
-                  termGuard.runInOneTerm(() -> settleTransactions(file, configurationNumber))));
+      long deadlineNs = System.nanoTime() + timeout.toNanos();
+      Runnable termCheck = termGuard.createTermCheck();
+      Consumer<Map<String, SubmitResult>> reportResults =
+          resultsByKey -> {
+            StatusReport report = createReport(file, resultsByKey, deadlineNs);
+            termCheck.run();
+            sink.accept(report);
+          };
+      String error = file.error();
+      if (error == null) {
+        router.checkExpiries(file.listPayments());
+        ApiException.runAfterSubmission(
+            () -> reportResults.accept(submitPayments(file, configurationNumber, deadlineNs)));
+      } else {
+        Map<String, SubmitResult> resultsByKey = findEarlierPayments(file, error, deadlineNs);
+        ApiException.runAfterSubmission(() -> reportResults.accept(resultsByKey));
+      }
     }
   }
 
+  /**
+   * Returns a conflict for each used key of a file with an {@code error}, if none of its payments
+   * remains to be submitted. A refusal would deny the transactions that are in the log.
+   */
+  private Map<String, SubmitResult> findEarlierPayments(
+      PaymentFile file, String error, long deadlineNs) {
+    Map<Integer, SubmitResult> conflicts = findConflicts(file.transactions(), deadlineNs);
+    if (new RetryResolver(client, checkpoints, cipher, deadlineNs)
+        .resolveResults(file, conflicts).values().stream()
+            .noneMatch(StatusReport.Ordered.class::isInstance)) {
+      throw new IllegalArgumentException(error);
+    }
+    Map<String, SubmitResult> resultsByKey = new HashMap<>();
+    conflicts.values().forEach(result -> resultsByKey.put(result.idempotencyKey(), result));
+    if (!file.listPayments().stream()
+        .map(Payment::idempotencyKey)
+        .allMatch(resultsByKey::containsKey)) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "the log holds a part of the file, and the rest cannot be submitted: "
+              + error
+              + "; correct that, and send the file with the same UETR and TxId values");
+    }
+    return resultsByKey;
+  }
+
   /** The messages are encrypted for {@code configurationNumber}, or a later configuration. */
-  private StatusReport settleTransactions(PaymentFile file, long configurationNumber) {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
+  private Map<String, SubmitResult> submitPayments(
+      PaymentFile file, long configurationNumber, long deadlineNs) {
     Map<String, SubmitResult> resultsByKey = new HashMap<>();
     splitBatches(file.listPayments()).stream()
         .gather(
@@ -116,6 +154,12 @@ public final class FileSettlement {
                         deadlineNs)))
         .flatMap(List::stream)
         .forEach(result -> resultsByKey.put(result.idempotencyKey(), result));
+    return resultsByKey;
+  }
+
+  /** Makes each rejection final, and reads the outcomes. */
+  private StatusReport createReport(
+      PaymentFile file, Map<String, SubmitResult> resultsByKey, long deadlineNs) {
     Map<Integer, SubmitResult> results = new HashMap<>();
     List<FileTransaction> rejected = new ArrayList<>();
     for (FileTransaction transaction : file.transactions()) {
@@ -182,6 +226,12 @@ public final class FileSettlement {
             Gatherers.mapConcurrent(
                 MAX_BATCHES_IN_FLIGHT, batch -> router.saveRejections(batch, deadlineNs)))
         .forEach(_ -> {});
+    return findConflicts(transactions, deadlineNs);
+  }
+
+  /** Returns a conflict, by position, for each key that is in use. */
+  private Map<Integer, SubmitResult> findConflicts(
+      List<FileTransaction> transactions, long deadlineNs) {
     Map<String, SavedPayment> payments =
         router.findPayments(
             transactions.stream().map(FileTransaction::key).filter(Objects::nonNull).toList(),

@@ -12,6 +12,7 @@ import com.google.common.xml.XmlEscapers;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class ElementCopier {
 
   private final XMLStreamReader reader;
   private final int maxChars;
+  private final Consumer<String> onError;
   private final StringBuilder xml;
 
   /** The text since the last tag, which the parser may deliver in several parts. */
@@ -40,7 +42,9 @@ final class ElementCopier {
   /** The namespaces that each open element declares, by prefix, outermost first. */
   private final ArrayDeque<Map<String, String>> scopes = new ArrayDeque<>();
 
-  ElementCopier(XMLStreamReader reader, StringBuilder copyBuffer, int maxChars) {
+  ElementCopier(
+      XMLStreamReader reader, StringBuilder copyBuffer, int maxChars, Consumer<String> onError) {
+    this.onError = onError;
     this.xml = copyBuffer;
     this.reader = reader;
     this.maxChars = maxChars;
@@ -186,7 +190,7 @@ final class ElementCopier {
 
   private String checkText(String value) {
     if (CONTROL_CHARACTERS.matchesAnyOf(value)) {
-      throw new IllegalArgumentException(
+      onError.accept(
           "a value on line %d has a control character, which XML 1.0 does not allow"
               .formatted(reader.getLocation().getLineNumber()));
     }

@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -47,6 +48,7 @@ final class Pacs008Reader {
   private static final int BUFFER_BYTES_PER_INPUT_BYTE = 8;
 
   private final IntConsumer chargeBytes;
+  private final Consumer<String> onError;
   private final CountingInputStream input;
   private final int maxElementBytes;
   private final XMLStreamReader reader;
@@ -68,6 +70,25 @@ final class Pacs008Reader {
   Pacs008Reader(
       InputStream source, @Nullable Charset charset, int maxElementBytes, IntConsumer chargeBytes)
       throws XMLStreamException {
+    this(
+        source,
+        charset,
+        maxElementBytes,
+        chargeBytes,
+        error -> {
+          throw new IllegalArgumentException(error);
+        });
+  }
+
+  /** {@code onError} gets each control character or charset conflict, and reading continues. */
+  Pacs008Reader(
+      InputStream source,
+      @Nullable Charset charset,
+      int maxElementBytes,
+      IntConsumer chargeBytes,
+      Consumer<String> onError)
+      throws XMLStreamException {
+    this.onError = onError;
     this.chargeBytes = chargeBytes;
     StringBuilder copyBuffer = new StringBuilder();
     this.maxElementBytes = maxElementBytes;
@@ -88,7 +109,7 @@ final class Pacs008Reader {
                   }
                 }),
             chargeBytes);
-    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes);
+    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes, onError);
     // The parser adds the byte order to UTF-16 and UTF-32.
     conflictingCharset =
         Charset.forName(reader.getEncoding()).equals(charset)
@@ -183,7 +204,7 @@ final class Pacs008Reader {
     elementOffset = input.getCount();
     String xml = copier.copyElement(namespace);
     if (conflictingCharset != null && !isInputAscii && !CharMatcher.ascii().matchesAllOf(xml)) {
-      throw new IllegalArgumentException(
+      onError.accept(
           "Content-Type has the charset %s, but the XML has the encoding %s and is not ASCII"
               .formatted(conflictingCharset, reader.getEncoding()));
     }
