@@ -14,6 +14,8 @@ has moved by 8 s between two of its steps. It cancels its bundles, and sends, co
 A limit on the age of the last proof was rejected by reasoning: a log whose proofs take over 8 s, as with slow disks, would get no payment at all.
 
 **What cannot be fixed.** A pause between the last check and the answer delays a confirmation that was true, as a slow network can. Under replicas of 0.2.0, a pause between the last check and the sending, or one that no clock shows, still leaves bug 170.
+A further check would only move the point of the pause: a process cannot check and send in one step, and neither a caller nor a replica of 0.2.0 knows a term by which to refuse the message.
+`confirmsNoDroppedPaymentAfterAPauseThatNoClockShows` and `paysNoKeyAgainAfterAPauseThatNoClockShowsWithoutTerms` are expected to fail.
 
 **Tests.** In `WriterOutageTest`: `provesNoOwnershipAfterAPauseThroughAPlanWithoutTerms`, `paysNoKeyAgainAfterAPauseThroughAPlan` and `confirmsNoDroppedPaymentAfterAPauseThroughAPlan`.
 

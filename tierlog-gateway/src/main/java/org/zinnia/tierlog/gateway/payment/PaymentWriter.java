@@ -61,6 +61,7 @@ public final class PaymentWriter {
 
   private record SentBundle(
       List<PendingPayment> payments,
+      long minTimeMs,
       CompletableFuture<List<LogEntry>> entries,
       CompletableFuture<List<Long>> times) {}
 
@@ -195,7 +196,7 @@ public final class PaymentWriter {
       if (maxCount == 0) {
         return;
       }
-      sendBundle(state, pollBundle(maxCount));
+      sendBundle(state, pollBundle(maxCount), log.getCertifiedTimeMs());
     }
   }
 
@@ -311,7 +312,7 @@ public final class PaymentWriter {
         List<SentBundle> cancelled = List.copyOf(state.sentBundles);
         state.sentBundles.clear();
         state.inFlightCount = 0;
-        cancelled.forEach(bundle -> sendBundle(state, bundle.payments()));
+        cancelled.forEach(bundle -> sendBundle(state, bundle.payments(), bundle.minTimeMs()));
       }
     }
     unprovenRoundCount = 0;
@@ -386,8 +387,8 @@ public final class PaymentWriter {
     return payments;
   }
 
-  private void sendBundle(StreamState state, List<PendingPayment> payments) {
-    long minTimeMs = log.getCertifiedTimeMs();
+  /** {@code minTimeMs} is the certified time at the first sending, which may have succeeded. */
+  private void sendBundle(StreamState state, List<PendingPayment> payments, long minTimeMs) {
     CompletableFuture<List<LogEntry>> entries =
         log.submitBundle(
             streams.createId(state.stream, state.getNextSequence()),
@@ -396,7 +397,7 @@ public final class PaymentWriter {
     state.inFlightCount += payments.size();
     CompletableFuture<List<Long>> times =
         entries.thenCompose(ordered -> new BlockTimes(log, table).fetchTimes(ordered, minTimeMs));
-    state.sentBundles.add(new SentBundle(payments, entries, times));
+    state.sentBundles.add(new SentBundle(payments, minTimeMs, entries, times));
     var _ = times.whenCompleteAsync((_, _) -> recordResults(state), executor);
   }
 

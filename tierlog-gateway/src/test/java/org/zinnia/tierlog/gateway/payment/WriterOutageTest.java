@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +140,49 @@ class WriterOutageTest {
     first.drainSubmissions();
 
     assertThat(listKeys()).containsOnlyOnce("new0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 225: a pause that no clock shows delays a confirmation beyond a plan",
+      withExceptions = AssertionError.class)
+  void confirmsNoDroppedPaymentAfterAPauseThatNoClockShows() {
+    CompletableFuture<SubmitResult> result = submitPayment(first, "dropped");
+    first.resendBundles();
+    Runnable delayedReceipts = first.delayResults();
+    first.knownLogTerm = log.term;
+    log.truncateLog(2);
+    log.orderForeignInstruction(STREAMS.createId(256, 2), Bytes.EMPTY);
+
+    delayedReceipts.run();
+
+    assertThat(result.state()).isNotEqualTo(Future.State.SUCCESS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 225: after a pause that no clock shows, replicas of 0.2.0 order the bundle",
+      withExceptions = AssertionError.class)
+  void paysNoKeyAgainAfterAPauseThatNoClockShowsWithoutTerms() {
+    paysNoKeyAgainAfterAPauseThroughAPlan(false, 0);
+  }
+
+  /** Bug 321. */
+  @Test
+  void expiresTheKeyOfAResentBundleByTheTimeOfItsBlock() {
+    CompletableFuture<SubmitResult> result = submitPayment(first, "key");
+    first.resendBundles();
+    first.isLogUnavailable = true;
+    runMaintenance(PaymentWriter.MAX_UNPROVEN_ROUNDS);
+    log.skipTime(Duration.ofHours(3).toMillis());
+    first.isLogUnavailable = false;
+    runMaintenance(1);
+    first.drainSubmissions();
+    assertThat(result).isCompleted();
+
+    runMaintenance(1);
+
+    assertThat(first.writer.findPayment("key")).isEmpty();
   }
 
   private void assertSuccessorPaysOnce(Runnable afterEachPayment) {
