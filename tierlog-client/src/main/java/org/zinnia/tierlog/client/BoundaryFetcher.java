@@ -62,6 +62,11 @@ public final class BoundaryFetcher {
     return condition.test(epochs.getLatestEpoch().getConfiguration());
   }
 
+  /** Asks one random member, which may lag or lie. Prefer {@link #fetchFromQuorum}. */
+  public static void fetchOnce(EpochChain epochs) {
+    askMembers(epochs, 1, () -> false);
+  }
+
   /**
    * Like {@link #fetchFromQuorum}, but returns true if more than f have answered, so that one of
    * them is correct.

@@ -118,6 +118,13 @@ public final class StatementReader {
     return index;
   }
 
+  /**
+   * Like {@link #resolveIndex(TierlogClient, int, String, String)}, for a member of the genesis.
+   */
+  public static long resolveIndex(TierlogClient client, String name, String value) {
+    return resolveIndex(client, 0, name, value);
+  }
+
   private void readBalances() {
     for (int page = 0; page < pageLogSizes.length; page++) {
       int index = page * BalancePage.MAX_ACCOUNTS;
