@@ -20,3 +20,6 @@ A certificate of a later term starts a download too, so running clients and gate
 **Cost.** `status`, `governance`, `recovery` and `audit` ask twice as many members, with one more call each. `governance submit` needs to reach a quorum.
 A running client now accepts a later term from the keys of any earlier epoch, as replicas and new clients did already, so [a quorum of stolen, retired vote keys](unavoidable-limits-of-trust.md#a-quorum-of-stolen-vote-keys) deceives it too.
 A plan of release 0.2.0 has no term, so of its two logs the one with more epochs wins.
+
+**Open after a plan of 0.2.0, and no fix is possible.** The resumed log has a prefix of the discarded log's boundaries, under the same keys and in the same term. Its replicas therefore present the same boundaries as ones that lag,
+and a client that dropped a boundary for them would accept revoked keys again. `DiscardedBoundaryTest.theResumedLogsBoundariesWinAfterAPlanWithoutTerms` is expected to fail.

@@ -12,3 +12,5 @@
 **Tests.** `DiscardedReceiptTest`, and a case in `receipt.test.ts` with the two receipts of the real run.
 
 **Cost.** None. Verifiers of earlier releases still accept such a file, and so do all after a plan of release 0.2.0, whose certificates name no term. `aFileWithTheOutcomeOfAnotherLogOfTheSameTermIsInvalid` is expected to fail.
+
+**No fix is possible for such a file.** A genuine receipt of 0.2.0 also has two certificates of one term, and no proof that one extends the other. A verifier that refused the mixed file would refuse released receipts too.

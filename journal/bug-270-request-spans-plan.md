@@ -11,3 +11,6 @@
 **Test.** `RecoveryPlanRequestTest`.
 
 **Cost.** A request during which its gateway learns of a plan must be repeated.
+
+**Open under replicas of 0.2.0.** Their outcome proofs name only an index, and their certificates no log ([bug 260](bug-260-outcome-of-another-log.md)). Reading the key again after the outcome proves nothing, since a holder of the discarded log can answer that read.
+It would help only where no holder is reachable, for one more read in every request, and was not tried. `RecoveryPlanRequestTest.returnsNoOutcomeFromAnotherLogOfTheSameTerm` is expected to fail.

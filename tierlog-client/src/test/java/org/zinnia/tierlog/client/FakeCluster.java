@@ -245,7 +245,7 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   /** Orders text instructions in a block of their own, as another client would. */
-  void commitBundle(String firstId, String... texts) {
+  public void commitBundle(String firstId, String... texts) {
     log.commitBlock(List.of(createBundle(createToken(firstId), texts)));
   }
 
