@@ -125,9 +125,8 @@ final class ClusterAccess {
   }
 
   /** Calls {@link FreshnessLease#acquireLease} with the timeout of a first proof of freshness. */
-  CompletableFuture<Void> acquireLease(FreshnessLease.Reading operationStart, int replica) {
+  CompletableFuture<Void> acquireLease(int replica) {
     return lease.acquireLease(
-        operationStart,
         replica,
         getStallTimeoutMs() + getEpochs().getLatestEpoch().getParameters().blockTimeoutMs());
   }

@@ -69,10 +69,15 @@ final class FreshnessLease {
   }
 
   /**
-   * Completes once the lease covers an operation that started at {@code operationStart}. Fails if
-   * that needs a proof, and {@code replica} gives none within {@code timeoutMs}.
+   * Completes once the lease covers the time of this call. Fails if that needs a proof, and {@code
+   * replica} gives none within {@code timeoutMs}.
    */
-  CompletableFuture<Void> acquireLease(Reading operationStart, int replica, long timeoutMs) {
+  CompletableFuture<Void> acquireLease(int replica, long timeoutMs) {
+    return acquireLease(readClocks(), replica, timeoutMs);
+  }
+
+  private CompletableFuture<Void> acquireLease(
+      Reading operationStart, int replica, long timeoutMs) {
     if (coversOperation(operationStart)) {
       return CompletableFuture.allOf();
     }

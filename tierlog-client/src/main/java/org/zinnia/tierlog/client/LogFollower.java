@@ -35,7 +35,6 @@ public final class LogFollower implements AutoCloseable {
   private @Nullable OrderCertificate lastOrder;
 
   private @Nullable CompletableFuture<LogPage> nextPage;
-  private FreshnessLease.Reading requestStart;
   private @Nullable FollowCall call;
 
   LogFollower(
@@ -45,7 +44,6 @@ public final class LogFollower implements AutoCloseable {
     this.route = reader.getRoute();
     this.nextIndex = firstIndex;
     this.onClose = onClose;
-    this.requestStart = cluster.getLease().readClocks();
   }
 
   /**
@@ -69,7 +67,6 @@ public final class LogFollower implements AutoCloseable {
                     new IllegalStateException("the previous page is not complete"));
               } else {
                 nextPage = page;
-                requestStart = cluster.getLease().readClocks();
                 requestPage();
               }
             });
@@ -205,7 +202,7 @@ public final class LogFollower implements AutoCloseable {
         heldResponse = null;
         cluster.handleResult(
             cluster
-                .acquireLease(requestStart, replica)
+                .acquireLease(replica)
                 .thenCompose(
                     _ -> cluster.verifyOrder(replica, response.getOrderCertificate(), minIndex)),
             checkpoint -> deliverPage(response, checkpoint),

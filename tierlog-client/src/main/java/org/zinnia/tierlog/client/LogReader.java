@@ -218,12 +218,11 @@ final class LogReader {
   private <T> CompletableFuture<T> startRead(
       long waitMs, Function<Attempt, CompletableFuture<T>> query) {
     FreshnessLease lease = cluster.getLease();
-    FreshnessLease.Reading start = lease.readClocks();
     return queueRead(
         waitMs,
         attempt ->
             lease
-                .acquireLease(start, attempt.replica(), attempt.timeoutMs() + commitWaitMs)
+                .acquireLease(attempt.replica(), attempt.timeoutMs() + commitWaitMs)
                 .thenCompose(_ -> query.apply(attempt)));
   }
 

@@ -27,7 +27,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   private final BitSet unresolved = new BitSet();
 
   private boolean hasConflict;
-  private FreshnessLease.@Nullable Reading retryStart;
+  private FreshnessLease.@Nullable Reading firstSendTime;
 
   /** Hashes and signs the instructions. {@code onResolved} runs once all of them have a result. */
   PendingBundle(
@@ -63,15 +63,14 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     return header.stream().stream();
   }
 
-  /**
-   * Marks a bundle whose token is the caller's, so that a block from before this call may hold it.
-   */
-  void setRetryStart(FreshnessLease.Reading retryStart) {
-    this.retryStart = retryStart;
+  /** Marks a bundle that no block from before {@code firstSendTime} can hold. */
+  void setFirstSendTime(FreshnessLease.Reading firstSendTime) {
+    this.firstSendTime = firstSendTime;
   }
 
-  FreshnessLease.@Nullable Reading getRetryStart() {
-    return retryStart;
+  /** The receipt of a new bundle proves as much as a nonce that was drawn at its first sending. */
+  boolean needsLease(FreshnessLease.Reading now) {
+    return firstSendTime == null || !now.isCoveredBy(firstSendTime);
   }
 
   boolean isResolved() {

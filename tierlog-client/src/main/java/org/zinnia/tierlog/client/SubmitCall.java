@@ -103,16 +103,13 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
     }
   }
 
-  /** The receipt of a new submission is itself newer than that, and needs no lease. */
   private CompletableFuture<Void> acquireLeases(SubmitResponse response) {
-    return CompletableFuture.allOf(
-        response.getResultsList().stream()
+    FreshnessLease.Reading now = cluster.getLease().readClocks();
+    return response.getResultsList().stream()
             .map(result -> failover.findBundle(result.getRequestId()))
-            .filter(Objects::nonNull)
-            .map(PendingBundle::getRetryStart)
-            .filter(Objects::nonNull)
-            .map(start -> cluster.acquireLease(start, replica))
-            .toArray(CompletableFuture[]::new));
+            .anyMatch(bundle -> bundle != null && bundle.needsLease(now))
+        ? cluster.acquireLease(replica)
+        : CompletableFuture.allOf();
   }
 
   private void applyResult(SubmitResult result, Optional<Receipt.Evidence> evidence) {

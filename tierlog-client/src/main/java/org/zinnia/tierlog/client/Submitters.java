@@ -20,20 +20,19 @@ final class Submitters {
   }
 
   void sendBundle(PendingBundle bundle) {
+    bundle.setFirstSendTime(cluster.getLease().readClocks());
+    sendCallersBundle(bundle);
+  }
+
+  /** Like {@link #sendBundle}, for a token that the caller may have used before. */
+  void sendCallersBundle(PendingBundle bundle) {
     if (submitter == null) {
       submitter = new Submitter(cluster, cluster.getCredentials().member());
     }
     submitter.submitBundle(bundle);
   }
 
-  /** Like {@link #sendBundle}, for a token that the caller may have used before. */
-  void sendCallersBundle(PendingBundle bundle) {
-    bundle.setRetryStart(cluster.getLease().readClocks());
-    sendBundle(bundle);
-  }
-
   void sendRetry(PendingBundle bundle) {
-    bundle.setRetryStart(cluster.getLease().readClocks());
     int excluded =
         submitter == null
             ? cluster.getCredentials().member()

@@ -45,6 +45,35 @@ class DiscardedAnswerTest extends ClientTestBase {
     answer.get();
   }
 
+  /** Bug 320: a call that had started within the lease stayed covered for ever. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lookUp", "follow", "retry", "submitBundle", "submit"})
+  void aPendingCallTakesNoAnswerAfterTheLeaseHasEnded(String method) throws Exception {
+    // Ends the open Submit call, which an inactive FakeReplica would still serve.
+    client.close();
+    client = newClient().setStreams(0, 1).setLeaseClock(clockMs::get).connect().join();
+    List<FakeReplica> replicas =
+        IntStream.range(0, FakeCluster.MEMBER_COUNT).mapToObj(cluster::getReplica).toList();
+    replicas.forEach(replica -> replica.behavior = FakeReplica.Behavior.NOT_ACTIVE);
+    replicas.forEach(replica -> replica.statusCount.set(0));
+    CompletableFuture<?> answer = callMethod(method);
+    while (replicas.stream().allMatch(replica -> replica.statusCount.get() == 0)) {
+      Thread.sleep(5);
+    }
+    cluster.getLog().isStopped = true;
+    clockMs.addAndGet(FreshnessLease.DURATION_MS);
+    int initialCount = countNonces();
+
+    replicas.forEach(replica -> replica.behavior = FakeReplica.Behavior.CORRECT);
+
+    while (!answer.isDone() && countNonces() < initialCount + 3) {
+      Thread.sleep(5);
+    }
+    assertThat(answer).isNotDone();
+    cluster.getLog().isStopped = false;
+    answer.get();
+  }
+
   /** Bug 136. */
   @Test
   void aClientLeavesItsOwnReplicaForTheResumedLog() {
@@ -114,6 +143,7 @@ class DiscardedAnswerTest extends ClientTestBase {
       case "lookUp" -> client.lookUp(receipt.getId());
       case "getOutcome" -> client.getOutcome(receipt.getIndex());
       case "follow" -> client.follow(0).readNextPage();
+      case "submit" -> client.prepare(receipt.getInstruction()).send();
       case "retry" -> client.retry(receipt.getRetryToken(), receipt.getInstruction());
       default ->
           client
