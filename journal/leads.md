@@ -22,3 +22,8 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 
 - A replica that a recovery plan names, and that freezes before it has recovered, keeps the plan's permission to sign and to skip the second nonce. If it is replaced and then wakes, it may count as a liar.
 - A frozen process appends a few safety records before it finds its [mark taken over](bug-233-two-processes-share-mark.md). If its successor on a copy had made even fewer changes, the earlier directory would pass the next start's check.
+- A damaged survivor may report a lock below its blocks to a recovery plan.
+
+## Seen, but not traced
+
+- `simulate --disk-loss --governance` throws a `NullPointerException` in about 1 of 80 seeds.
