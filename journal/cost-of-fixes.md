@@ -21,7 +21,9 @@ and `pause third:even` at 14 s for 5 s. Each pair of commits ran alternately on 
 | `d05e2218` | 531, 506, 520 | 1,680, 1,513, 1,981 | 911, 921, 913 |
 | `fff5327` | 488, 457, 486 | 1,786, 1,739, 1,793 | 927, 842, 897 |
 | `cb540218` | 534, 495, 490 | 1,798, 1,918, 1,793 | 907, 883, 873 |
+| `fff5327` | 559, 712, 515 | 1,673, 2,236, 1,871 | 982, 900, 892 |
+| `d0f37cab` | 805, 665, 576 | 2,000, 1,782, 1,716 | 988, 959, 949 |
 
-By the medians, the later commit's p50 is 2% higher and its p99 1%; the earlier one's were 10% and 5% higher. The CPU times overlap.
+By the medians of the three pairs, p50 rose by 10%, 2% and 19%, and p99 changed by +5%, +1% and -5%. The CPU times overlap. The last pair's host was noisy.
 
 Nothing was measured again on many machines.
