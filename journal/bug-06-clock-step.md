@@ -87,3 +87,8 @@ Handing the reference to the next start, unless an operator has stopped the repl
 A voter knows only its own clock, and cannot tell a lying leader's timestamp from that of a correct leader whose clock or message is off by as much. So whatever
 error is tolerated in correct clocks and delays, a liar can use. A tolerance of zero commits nothing. A median of signed clock readings would bound the error by that of the correct clocks,
 but only if they were fresh, and freshness is judged with the same tolerance. A smaller constant is possible, and would stop the log for smaller faults: the lab's `skew_clock` puts clocks 60 s apart.
+
+## Not merged: keeping the reference across automatic restarts
+
+Replicas and gateways stored their clock offset with the boot id, and deleted it on SIGTERM, so that an operator's restart still confirmed a step.
+Its new unit tests passed, but it was not verified enough to merge. A reboot or a lost directory would still lose the reference.

@@ -14,4 +14,7 @@ truncate the answer for existing programs, and a refusal would break those that 
 Omitting the keys, which the request's order implies, would fit 100,000 payments, but those programs would then read empty keys. A statement of 2^24 accounts has 256 MiB of balances,
 so no encoding fits it into one message. A default client gets every answer from the streams. `MessagesTest` checks the unary limits, and records the rest as an expected failure.
 
+**Open: the outcomes of a large block.** A proof has one byte for each instruction of its block, and the SDK accepts 8 MiB. On `d0f37cab`, with a declared round trip of 10 s,
+no outcome of a block of 9,011,201 instructions could be read. No fix was tried, and no test shows it.
+
 **Tests.** `GrpcApiTest.streamsFeedsAndStatesBeyondTheLimitOfOneMessage`; `ResponseSplitterTest`. **Cost.** Two more methods.

@@ -27,3 +27,8 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 ## Seen, but not traced
 
 - `simulate --disk-loss --governance` throws a `NullPointerException` in about 1 of 80 seeds.
+
+## Seen once, without a control
+
+- After several archive losses and repairs of an upgraded replica, its backfill restored only about one block a second. It stayed unready.
+- After three of five disks were emptied and both survivors had changed their hosts, `recovery propose` reached only the empty replicas. With four members they would be a quorum.
