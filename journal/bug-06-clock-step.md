@@ -91,4 +91,4 @@ but only if they were fresh, and freshness is judged with the same tolerance. A 
 ## Not merged: keeping the reference across automatic restarts
 
 Replicas and gateways stored their clock offset with the boot id, and deleted it on SIGTERM, so that an operator's restart still confirmed a step.
-Its new unit tests passed, but it was not verified enough to merge. A reboot or a lost directory would still lose the reference.
+On real processes, a crash during a step moved the log's time and paid twice without it, and held with it (one run each). It had no full test run, so it was not merged. A reboot or a lost directory would still lose the reference.
