@@ -24,7 +24,7 @@ public final class ProtocolVersion {
   public static final int PLAN_TERMS = 3;
 
   /** The highest version that this build runs, and that of a cluster that it founds. */
-  public static final int LATEST = 3;
+  public static final int LATEST = 4;
 
   private ProtocolVersion() {}
 }
