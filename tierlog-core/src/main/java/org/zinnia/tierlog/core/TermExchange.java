@@ -17,7 +17,6 @@ import org.zinnia.tierlog.core.message.PeerMessage.TermNotice;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -139,18 +138,15 @@ final class TermExchange {
     if (current != null && current.source() == sender && current.epoch().getNumber() == first) {
       comparison = compareBoundaries(current, notice.boundaries());
       sendQuery();
-    } else if (first <= getCommonEpoch(epochs.getLatestEpoch().getNumber())
-        && startsLaterTerm(notice.boundaries().getLast())) {
-      compareBoundaries(
-          new Comparison(sender, epochs.getEpoch(first), new ArrayList<>()), notice.boundaries());
-    } else {
+    } else if (first > getCommonEpoch(epochs.getLatestEpoch().getNumber())
+        // A full page is rarely a whole proof, and every peer would send the same one.
+        || notice.boundaries().size() == TermNotice.MAX_BOUNDARIES
+        || compareBoundaries(
+                new Comparison(sender, epochs.getEpoch(first), new ArrayList<>()),
+                notice.boundaries())
+            != null) {
       announcers.put(sender, notice.firstResumedEpoch());
     }
-  }
-
-  private boolean startsLaterTerm(OrderCertificate boundary) {
-    NextEpoch next = boundary.checkpoint().nextEpoch();
-    return next != null && next.getTerm().number() > epochs.getLatestTerm();
   }
 
   void poll() {

@@ -18,6 +18,8 @@ public record NextEpoch(Hash seed, List<Integer> doubleSigners, @Nullable Govern
     implements Encodable {
   public NextEpoch {
     doubleSigners = List.copyOf(doubleSigners);
+    // A seed with an invalid term is rejected here, as a decoding error, so getTerm cannot throw.
+    Term _ = Term.readSeed(seed);
   }
 
   /** Creates a transition that only reshuffles the committees. */
