@@ -7,18 +7,17 @@ import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.lane.Dissemination;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneEnvironment;
-import org.zinnia.tierlog.core.lane.LaneRuntime;
-import org.zinnia.tierlog.core.lane.TipGossip;
+import org.zinnia.tierlog.core.lane.LaneValidator;
+import org.zinnia.tierlog.core.lane.Mempool;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
-import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.RelayExemption;
-import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -35,8 +34,11 @@ final class EpochRuntime {
   private final RelayExemption exemption;
   private final FlowControl flow;
   private final List<Lane> lanes;
-  private final List<LaneRuntime> laneRuntimes;
-  private final TipGossip gossip;
+  private final Mempool mempool;
+  private final Dissemination dissemination;
+
+  /** Null if this replica is in no committee of the epoch. */
+  private final @Nullable LaneValidator validator;
 
   EpochRuntime(
       ReplicaContext context,
@@ -48,13 +50,15 @@ final class EpochRuntime {
     this.ownLane = epoch.getLane(self);
     this.flow =
         new FlowControl(
-            context,
+            context.clock(),
+            context.store(),
+            context.listener(),
             epoch.getTiming(),
             epoch.getParameters().laneWindowBytes(),
             epoch.getLaneCount());
     this.lanes =
         IntStream.range(0, epoch.getLaneCount())
-            .mapToObj(lane -> new Lane(context, start, lane))
+            .mapToObj(lane -> new Lane(context.clock(), start, lane))
             .toList();
     this.topLayer = new TopLayer(context, start, lanes, flow, counters, executedStates);
     this.exemption =
@@ -64,22 +68,45 @@ final class EpochRuntime {
                 topLayer.getEngine().getLeader() == self
                     || topLayer.isCatchingUp()
                     || isRecentlyDeposed());
-    this.gossip = new TipGossip(context, epoch, lanes);
-
+    this.mempool =
+        new Mempool(
+            context.clock(),
+            context.outbox(),
+            epoch,
+            lanes,
+            flow,
+            counters,
+            topLayer::isCatchingUp);
     LaneEnvironment environment =
         new LaneEnvironment(
-            start,
+            epoch,
             lanes,
-            epoch.getCommittees().stream()
-                .map(committee -> new RosterHistory(context, epoch, committee))
-                .toList(),
-            counters,
             flow,
             exemption,
-            topLayer.getEngine()::getLeader,
+            context.diskTrust()::inspectBatch,
             topLayer::isCatchingUp);
-    this.laneRuntimes =
-        lanes.stream().map(lane -> new LaneRuntime(context, environment, lane)).toList();
+    this.dissemination =
+        new Dissemination(
+            context.clock(),
+            context.outbox(),
+            context.random(),
+            context.store(),
+            context.misbehavior(),
+            environment);
+    this.validator =
+        !lanes.get(ownLane).getCommittee().contains(self)
+            ? null
+            : dissemination.attachVoter(
+                context.keys(),
+                publisher ->
+                    new LaneValidator(
+                        context,
+                        start,
+                        lanes.get(ownLane),
+                        mempool,
+                        publisher,
+                        flow,
+                        topLayer.getEngine()::getLeader));
   }
 
   Epoch getEpoch() {
@@ -98,15 +125,21 @@ final class EpochRuntime {
     return flow;
   }
 
-  /** Returns whether this replica votes in {@code lane}. */
-  boolean isValidatorActive(int lane) {
-    return laneRuntimes.get(lane).isValidatorActive();
+  Dissemination getDissemination() {
+    return dissemination;
+  }
+
+  /** Returns whether this replica votes in its own lane. */
+  boolean isValidatorActive() {
+    return validator != null && validator.getEngine().isActive();
   }
 
   /** Has each tier sign nothing more until it has recovered by its new nonce. */
   void restartRecovery(Nonce topLayerNonce, Nonce laneNonce) {
     topLayer.getEngine().restartRecovery(topLayerNonce);
-    laneRuntimes.get(ownLane).restartRecovery(laneNonce);
+    if (validator != null) {
+      validator.getEngine().restartRecovery(laneNonce);
+    }
   }
 
   /** Returns whether this replica leads either tier. */
@@ -117,19 +150,7 @@ final class EpochRuntime {
   /** Returns whether this replica was too slow to lead either tier, and so should shed work. */
   boolean isRecentlyDeposed() {
     return topLayer.getEngine().isRecentlyDeposed()
-        || laneRuntimes.get(ownLane).isRecentlyDeposed();
-  }
-
-  List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
-    return laneRuntimes.get(request.engine().lane()).selectAnswer(request);
-  }
-
-  boolean isRefused(PeerMessage.BatchRequest request) {
-    return laneRuntimes.get(request.engine().lane()).isRefusingRequests();
-  }
-
-  boolean isExpected(int sender, PeerMessage.BatchDelivery delivery) {
-    return laneRuntimes.get(delivery.engine().lane()).isExpected(sender, delivery);
+        || (validator != null && validator.getEngine().isRecentlyDeposed());
   }
 
   List<Lane> getLanes() {
@@ -145,31 +166,25 @@ final class EpochRuntime {
   /** Puts back what an earlier incarnation had stored of this epoch and not committed. */
   void restore(RecoveredState state) {
     flow.restoreLoad();
-    state.batches().forEach(batch -> laneRuntimes.get(batch.lane()).restoreBatch(batch));
+    state.batches().forEach(dissemination::restoreBatch);
     state.blocks().forEach(topLayer::restoreBlock);
   }
 
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    if (message instanceof PeerMessage.LaneTips tips) {
-      onLaneTips(sender, tips);
-    } else if (message.engine().isTopLayer()) {
-      topLayer.onMessage(sender, message);
-    } else {
-      laneRuntimes.get(message.engine().lane()).onMessage(sender, message, bundles);
+    int lane = message.engine().lane();
+    switch (message) {
+      case PeerMessage.LaneTips tips -> dissemination.onLaneTips(sender, tips);
+      case PeerMessage.Scoped _ when message.engine().isTopLayer() ->
+          topLayer.onMessage(sender, message);
+      case PeerMessage.OverloadNotice _ -> mempool.onLoadNotice(sender, lane, true);
+      case PeerMessage.OverloadEnd _ -> mempool.onLoadNotice(sender, lane, false);
+      default -> dissemination.onMessage(sender, message, bundles);
     }
   }
 
   void onConnectionLost(int member) {
     topLayer.onConnectionLost(member);
-    laneRuntimes.forEach(lane -> lane.onConnectionLost(member));
-  }
-
-  private void onLaneTips(int sender, PeerMessage.LaneTips tips) {
-    if (gossip.isNeighbor(sender)) {
-      for (QuorumCertificate commit : tips.commits()) {
-        laneRuntimes.get(commit.statement().engine().lane()).onOffer(sender, commit);
-      }
-    }
+    dissemination.onConnectionLost(member);
   }
 
   /**
@@ -191,9 +206,9 @@ final class EpochRuntime {
       flow.onTopLayerProgress(highest.getProposal().height(), highest.getCommitted().height());
     }
 
-    laneRuntimes.forEach(LaneRuntime::poll);
+    dissemination.poll();
     if (!topLayer.isCatchingUp() && !isRecentlyDeposed()) {
-      gossip.poll();
+      dissemination.pollGossip();
     }
   }
 }

@@ -159,15 +159,21 @@ public final class Replica {
             diskTrust,
             new DiskMonitor(clock, syncQueue),
             new ClockMonitor(keys.member(), clock, outbox),
-            new MisbehaviorRecord());
+            new MisbehaviorRecord(clock, listener));
     this.states = states;
     this.history =
         new HistoryServer(
             context, network, epochs.getLatestEpoch().getParameters(), states, syncOptions);
     this.snapshotFetcher = new SnapshotFetcher(context, states, syncOptions);
     this.backfill = new Backfill(context, syncOptions);
-    this.replySigner = new ReplySigner(context);
-    this.replyCollector = new ReplyCollector(context);
+    this.replySigner =
+        new ReplySigner(
+            context.clock(),
+            context.outbox(),
+            context.keys(),
+            context.epochs(),
+            context.syncQueue());
+    this.replyCollector = new ReplyCollector(context.clock(), context.outbox(), context.listener());
     this.nonceRequester = new NonceRequester(context);
     this.diskVerifier = new DiskVerifier(context, this::restartRecovery);
     epochs.addVerifiedBoundaries(store.getBoundaries());
@@ -203,7 +209,14 @@ public final class Replica {
     runtime.restore(recovered);
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
-        new EntryReplica(context, epoch, runtime.getLanes(), runtime.getFlowControl(), counters);
+        new EntryReplica(
+            context.clock(),
+            context.outbox(),
+            context.random(),
+            epoch,
+            runtime.getLanes(),
+            runtime.getFlowControl(),
+            counters);
     applyRecoveryPlan();
   }
 
@@ -245,7 +258,9 @@ public final class Replica {
   private void updateInboundFilter(int sender, InboundMessage message) {
     if (message.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
       inboundFilter.setBatchHeld(delivery.proposal().getRef(), hasBatch(delivery.proposal()));
-      boolean isExpected = isCurrentLane(delivery.engine()) && runtime.isExpected(sender, delivery);
+      boolean isExpected =
+          isCurrentLane(delivery.engine())
+              && runtime.getDissemination().isExpected(sender, delivery);
       inboundFilter.onDelivery(sender, delivery, message, isExpected, context.getNowMs());
     } else if (message.getMessage() instanceof PeerMessage.InvalidBatchDelivery) {
       inboundFilter.onInvalidDelivery(sender, context.getNowMs());
@@ -486,7 +501,7 @@ public final class Replica {
         epoch.getSeed(),
         ownLane,
         engine.isActive() && !isHalted(),
-        runtime.isValidatorActive(ownLane) || lanes.get(ownLane).isSuspended(),
+        runtime.isValidatorActive() || lanes.get(ownLane).isSuspended(),
         context.diskMonitor().findSyncFault(),
         context.diskMonitor().isDiskSlow(),
         context.diskMonitor().findExecutionFault(),
@@ -743,10 +758,10 @@ public final class Replica {
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     switch (message) {
       case PeerMessage.BundleRefusal refusal -> entry.onRefusal(sender, refusal);
-      case PeerMessage.BatchRequest request when runtime.isRefused(request) ->
+      case PeerMessage.BatchRequest request when runtime.getDissemination().isRefused(request) ->
           context.outbox().send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
       case PeerMessage.BatchRequest request ->
-          history.serveBatches(sender, request, runtime.selectAnswer(request));
+          history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
       case PeerMessage.BlockRequest request
           when request.blockHeight() < context.store().getCommittedHeight() ->
           history.serveCommittedBlocks(sender, request);

@@ -16,15 +16,17 @@ import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
 import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.core.lane.Dissemination;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneEnvironment;
-import org.zinnia.tierlog.core.lane.LaneRuntime;
+import org.zinnia.tierlog.core.lane.LaneValidator;
+import org.zinnia.tierlog.core.lane.Mempool;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.relay.RelayExemption;
-import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -61,13 +63,13 @@ public final class LaneFixture {
             new DiskTrust(shell.keys, epochs, shell.store, syncQueue, marker),
             new DiskMonitor(clock, syncQueue),
             new ClockMonitor(0, clock, outbox),
-            new MisbehaviorRecord());
+            new MisbehaviorRecord(clock, shell));
     start =
         new EpochStart(
             cluster.getEpoch(), null, MerkleAccumulator.EMPTY, List.of(), RecoveryStage.WAITING);
 
     for (int lane = 0; lane < cluster.getEpoch().getLaneCount(); lane++) {
-      lanes.add(new Lane(context, start, lane));
+      lanes.add(new Lane(context.clock(), start, lane));
     }
   }
 
@@ -75,23 +77,40 @@ public final class LaneFixture {
     return shell.outgoing.size();
   }
 
-  /** Creates a lane's runtime, which starts an engine in the member's own lane. */
-  public LaneRuntime createRuntime(int lane) {
+  public FlowControl createFlowControl(Timing timing, int maxWindow, int laneCount) {
+    return new FlowControl(
+        context.clock(), context.store(), context.listener(), timing, maxWindow, laneCount);
+  }
+
+  /** Starts the dissemination of all lanes, and an engine in the member's own lane. */
+  public Dissemination startLanes() {
     Epoch epoch = start.epoch();
+    FlowControl flow =
+        createFlowControl(epoch.getTiming(), epoch.getParameters().laneWindowBytes(), lanes.size());
+    Mempool mempool =
+        new Mempool(context.clock(), context.outbox(), epoch, lanes, flow, counters, () -> false);
     LaneEnvironment environment =
         new LaneEnvironment(
-            start,
+            epoch,
             lanes,
-            epoch.getCommittees().stream()
-                .map(committee -> new RosterHistory(context, epoch, committee))
-                .toList(),
-            counters,
-            new FlowControl(
-                context, epoch.getTiming(), epoch.getParameters().laneWindowBytes(), lanes.size()),
+            flow,
             new RelayExemption(1, () -> false),
-            () -> 0,
+            context.diskTrust()::inspectBatch,
             () -> false);
-    return new LaneRuntime(context, environment, lanes.get(lane));
+    Dissemination dissemination =
+        new Dissemination(
+            context.clock(),
+            context.outbox(),
+            context.random(),
+            context.store(),
+            context.misbehavior(),
+            environment);
+    dissemination.attachVoter(
+        context.keys(),
+        publisher ->
+            new LaneValidator(
+                context, start, lanes.get(epoch.getLane(0)), mempool, publisher, flow, () -> 0));
+    return dissemination;
   }
 
   /** Adds a batch above the lane's newest one, and returns the tip that orders it. */

@@ -19,7 +19,7 @@ class RecoveryMarkerTest {
   @Test
   void aNewLaneDistrustsADiskThatIsStillMarkedForTierTwo() {
     LaneFixture fixture = new LaneFixture(cluster, new RecoveryMarker(true, false));
-    fixture.createRuntime(0);
+    fixture.startLanes();
 
     assertThat(fixture.context.diskTrust().isTrusted(LANE)).isFalse();
   }
@@ -27,7 +27,7 @@ class RecoveryMarkerTest {
   @Test
   void aNewLaneTrustsAnUnmarkedDisk() {
     LaneFixture fixture = new LaneFixture(cluster, RecoveryMarker.NONE);
-    fixture.createRuntime(0);
+    fixture.startLanes();
 
     assertThat(fixture.context.diskTrust().isTrusted(LANE)).isTrue();
   }

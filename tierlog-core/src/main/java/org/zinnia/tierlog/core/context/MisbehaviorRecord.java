@@ -2,6 +2,8 @@ package org.zinnia.tierlog.core.context;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 
 /**
  * The members that have recently sent this replica a message that no correct replica sends. See
@@ -11,14 +13,24 @@ public final class MisbehaviorRecord {
   /** A member whose replica has been repaired may lead again after this time. */
   private static final int RETENTION_MS = 30_000;
 
+  private final StepClock clock;
+  private final ReplicaListener listener;
   private final Map<Integer, Long> expiriesMs = new HashMap<>();
 
-  void addMember(int member, long nowMs) {
-    expiriesMs.put(member, nowMs + RETENTION_MS);
+  public MisbehaviorRecord(StepClock clock, ReplicaListener listener) {
+    this.clock = clock;
+    this.listener = listener;
   }
 
-  boolean containsMember(int member, long nowMs) {
+  /** Reports a message of {@code member} that no correct replica sends. */
+  public void reportMisbehavior(int member, String cause) {
+    expiriesMs.put(member, clock.getNowMs() + RETENTION_MS);
+    listener.onMisbehavior(member, cause);
+  }
+
+  /** Returns whether {@code member} has been reported recently. */
+  public boolean hasMisbehaved(int member) {
     Long expiryMs = expiriesMs.get(member);
-    return expiryMs != null && nowMs < expiryMs;
+    return expiryMs != null && clock.getNowMs() < expiryMs;
   }
 }

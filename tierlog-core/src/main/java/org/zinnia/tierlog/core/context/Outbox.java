@@ -28,6 +28,11 @@ public final class Outbox {
     this.clock = clock;
   }
 
+  /** Returns the member whose replica this is. */
+  public int getSelf() {
+    return self;
+  }
+
   public void send(int member, PeerMessage message) {
     multicast(List.of(member), message);
   }

@@ -53,12 +53,11 @@ public record ReplicaContext(
 
   /** Reports a message of {@code member} that no correct replica sends. */
   public void reportMisbehavior(int member, String cause) {
-    misbehavior.addMember(member, getNowMs());
-    listener.onMisbehavior(member, cause);
+    misbehavior.reportMisbehavior(member, cause);
   }
 
   /** Returns whether {@code member} has been reported recently. */
   public boolean hasMisbehaved(int member) {
-    return misbehavior.containsMember(member, getNowMs());
+    return misbehavior.hasMisbehaved(member);
   }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.flow.FlowControl;
@@ -29,7 +31,9 @@ public final class EntryReplica {
   /** A stream that makes no progress for this many target delays is dropped. Its client resends. */
   private static final int EXPIRY_TARGET_DELAYS = 120;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final RandomGenerator random;
   private final StreamCounters counters;
   private final EntryQuotas quotas;
   private final LogProgress progress;
@@ -41,16 +45,20 @@ public final class EntryReplica {
   private List<LaneCursor> cursors;
 
   public EntryReplica(
-      ReplicaContext context,
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
       Epoch epoch,
       List<Lane> lanes,
       FlowControl flow,
       StreamCounters counters) {
-    this.context = context;
+    this.clock = clock;
+    this.outbox = outbox;
+    this.random = random;
     this.counters = counters;
-    this.quotas = new EntryQuotas(context.getSelf());
-    this.progress = new LogProgress(context.clock());
-    this.nextCheck = context.createDeadline();
+    this.quotas = new EntryQuotas(outbox.getSelf());
+    this.progress = new LogProgress(clock);
+    this.nextCheck = new Deadline(clock);
     startEpoch(epoch, lanes, flow);
   }
 
@@ -58,7 +66,8 @@ public final class EntryReplica {
   public void startEpoch(Epoch epoch, List<Lane> lanes, FlowControl flow) {
     timing = epoch.getTiming();
     memberCount = epoch.getValidators().getSize();
-    router = new StreamRouter(context, epoch, lanes, flow, progress, counters, streams);
+    router =
+        new StreamRouter(clock, outbox, random, epoch, lanes, flow, progress, counters, streams);
     cursors = lanes.stream().map(LaneCursor::new).toList();
     removeStreams(stream -> !stream.isAuthorized(epoch));
     streams.forEach(router::adoptStream);
@@ -135,8 +144,7 @@ public final class EntryReplica {
     if (!streams.isEmpty() && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
       long expiryMs = (long) EXPIRY_TARGET_DELAYS * timing.targetDelayMs();
       removeStreams(
-          stream ->
-              progress.limitToRunningMs(stream.getUnorderedMs(context.getNowMs())) > expiryMs);
+          stream -> progress.limitToRunningMs(stream.getUnorderedMs(clock.getNowMs())) > expiryMs);
       router.checkTimeouts();
     }
   }
@@ -156,7 +164,7 @@ public final class EntryReplica {
       for (HeldBatch.Slot slot : batch.bundles()) {
         PendingStream stream = streams.get(slot.header().stream());
         if (stream != null && stream.getLane() == lane.getIndex()) {
-          stream.onBatched(slot.header(), context.getNowMs());
+          stream.onBatched(slot.header(), clock.getNowMs());
           router.sendUnsent(stream);
         }
       }
@@ -166,7 +174,7 @@ public final class EntryReplica {
   private void onOrdered(StreamId id, PendingStream stream, int lane) {
     long previousCost = stream.getCost();
     boolean wasProbing = stream.getFailureCount() > 1;
-    stream.onOrdered(counters.getNextSequence(id), context.getNowMs());
+    stream.onOrdered(counters.getNextSequence(id), clock.getNowMs());
     quotas.addCost(id.member(), stream.getCost() - previousCost);
     if (stream.isEmpty()) {
       streams.remove(id);

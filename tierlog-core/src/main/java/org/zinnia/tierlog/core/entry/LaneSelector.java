@@ -7,9 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.protocol.Limits;
@@ -22,7 +23,8 @@ final class LaneSelector {
   /** A leader that has lost a bundle is avoided for this many target delays, unless replaced. */
   private static final int SUSPICION_TARGET_DELAYS = 32;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final RandomGenerator random;
   private final Epoch epoch;
   private final Timing timing;
   private final List<Lane> lanes;
@@ -39,20 +41,22 @@ final class LaneSelector {
   private record Suspicion(int leader, long untilMs, int forwarder) {}
 
   LaneSelector(
-      ReplicaContext context,
+      StepClock clock,
+      RandomGenerator random,
       Epoch epoch,
       List<Lane> lanes,
       FlowControl flow,
       LogProgress progress,
       Map<StreamId, PendingStream> streams) {
-    this.context = context;
+    this.clock = clock;
+    this.random = random;
     this.epoch = epoch;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.flow = flow;
     this.progress = progress;
     this.streams = streams;
-    this.slowLanes = new SlowLaneDetector(context.clock(), lanes, flow);
+    this.slowLanes = new SlowLaneDetector(clock, lanes, flow);
   }
 
   /** Returns whether the lane is suspended, or holds bundles that tier 2 does not order. */
@@ -84,7 +88,7 @@ final class LaneSelector {
   void sampleActivity() {
     slowLanes.sampleLanes(progress);
     if (2 * lanes.stream().filter(this::isActive).count() <= lanes.size()) {
-      lastInactiveMs = context.getNowMs();
+      lastInactiveMs = clock.getNowMs();
     }
   }
 
@@ -95,7 +99,7 @@ final class LaneSelector {
   long limitToBatchingMs(long elapsedMs) {
     return Math.max(
         progress.limitToRunningMs(elapsedMs),
-        Math.min(elapsedMs, context.getNowMs() - lastInactiveMs));
+        Math.min(elapsedMs, clock.getNowMs() - lastInactiveMs));
   }
 
   void suspectLeader(Lane lane) {
@@ -104,8 +108,8 @@ final class LaneSelector {
         lane.getIndex(),
         new Suspicion(
             lane.getLeader(),
-            context.getNowMs() + (long) SUSPICION_TARGET_DELAYS * timing.targetDelayMs(),
-            members.get(context.random().nextInt(members.size()))));
+            clock.getNowMs() + (long) SUSPICION_TARGET_DELAYS * timing.targetDelayMs(),
+            members.get(random.nextInt(members.size()))));
   }
 
   /** Returns a member that can pass bundles to a suspected leader, or else the leader. */
@@ -154,7 +158,7 @@ final class LaneSelector {
   Lane chooseOtherLane(StreamId stream, Lane current) {
     int[] siblingCounts = countSiblings(stream);
     List<Lane> shuffled = new ArrayList<>(lanes);
-    Collections.shuffle(shuffled, context.random());
+    Collections.shuffle(shuffled, random);
     return Collections.min(
         shuffled,
         Comparator.comparing(Lane::isSuspended)
@@ -192,7 +196,7 @@ final class LaneSelector {
     Suspicion suspicion = suspicions.get(lane.getIndex());
     return suspicion != null
             && suspicion.leader() == lane.getLeader()
-            && context.getNowMs() < suspicion.untilMs()
+            && clock.getNowMs() < suspicion.untilMs()
         ? suspicion
         : null;
   }

@@ -3,7 +3,9 @@ package org.zinnia.tierlog.core.entry;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import java.util.random.RandomGenerator;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
@@ -34,7 +36,8 @@ final class StreamRouter {
   /** A bundle may wait for its upload, the batch before it, its own batch and the relay. */
   private static final int TRANSFERS_PER_BUNDLE = 4;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Timing timing;
   private final List<Lane> lanes;
   private final FlowControl flow;
@@ -44,20 +47,23 @@ final class StreamRouter {
   private final Map<StreamId, PendingStream> streams;
 
   StreamRouter(
-      ReplicaContext context,
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
       Epoch epoch,
       List<Lane> lanes,
       FlowControl flow,
       LogProgress progress,
       StreamCounters counters,
       Map<StreamId, PendingStream> streams) {
-    this.context = context;
+    this.clock = clock;
+    this.outbox = outbox;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.flow = flow;
     this.progress = progress;
     this.counters = counters;
-    this.selector = new LaneSelector(context, epoch, lanes, flow, progress, streams);
+    this.selector = new LaneSelector(clock, random, epoch, lanes, flow, progress, streams);
     this.streams = streams;
   }
 
@@ -82,7 +88,7 @@ final class StreamRouter {
         selector.chooseLane(id).getIndex(),
         counters.getNextSequence(id),
         timing.targetDelayMs(),
-        context.getNowMs());
+        clock.getNowMs());
   }
 
   /** Takes over a stream from the previous epoch, whose unordered batches are gone. */
@@ -92,7 +98,7 @@ final class StreamRouter {
 
   /** Sends the stream to the lane's current leader, from its first unordered bundle. */
   private void moveStream(StreamId id, PendingStream stream, Lane lane) {
-    stream.restartOn(lane.getIndex(), counters.getNextSequence(id), context.getNowMs());
+    stream.restartOn(lane.getIndex(), counters.getNextSequence(id), clock.getNowMs());
     sendUnsent(stream);
   }
 
@@ -100,7 +106,7 @@ final class StreamRouter {
   void onLeaderChange(StreamId id, PendingStream stream, Lane lane) {
     long committedSequence = lane.getChain().findEndSequence(id, lane.getStatus().committed());
     stream.onLeaderChange(
-        Math.max(committedSequence, counters.getNextSequence(id)), context.getNowMs());
+        Math.max(committedSequence, counters.getNextSequence(id)), clock.getNowMs());
     sendUnsent(stream);
   }
 
@@ -112,9 +118,7 @@ final class StreamRouter {
   void sendUnsent(PendingStream stream) {
     Lane lane = lanes.get(stream.getLane());
     boolean hasLongBacklog =
-        Math.max(
-                stream.getUnorderedMs(context.getNowMs()),
-                stream.getBackloggedMs(context.getNowMs()))
+        Math.max(stream.getUnorderedMs(clock.getNowMs()), stream.getBackloggedMs(clock.getNowMs()))
             > getOutageMs();
     long laneWindow =
         hasLongBacklog ? flow.getMeasuredWindow(lane.getIndex()) : flow.getWindow(lane.getIndex());
@@ -123,7 +127,7 @@ final class StreamRouter {
             ? 0
             : laneWindow - lane.getBacklogCost();
     long allowance = Math.max(freeCost / 2, laneWindow / MIN_ALLOWANCE_DIVISOR);
-    for (VerifiedBundle bundle : stream.takeUnsent(allowance, context.getNowMs())) {
+    for (VerifiedBundle bundle : stream.takeUnsent(allowance, clock.getNowMs())) {
       sendBundle(List.of(lane.getLeader()), lane, Route.ENTRY, bundle);
       sendToForwarder(lane, bundle);
     }
@@ -146,7 +150,7 @@ final class StreamRouter {
       return;
     }
 
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     if (refusal.isDuplicate()) {
       // The batch may have arrived before the bundle did. The leader's word alone counts for
       // nothing.
@@ -181,7 +185,7 @@ final class StreamRouter {
     }
 
     Lane lane = lanes.get(stream.getLane());
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     long assignedMs = progress.limitToRunningMs(stream.getAssignedMs(nowMs));
     long unbatchedMs =
         selector.limitToBatchingMs(
@@ -231,7 +235,7 @@ final class StreamRouter {
       return;
     }
     // The oldest bundle takes the other paths by its escalation.
-    stream.restartTimeouts(context.getNowMs()).stream()
+    stream.restartTimeouts(clock.getNowMs()).stream()
         .skip(1)
         .forEach(bundle -> sendToForwarder(lane, bundle));
     sendProbe(id, stream.takeProbeSequence(), lane);
@@ -239,7 +243,7 @@ final class StreamRouter {
 
   private void continueStream(
       StreamId id, PendingStream stream, Lane lane, long assignedMs, long unbatchedMs) {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
     sendUnsent(stream);
     // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
@@ -259,9 +263,7 @@ final class StreamRouter {
     EngineId engine = lane.getCommittee().getEngine();
     sentSequence.ifPresent(
         sequence ->
-            context
-                .outbox()
-                .send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
+            outbox.send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
   }
 
   /**
@@ -318,7 +320,7 @@ final class StreamRouter {
   private boolean isEscalationDue(PendingStream stream, Lane lane) {
     long byteCount = (long) lane.getCommittee().getSize() * stream.getFirstBundle().getByteCount();
     return byteCount * flow.getTargetDelayMs()
-        <= stream.getUnorderedMs(context.getNowMs()) * flow.getWindow(lane.getIndex());
+        <= stream.getUnorderedMs(clock.getNowMs()) * flow.getWindow(lane.getIndex());
   }
 
   private void sendCopies(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {
@@ -328,6 +330,6 @@ final class StreamRouter {
   }
 
   private void sendBundle(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {
-    context.outbox().forwardBundle(members, lane.getCommittee().getEngine(), route, bundle);
+    outbox.forwardBundle(members, lane.getCommittee().getEngine(), route, bundle);
   }
 }

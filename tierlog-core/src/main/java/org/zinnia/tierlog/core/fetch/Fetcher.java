@@ -7,11 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
-import org.zinnia.tierlog.core.flow.FlowControl;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -56,9 +57,11 @@ public final class Fetcher {
 
   private static final int PART_OVERHEAD_BYTES = 1024;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final RandomGenerator random;
   private final Timing timing;
-  private final FlowControl flow;
+  private final CongestionControl flow;
   private final List<Integer> committee;
   private final List<Integer> members;
   private final boolean fetchesBatches;
@@ -79,8 +82,16 @@ public final class Fetcher {
   private int failureCount;
 
   /** Creates a fetcher of a chain that the members of {@code committee} are likely to hold. */
-  public Fetcher(ReplicaContext context, Epoch epoch, FlowControl flow, ValidatorSet committee) {
-    this.context = context;
+  public Fetcher(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      Epoch epoch,
+      CongestionControl flow,
+      ValidatorSet committee) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.random = random;
     this.timing = epoch.getTiming();
     this.flow = flow;
     this.committee = committee.getMembers();
@@ -88,13 +99,13 @@ public final class Fetcher {
     this.fetchesBatches = !committee.getEngine().isTopLayer();
     // A new member replays epochs that do not list it.
     String region =
-        members.contains(context.getSelf()) ? epoch.getMember(context.getSelf()).region() : null;
+        members.contains(outbox.getSelf()) ? epoch.getMember(outbox.getSelf()).region() : null;
     this.nearbyPeers =
         Stream.concat(this.committee.stream(), members.stream())
             .filter(member -> epoch.getMember(member).region().equals(region))
             .collect(Collectors.toCollection(LinkedHashSet::new));
-    this.answerTimeout = context.createDeadline();
-    this.nextRequest = context.createDeadline();
+    this.answerTimeout = new Deadline(clock);
+    this.nextRequest = new Deadline(clock);
   }
 
   /** Ends a request that has timed out, and returns whether another may be sent. */
@@ -113,7 +124,7 @@ public final class Fetcher {
    */
   public void sendRequest(Collection<Integer> likelyHolders, int leader, PeerMessage request) {
     List<Integer> pool = failureCount % 2 == 0 ? committee : members;
-    requestedMs = context.getNowMs();
+    requestedMs = clock.getNowMs();
     source =
         Stream.of(
                 failureCount < MAX_LIKELY_HOLDER_RETRIES ? likelyHolders : List.<Integer>of(),
@@ -123,7 +134,7 @@ public final class Fetcher {
                     drawPeer(pool, leader),
                     drawPeer(members, leader)))
             .flatMap(Collection::stream)
-            .filter(peer -> peer != NONE && peer != context.getSelf())
+            .filter(peer -> peer != NONE && peer != outbox.getSelf())
             .min(Comparator.comparingLong(this::getRemainingAvoidanceMs))
             .orElseThrow();
     failureCount++;
@@ -131,7 +142,7 @@ public final class Fetcher {
     allowances.put(source, MAX_ANSWER_BYTES);
     nextRequest.restart(timing.requestTimeoutMs());
     answerTimeout.restart(getTimeoutMs());
-    context.outbox().send(source, request);
+    outbox.send(source, request);
   }
 
   /**
@@ -204,7 +215,7 @@ public final class Fetcher {
     boolean isLong =
         MAX_ANSWER_BYTES - allowances.getOrDefault(source, MAX_ANSWER_BYTES) >= LONG_ANSWER_BYTES;
     return failureCount == 0
-        && context.getNowMs() - requestedMs < (isLong ? 2L : 1L) * timing.requestTimeoutMs();
+        && clock.getNowMs() - requestedMs < (isLong ? 2L : 1L) * timing.requestTimeoutMs();
   }
 
   /** A second request may duplicate a slow answer, so it waits longer once that is unaffordable. */
@@ -216,21 +227,21 @@ public final class Fetcher {
 
   private void avoidSource() {
     recordWastedTime(
-        source, Math.clamp(context.getNowMs() - requestedMs, 1, timing.requestTimeoutMs()));
+        source, Math.clamp(clock.getNowMs() - requestedMs, 1, timing.requestTimeoutMs()));
     source = NONE;
   }
 
   private void recordWastedTime(int peer, long wastedMs) {
-    avoidedUntilMs.put(peer, context.getNowMs() + AVOIDANCE_FACTOR * wastedMs);
+    avoidedUntilMs.put(peer, clock.getNowMs() + AVOIDANCE_FACTOR * wastedMs);
   }
 
   private long getRemainingAvoidanceMs(int peer) {
-    return Math.max(0, avoidedUntilMs.getOrDefault(peer, 0L) - context.getNowMs());
+    return Math.max(0, avoidedUntilMs.getOrDefault(peer, 0L) - clock.getNowMs());
   }
 
   private int drawPeer(List<Integer> peers, int leader) {
-    int peer = peers.get(context.random().nextInt(peers.size()));
+    int peer = peers.get(random.nextInt(peers.size()));
     boolean isSpared = peer == leader && failureCount < MAX_QUICK_RETRIES;
-    return (peer == context.getSelf() || isSpared) ? drawPeer(peers, leader) : peer;
+    return (peer == outbox.getSelf() || isSpared) ? drawPeer(peers, leader) : peer;
   }
 }

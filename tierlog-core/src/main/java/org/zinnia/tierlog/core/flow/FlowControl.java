@@ -3,7 +3,10 @@ package org.zinnia.tierlog.core.flow;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.fetch.CongestionControl;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
@@ -16,7 +19,7 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * <p>Lateness may slow a sender or change its destination. Anything that sends the same bytes twice
  * draws on the <em>repair budget</em>, a small share of the rate that the log is known to carry.
  */
-public final class FlowControl {
+public final class FlowControl implements CongestionControl {
   /**
    * A lane without a queue is assumed to carry this multiple of its load, which drains a backlog.
    */
@@ -50,7 +53,9 @@ public final class FlowControl {
   private static final int BUSY_CPU_PERCENT = 85;
   private static final int SPARE_CPU_PERCENT = 60;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final LogStore store;
+  private final ReplicaListener listener;
   private final Timing timing;
   private final TargetDelay targetDelay;
   private final int maxWindow;
@@ -69,22 +74,30 @@ public final class FlowControl {
   /** Until then, a queue on the links has refuted the initial rate. */
   private long congestionExpiryMs = Long.MIN_VALUE;
 
-  public FlowControl(ReplicaContext context, Timing timing, int maxWindow, int laneCount) {
-    this.context = context;
+  public FlowControl(
+      StepClock clock,
+      LogStore store,
+      ReplicaListener listener,
+      Timing timing,
+      int maxWindow,
+      int laneCount) {
+    this.clock = clock;
+    this.store = store;
+    this.listener = listener;
     this.timing = timing;
     int targetDelayMs = timing.targetDelayMs();
     this.maxWindow = maxWindow;
     this.targetDelay = new TargetDelay(targetDelayMs);
     double initialRate = computeInitialRate(laneCount);
     this.rates =
-        Stream.generate(() -> new DeliveryRate(initialRate, HEADROOM, context.getNowMs()))
+        Stream.generate(() -> new DeliveryRate(initialRate, HEADROOM, clock.getNowMs()))
             .limit(laneCount)
             .toList();
 
     this.repairBudget = new TokenBucket((long) REPAIR_REFILL_TARGET_DELAYS * targetDelayMs);
     this.noticeExpiriesMs = new long[laneCount];
     this.noticeBatchCounts = new int[laneCount];
-    this.cpuSampledMs = context.getNowMs();
+    this.cpuSampledMs = clock.getNowMs();
   }
 
   /** Shares the previous epoch's rates equally: a reshuffle does not change the capacity. */
@@ -98,7 +111,7 @@ public final class FlowControl {
 
   /** Starts from the stored log's load. After a power cut no replica remembers the rates. */
   public void restoreLoad() {
-    double load = StoredLoad.measureCostPerMs(context.store(), 2L * timing.targetDelayMs());
+    double load = StoredLoad.measureCostPerMs(store, 2L * timing.targetDelayMs());
     rates.forEach(rate -> rate.restoreLoad(load / rates.size()));
   }
 
@@ -106,11 +119,11 @@ public final class FlowControl {
   public void onTopLayerProgress(long certifiedHeight, long committedHeight) {
     if (targetDelay.isRoundComplete(certifiedHeight, committedHeight)) {
       targetDelay.startRound(
-          certifiedHeight, rates.stream().anyMatch(DeliveryRate::hasFlights), context.getNowMs());
+          certifiedHeight, rates.stream().anyMatch(DeliveryRate::hasFlights), clock.getNowMs());
     }
   }
 
-  /** Reports a batch that this replica now holds, and whether it is the proposer. */
+  @Override
   public void onBatch(int lane, long height, boolean hasBundles, boolean isOwn) {
     noticeBatchCounts[lane] = Math.max(0, noticeBatchCounts[lane] - 1);
     rates.get(lane).onSent(height, hasBundles, isOwn);
@@ -118,13 +131,13 @@ public final class FlowControl {
 
   /** Reports a committed block that orders {@code cost} of {@code lane}, up to {@code height}. */
   public void onBlock(int lane, long height, long cost) {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     rates
         .get(lane)
         .onAcknowledged(height, cost, targetDelay.getDelayMs(), isLaneOverloaded(lane), nowMs);
     if (nowMs - cpuSampledMs >= CPU_SAMPLE_INTERVAL_MS) {
       cpuSampledMs = nowMs;
-      cpuPercent = context.listener().measureCpuPercent();
+      cpuPercent = listener.measureCpuPercent();
     }
   }
 
@@ -198,7 +211,7 @@ public final class FlowControl {
    */
   public void onOverloadNotice(int lane) {
     noticeExpiriesMs[lane] =
-        context.getNowMs() + (long) MAX_NOTICE_TARGET_DELAYS * timing.targetDelayMs();
+        clock.getNowMs() + (long) MAX_NOTICE_TARGET_DELAYS * timing.targetDelayMs();
     noticeBatchCounts[lane] = timing.batchingTimeoutMs() / timing.laneIntervalMs();
   }
 
@@ -207,8 +220,9 @@ public final class FlowControl {
     noticeBatchCounts[lane] = 0;
   }
 
+  @Override
   public boolean isLaneOverloaded(int lane) {
-    return noticeBatchCounts[lane] > 0 && context.getNowMs() < noticeExpiriesMs[lane];
+    return noticeBatchCounts[lane] > 0 && clock.getNowMs() < noticeExpiriesMs[lane];
   }
 
   /** Returns whether half of the lanes are overloaded, which a few liars cannot bring about. */
@@ -216,18 +230,18 @@ public final class FlowControl {
     return 2 * countOverloadedLanes() >= rates.size();
   }
 
-  /** Returns whether bytes are likely to be late because they are queued, and not lost. */
+  @Override
   public boolean isOverloaded() {
     return isCpuSaturated() || isClusterOverloaded();
   }
 
-  /** Reports for how long this replica's pushes wait on their way to its median receiver. */
+  @Override
   public void onUploadQueueDelay(int delayMs) {
     long holdMs =
         Math.min(
             (long) UPLOAD_QUEUE_HOLD_FACTOR * (delayMs - timing.roundTripMs()),
             (long) MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS * timing.targetDelayMs());
-    uploadQueueExpiryMs = Math.max(uploadQueueExpiryMs, context.getNowMs() + holdMs);
+    uploadQueueExpiryMs = Math.max(uploadQueueExpiryMs, clock.getNowMs() + holdMs);
     onRelayQueueDelay(delayMs);
   }
 
@@ -237,19 +251,17 @@ public final class FlowControl {
   void onRelayQueueDelay(int delayMs) {
     if (delayMs > 0) {
       congestionExpiryMs =
-          context.getNowMs() + (long) MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS * timing.targetDelayMs();
+          clock.getNowMs() + (long) MAX_UPLOAD_QUEUE_HOLD_TARGET_DELAYS * timing.targetDelayMs();
     }
   }
 
-  /**
-   * Returns whether this replica's pushes have recently waited for over a round trip. Only pushes
-   * renew that, so it cannot keep a stopped log from resuming.
-   */
+  /** Only pushes renew the result, so it cannot keep a stopped log from resuming. */
+  @Override
   public boolean hasUploadQueue() {
-    return context.getNowMs() < uploadQueueExpiryMs;
+    return clock.getNowMs() < uploadQueueExpiryMs;
   }
 
-  /** Returns how much longer than a timeout the own lane's large batches have recently needed. */
+  @Override
   public long getTransferSlackMs() {
     return transferSlackMs;
   }
@@ -262,6 +274,7 @@ public final class FlowControl {
     return cpuPercent.orElse(0) >= BUSY_CPU_PERCENT;
   }
 
+  @Override
   public boolean isCpuSaturated() {
     return cpuPercent.orElse(0) >= SATURATED_CPU_PERCENT;
   }
@@ -271,22 +284,21 @@ public final class FlowControl {
     return cpuPercent.orElse(100) < SPARE_CPU_PERCENT && countOverloadedLanes() == 0;
   }
 
+  @Override
   public boolean hasRepairCredit() {
-    return repairBudget.hasCredit(context.getNowMs());
+    return repairBudget.hasCredit(clock.getNowMs());
   }
 
-  /**
-   * Charges {@code byteCount} to the repair budget if it has credit, and returns whether it had.
-   */
+  @Override
   public boolean tryChargeRepair(long byteCount) {
     boolean hasCredit = hasRepairCredit();
     if (hasCredit) {
-      repairBudget.chargeCost(
-          byteCount, getTotalWindow() / REPAIR_SHARE_DIVISOR, context.getNowMs());
+      repairBudget.chargeCost(byteCount, getTotalWindow() / REPAIR_SHARE_DIVISOR, clock.getNowMs());
     }
     return hasCredit;
   }
 
+  @Override
   public void onDuplicateBatch(long byteCount) {
     tryChargeRepair(byteCount * (isOverloaded() ? OVERLOAD_DUPLICATE_FACTOR : 1));
   }
@@ -313,7 +325,7 @@ public final class FlowControl {
   }
 
   private double selectRate(DeliveryRate rate) {
-    return context.getNowMs() < congestionExpiryMs ? rate.getMeasuredPerMs() : rate.getCostPerMs();
+    return clock.getNowMs() < congestionExpiryMs ? rate.getMeasuredPerMs() : rate.getCostPerMs();
   }
 
   private double getMeanMeasuredRate() {

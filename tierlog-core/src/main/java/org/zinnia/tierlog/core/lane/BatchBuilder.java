@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.flow.Pacer;
@@ -20,13 +21,14 @@ import org.zinnia.tierlog.protocol.log.BatchBody;
 
 /** A lane leader's choice of its next batch, within the lane's window and pace. */
 final class BatchBuilder {
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Epoch epoch;
   private final Timing timing;
   private final FlowControl flow;
   private final Lane lane;
   private final LaneIntake intake;
-  private final IntSupplier relayDelayMs;
+
   private final Deadline nextNotice;
   private final Deadline nextWithdrawal;
   private boolean hasQuorum;
@@ -34,26 +36,21 @@ final class BatchBuilder {
   private @Nullable Pacer pacer;
 
   BatchBuilder(
-      ReplicaContext context,
-      Epoch epoch,
-      FlowControl flow,
-      Lane lane,
-      LaneIntake intake,
-      IntSupplier relayDelayMs) {
-    this.context = context;
+      StepClock clock, Outbox outbox, Epoch epoch, FlowControl flow, Lane lane, LaneIntake intake) {
+    this.clock = clock;
+    this.outbox = outbox;
     this.epoch = epoch;
     this.timing = epoch.getTiming();
     this.flow = flow;
     this.lane = lane;
     this.intake = intake;
-    this.relayDelayMs = relayDelayMs;
-    this.nextNotice = context.createDeadline();
-    this.nextWithdrawal = context.createDeadline();
+    this.nextNotice = new Deadline(clock);
+    this.nextWithdrawal = new Deadline(clock);
   }
 
   /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
-  @Nullable BatchBody takeBody(ProposalRef parent) {
-    long nowMs = context.getNowMs();
+  @Nullable BatchBody takeBody(ProposalRef parent, IntSupplier relayDelayMs) {
+    long nowMs = clock.getNowMs();
     intake.inheritSequences(lane.getChain(), parent);
     if (pacer == null || intake.isEmpty()) {
       return null;
@@ -88,13 +85,12 @@ final class BatchBuilder {
     if (pacer == null || !ledView.equals(view)) {
       view = ledView;
       pacer =
-          new Pacer(
-              flow, lane.getIndex(), lane.getCommittee().getSize(), timing, context.getNowMs());
+          new Pacer(flow, lane.getIndex(), lane.getCommittee().getSize(), timing, clock.getNowMs());
       nextWithdrawal.restart(timing.batchingTimeoutMs());
     }
     hasQuorum = certified.view().equals(view);
     if (hasQuorum) {
-      pacer.onCertified(certified.height(), context.getNowMs());
+      pacer.onCertified(certified.height(), clock.getNowMs());
     }
   }
 
@@ -115,16 +111,16 @@ final class BatchBuilder {
     }
     EngineId engine = lane.getCommittee().getEngine();
     List<Integer> members = epoch.getValidators().getMembers();
-    if (pacer.getVoteWaitMs(context.getNowMs()) < timing.laneTimeoutMs()
+    if (pacer.getVoteWaitMs(clock.getNowMs()) < timing.laneTimeoutMs()
         && intake.getQueuedMs() > timing.overloadDelayMs()
         && nextNotice.restartIfExpired(timing.batchingTimeoutMs() - timing.laneIntervalMs())) {
       nextWithdrawal.restart(timing.batchingTimeoutMs());
-      context.outbox().multicast(members, new PeerMessage.OverloadNotice(engine));
+      outbox.multicast(members, new PeerMessage.OverloadNotice(engine));
     } else if (flow.isLaneOverloaded(lane.getIndex())
-        && lane.getLeader() == context.getSelf()
+        && lane.getLeader() == outbox.getSelf()
         && intake.isEmpty()
         && nextWithdrawal.restartIfExpired(timing.batchingTimeoutMs())) {
-      context.outbox().multicast(members, new PeerMessage.OverloadEnd(engine));
+      outbox.multicast(members, new PeerMessage.OverloadEnd(engine));
     }
   }
 }

@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.core.lane;
 
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.Relay;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -11,7 +11,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Stores one lane's batches in the order of their chain, and passes them on. */
 final class BatchReceiver {
-  private final ReplicaContext context;
+  private final int self;
+  private final ReplicaStore store;
   private final LaneEnvironment environment;
   private final Lane lane;
   private final LaneChain chain;
@@ -20,12 +21,14 @@ final class BatchReceiver {
   private final RelayGate gate;
 
   BatchReceiver(
-      ReplicaContext context,
+      int self,
+      ReplicaStore store,
       LaneEnvironment environment,
       Lane lane,
       OrphanBuffer orphans,
       Relay relay) {
-    this.context = context;
+    this.self = self;
+    this.store = store;
     this.environment = environment;
     this.lane = lane;
     this.chain = lane.getChain();
@@ -36,10 +39,10 @@ final class BatchReceiver {
 
   /** Puts back a batch that an earlier incarnation stored. */
   void restoreBatch(StoredBatch stored) {
-    BatchRecord batch = context.store().readBatch(stored.position());
+    BatchRecord batch = store.readBatch(stored.position());
     if (chain.holds(batch.proposal().getParent()) && !chain.holds(stored.ref())) {
-      BatchBody body = BatchBody.verify(batch.body(), environment.start().epoch());
-      lane.addBatch(context.getSelf(), batch.proposal(), stored.position(), body.getBundles());
+      BatchBody body = BatchBody.verify(batch.body(), environment.epoch());
+      lane.addBatch(self, batch.proposal(), stored.position(), body.getBundles());
     }
   }
 
@@ -79,24 +82,21 @@ final class BatchReceiver {
     boolean usesReserve = !arrival.isRelayed() && lane.hasNewViewSinceOrdered();
 
     if (chain.holds(proposal.getRef())
-        || (sender != context.getSelf()
+        || (sender != self
             && !chain.getQuotas().hasRoom(sender, HeldBatch.computeSize(proposal), usesReserve))) {
       return;
     }
 
-    context.diskTrust().inspectBatch(proposal);
-    long position = context.store().appendBatch(proposal, arrival.body());
+    environment.batchInspector().accept(proposal);
+    long position = store.appendBatch(proposal, arrival.body());
     lane.addBatch(sender, proposal, position, arrival.bundles());
     if (!environment.isCatchingUp().getAsBoolean()) {
       environment
           .flow()
           .onBatch(
-              lane.getIndex(),
-              proposal.getHeight(),
-              !arrival.bundles().isEmpty(),
-              sender == context.getSelf());
+              lane.getIndex(), proposal.getHeight(), !arrival.bundles().isEmpty(), sender == self);
       BatchDelivery push = new BatchDelivery(proposal, null, false, arrival.body());
-      if (sender != context.getSelf() && lane.getCommittee().contains(context.getSelf())) {
+      if (sender != self && lane.getCommittee().contains(self)) {
         gate.onStored(push);
       } else {
         relay.pushBatch(push);

@@ -8,7 +8,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -26,7 +27,8 @@ final class BundleWatch {
 
   private static final int OVERLOAD_TIMEOUTS = 2;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final int timeoutMs;
   private final EngineId engine;
   private final StreamCounters counters;
@@ -54,13 +56,15 @@ final class BundleWatch {
     }
   }
 
-  BundleWatch(ReplicaContext context, int timeoutMs, EngineId engine, StreamCounters counters) {
-    this.context = context;
+  BundleWatch(
+      StepClock clock, Outbox outbox, int timeoutMs, EngineId engine, StreamCounters counters) {
+    this.clock = clock;
+    this.outbox = outbox;
     this.timeoutMs = timeoutMs;
     this.engine = engine;
     this.counters = counters;
-    this.nextForward = context.createDeadline();
-    this.streamWatch = new StreamWatch(context.clock(), timeoutMs, counters);
+    this.nextForward = new Deadline(clock);
+    this.streamWatch = new StreamWatch(clock, timeoutMs, counters);
   }
 
   /** Returns the watch that is told of each forwarded bundle. */
@@ -123,7 +127,7 @@ final class BundleWatch {
   void extendTimeouts() {
     for (Watch watch : watches.values()) {
       if (watch.overdue != null
-          && context.getNowMs() - watch.forwardedMs < (long) OVERLOAD_TIMEOUTS * timeoutMs) {
+          && clock.getNowMs() - watch.forwardedMs < (long) OVERLOAD_TIMEOUTS * timeoutMs) {
         watch.overdue.restart(timeoutMs);
       }
     }
@@ -138,16 +142,11 @@ final class BundleWatch {
         .min(Comparator.comparingInt(watch -> watch.bundle.getByteCount()))
         .ifPresent(
             watch -> {
-              context
-                  .outbox()
-                  .forwardBundle(
-                      List.of(leader),
-                      engine,
-                      PeerMessage.BundleForward.Route.MEMBER,
-                      watch.bundle);
-              watch.overdue = context.createDeadline();
+              outbox.forwardBundle(
+                  List.of(leader), engine, PeerMessage.BundleForward.Route.MEMBER, watch.bundle);
+              watch.overdue = new Deadline(clock);
               watch.overdue.restart(timeoutMs);
-              watch.forwardedMs = context.getNowMs();
+              watch.forwardedMs = clock.getNowMs();
               streamWatch.onForwarded(watch.bundle.getHeader());
               nextForward.restart(
                   Math.ceilDiv(

@@ -11,7 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.EngineConfig;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
@@ -36,7 +37,7 @@ final class DemandWatch {
   /** Between two turns of a member, a fair queue serves another one two bundles and a burst. */
   private static final long MAX_COST_PER_TURN = 3L * Limits.MAX_BUNDLE_BYTES;
 
-  private final ReplicaContext context;
+  private final Outbox outbox;
   private final int timeoutMs;
   private final Lane lane;
   private final StreamCounters counters;
@@ -55,12 +56,12 @@ final class DemandWatch {
 
   private record Omission(VerifiedBundle bundle, StreamId stream, long sequence) {}
 
-  DemandWatch(ReplicaContext context, int timeoutMs, Lane lane, StreamCounters counters) {
-    this.context = context;
+  DemandWatch(StepClock clock, Outbox outbox, int timeoutMs, Lane lane, StreamCounters counters) {
+    this.outbox = outbox;
     this.timeoutMs = timeoutMs;
     this.lane = lane;
     this.counters = counters;
-    this.nextDemand = context.createDeadline();
+    this.nextDemand = new Deadline(clock);
   }
 
   /** Keeps an escalated bundle until it is ordered, if it continues its stream. */
@@ -122,9 +123,7 @@ final class DemandWatch {
   }
 
   private void sendDemand(int leader, VerifiedBundle bundle) {
-    context
-        .outbox()
-        .forwardBundle(List.of(leader), lane.getCommittee().getEngine(), Route.DEMANDED, bundle);
+    outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), Route.DEMANDED, bundle);
     nextDemand.restart(
         (long) timeoutMs
             * Math.ceilDiv(bundle.getByteCount(), BundleWatch.FORWARDED_BYTES_PER_TIMEOUT));

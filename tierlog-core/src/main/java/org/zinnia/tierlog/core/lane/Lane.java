@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.context.EpochStart;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -22,7 +22,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * Tier 2 and the entry replica read it. {@link LaneRuntime} fills it, and does all of the sending.
  */
 public final class Lane {
-  private final ReplicaContext context;
+  private final StepClock clock;
   private final ValidatorSet committee;
   private final LaneChain chain;
   private final LaneCertificates certificates = new LaneCertificates();
@@ -48,14 +48,13 @@ public final class Lane {
   /** Since when bundles have been held without the ordered tip moving, if any are held. */
   private long waitingSinceMs = Long.MAX_VALUE;
 
-  public Lane(ReplicaContext context, EpochStart start, int index) {
+  public Lane(StepClock clock, EpochStart start, int index) {
     LaneTip tip = start.getOrderedTip(index);
-    this.context = context;
+    this.clock = clock;
     this.committee = start.epoch().getCommittees().get(index);
     this.chain =
         new LaneChain(
-            tip.batch(),
-            new SourceQuotas(context.clock(), start.epoch().getParameters().laneWindowBytes()));
+            tip.batch(), new SourceQuotas(clock, start.epoch().getParameters().laneWindowBytes()));
     this.isSuspended = tip.isSuspended();
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
     this.view = committee.getFirstView();
@@ -129,12 +128,12 @@ public final class Lane {
 
   /** Returns for how long the lane has held bundles without its ordered tip moving. */
   public long getWaitingMs() {
-    return Math.max(0, context.getNowMs() - waitingSinceMs);
+    return Math.max(0, clock.getNowMs() - waitingSinceMs);
   }
 
   /** Returns how long ago the last batch with bundles arrived. */
   public long getSilenceMs() {
-    return context.getNowMs() - lastContentMs;
+    return clock.getNowMs() - lastContentMs;
   }
 
   /** Asks for a batch that tier 2 needs. The first request in a poll takes precedence. */
@@ -175,7 +174,7 @@ public final class Lane {
   }
 
   /** Has {@code listener} see each committed tip, before its batches leave the chain. */
-  void addOrderListener(Consumer<LaneTip> listener) {
+  public void addOrderListener(Consumer<LaneTip> listener) {
     orderListeners.add(listener);
   }
 
@@ -201,7 +200,7 @@ public final class Lane {
   }
 
   /** Follows a view that a verified certificate, or this replica's own engine, has shown. */
-  void followView(View proven) {
+  public void followView(View proven) {
     if (proven.isAbove(view) && committee.getLeader(proven) >= 0) {
       view = proven;
       hasNewViewSinceOrdered = true;
@@ -213,7 +212,7 @@ public final class Lane {
   public void addBatch(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
     chain.add(source, proposal, position, bundles);
     if (!bundles.isEmpty()) {
-      lastContentMs = context.getNowMs();
+      lastContentMs = clock.getNowMs();
       waitingSinceMs = Math.min(waitingSinceMs, lastContentMs);
     }
     offerCertificate(source, true, proposal.getJustify());
@@ -226,7 +225,7 @@ public final class Lane {
     markCertificatesChanged();
   }
 
-  void addVerifiedCertificate(QuorumCertificate certificate) {
+  public void addVerifiedCertificate(QuorumCertificate certificate) {
     certificates.addVerified(certificate);
     markCertificatesChanged();
   }
@@ -271,7 +270,7 @@ public final class Lane {
     }
     certificates.removeUpTo(tip.height());
     followView(certificate.getView());
-    waitingSinceMs = chain.hasContentAbove(tip.height()) ? context.getNowMs() : Long.MAX_VALUE;
+    waitingSinceMs = chain.hasContentAbove(tip.height()) ? clock.getNowMs() : Long.MAX_VALUE;
     ordered = certificate;
     hasNewViewSinceOrdered = false;
     committed = null;
@@ -284,6 +283,6 @@ public final class Lane {
 
   private void markCertificatesChanged() {
     areCertificatesChanged = true;
-    context.clock().requestPoll();
+    clock.requestPoll();
   }
 }

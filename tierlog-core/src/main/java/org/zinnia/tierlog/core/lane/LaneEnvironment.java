@@ -2,26 +2,23 @@ package org.zinnia.tierlog.core.lane;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
-import org.zinnia.tierlog.core.context.EpochStart;
-import org.zinnia.tierlog.core.context.StreamCounters;
-import org.zinnia.tierlog.core.flow.FlowControl;
+import java.util.function.Consumer;
+import org.zinnia.tierlog.core.fetch.CongestionControl;
 import org.zinnia.tierlog.core.relay.RelayExemption;
-import org.zinnia.tierlog.core.relay.RosterHistory;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * What the lanes of one epoch share.
  *
  * @param lanes all of them, by index
- * @param rosters by lane
+ * @param batchInspector sees the header of each batch before it is stored
  * @param isCatchingUp whether the replica is so far behind that it neither relays nor judges
  */
 public record LaneEnvironment(
-    EpochStart start,
+    Epoch epoch,
     List<Lane> lanes,
-    List<RosterHistory> rosters,
-    StreamCounters counters,
-    FlowControl flow,
+    CongestionControl flow,
     RelayExemption exemption,
-    IntSupplier topLayerLeader,
+    Consumer<Proposal> batchInspector,
     BooleanSupplier isCatchingUp) {}

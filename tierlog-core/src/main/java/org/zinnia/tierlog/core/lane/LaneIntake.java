@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
@@ -25,7 +26,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 final class LaneIntake {
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Parameters parameters;
   private final EngineId engine;
   private final StreamCounters counters;
@@ -55,12 +57,14 @@ final class LaneIntake {
   private @Nullable Map<StreamId, Long> inheritedSequences;
 
   LaneIntake(
-      ReplicaContext context,
+      StepClock clock,
+      Outbox outbox,
       Parameters parameters,
       EngineId engine,
       StreamCounters counters,
       BundleRateLimit rateLimit) {
-    this.context = context;
+    this.clock = clock;
+    this.outbox = outbox;
     this.parameters = parameters;
     this.engine = engine;
     this.counters = counters;
@@ -85,23 +89,22 @@ final class LaneIntake {
     if (counters.isOrdered(bundle.getHeader())) {
       return;
     }
-    if (leader == context.getSelf() && route == Route.DEMANDED) {
+    if (leader == outbox.getSelf() && route == Route.DEMANDED) {
       waitingDemands.put(sender, bundle);
       admitDemands();
-    } else if (leader == context.getSelf()) {
+    } else if (leader == outbox.getSelf()) {
       admitDemands();
       admitBundle(sender, bundle);
     } else if (route == Route.ENTRY) {
-      context.outbox().forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
+      outbox.forwardBundle(List.of(leader), engine, Route.MEMBER, bundle);
     }
   }
 
   void onProbe(int sender, PeerMessage.StreamProbe probe) {
     long nextSequence = getNextSequence(probe.stream(), admittedSequences);
-    if (leader == context.getSelf() && nextSequence < probe.sequence()) {
-      context
-          .outbox()
-          .send(sender, new PeerMessage.BundleRefusal(engine, probe.stream(), nextSequence, false));
+    if (leader == outbox.getSelf() && nextSequence < probe.sequence()) {
+      outbox.send(
+          sender, new PeerMessage.BundleRefusal(engine, probe.stream(), nextSequence, false));
     }
   }
 
@@ -111,7 +114,7 @@ final class LaneIntake {
 
   /** Returns for how long the queue has not been empty. */
   long getQueuedMs() {
-    return queue.isEmpty() ? 0 : context.getNowMs() - lastEmptyMs;
+    return queue.isEmpty() ? 0 : clock.getNowMs() - lastEmptyMs;
   }
 
   /**
@@ -190,16 +193,14 @@ final class LaneIntake {
     StreamId stream = header.stream();
     long nextSequence = getNextSequence(stream, admittedSequences);
     boolean isDuplicate = header.getEndSequence() <= nextSequence;
-    lastEmptyMs = queue.isEmpty() ? context.getNowMs() : lastEmptyMs;
+    lastEmptyMs = queue.isEmpty() ? clock.getNowMs() : lastEmptyMs;
 
     if (!isDuplicate
         && header.firstSequence() <= nextSequence
         && offerBundle(bundle, parameters.laneWindowBytes())) {
       admittedSequences.put(stream, header.getEndSequence());
     } else {
-      context
-          .outbox()
-          .send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, isDuplicate));
+      outbox.send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, isDuplicate));
     }
   }
 

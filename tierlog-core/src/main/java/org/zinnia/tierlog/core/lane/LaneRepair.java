@@ -6,13 +6,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.Outbox;
+import org.zinnia.tierlog.core.fetch.CongestionControl;
 import org.zinnia.tierlog.core.fetch.Fetcher;
-import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -33,9 +35,10 @@ final class LaneRepair {
   /** Without repair credit, and while catching up, a supplier is given this much more time. */
   private static final int BACKOFF_FACTOR = 4;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final ReplicaStore store;
   private final Timing timing;
-  private final FlowControl flow;
+  private final CongestionControl flow;
   private final Lane lane;
   private final LaneChain chain;
   private final OrphanBuffer orphans;
@@ -62,16 +65,24 @@ final class LaneRepair {
   private boolean isOnOtherBranch;
 
   LaneRepair(
-      ReplicaContext context, Epoch epoch, FlowControl flow, Lane lane, OrphanBuffer orphans) {
-    this.context = context;
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      ReplicaStore store,
+      Epoch epoch,
+      CongestionControl flow,
+      Lane lane,
+      OrphanBuffer orphans) {
+    this.clock = clock;
+    this.store = store;
     this.timing = epoch.getTiming();
     this.flow = flow;
     this.lane = lane;
     this.chain = lane.getChain();
     this.orphans = orphans;
-    this.fetcher = new Fetcher(context, epoch, flow, lane.getCommittee());
-    this.orderedMs = context.getNowMs();
-    lane.addOrderListener(_ -> orderedMs = context.getNowMs());
+    this.fetcher = new Fetcher(clock, outbox, random, epoch, flow, lane.getCommittee());
+    this.orderedMs = clock.getNowMs();
+    lane.addOrderListener(_ -> orderedMs = clock.getNowMs());
   }
 
   void onOffer(int neighbor, QuorumCertificate certificate) {
@@ -100,7 +111,7 @@ final class LaneRepair {
       // A supplier that is behind the log is not worth waiting for, unless this machine is the
       // cause.
       if (batch.height() > chain.getRoot().height() || flow.isCpuSaturated()) {
-        pushedMs = context.getNowMs();
+        pushedMs = clock.getNowMs();
       }
       isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
     }
@@ -116,7 +127,7 @@ final class LaneRepair {
         request == null
             || chain.hasReached(request.target())
             || (fetcher.hasTimelyProgress()
-                && context.getNowMs() - orderedMs < timing.targetDelayMs()));
+                && clock.getNowMs() - orderedMs < timing.targetDelayMs()));
   }
 
   void onConnectionLost(int member) {
@@ -147,7 +158,7 @@ final class LaneRepair {
 
     if (missing == null || oldestMissing == null || chain.hasReached(oldestMissing)) {
       oldestMissing = missing == null ? null : orphans.findGap(missing);
-      missingSinceMs = context.getNowMs();
+      missingSinceMs = clock.getNowMs();
     }
     if (missing != null
         && isFetchDue(isCatchingUp)
@@ -162,7 +173,6 @@ final class LaneRepair {
    * supplier that is still delivering the batches below the missing one gets more time.
    */
   private boolean isFetchDue(boolean isCatchingUp) {
-    StepClock clock = context.clock();
     if (!isRelayBehind && !clock.isDue(missingSinceMs + timing.repairDelayMs())) {
       return false;
     }
@@ -201,7 +211,7 @@ final class LaneRepair {
     request =
         new BatchRequest(
             lane.getCommittee().getEngine(),
-            context.store().getCommittedHeight(),
+            store.getCommittedHeight(),
             selectResumePoint(),
             target);
 
@@ -209,7 +219,7 @@ final class LaneRepair {
     boolean asksLeader =
         isForVote
             && (isRelayBehind
-                || context.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
+                || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
     Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
     fetcher.sendRequest(
         asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);

@@ -1,16 +1,23 @@
 package org.zinnia.tierlog.core.lane;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.relay.ProposalSender;
 import org.zinnia.tierlog.core.relay.Relay;
+import org.zinnia.tierlog.core.relay.RelayReporter;
 import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.core.relay.SupplierPauses;
-import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -22,8 +29,10 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 /**
  * Connects the parts that keep one {@link Lane} current, and routes the lane's messages to them.
  */
-public final class LaneRuntime {
-  private final ReplicaContext context;
+final class LaneRuntime {
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final MisbehaviorRecord misbehavior;
   private final LaneEnvironment environment;
   private final Lane lane;
   private final RosterHistory rosters;
@@ -34,48 +43,71 @@ public final class LaneRuntime {
   private final LaneRepair repair;
 
   /** Present in the lane of this replica's own committee. */
-  private final @Nullable LaneValidator validator;
+  private @Nullable LaneVoter voter;
 
-  public LaneRuntime(ReplicaContext context, LaneEnvironment environment, Lane lane) {
-    Epoch epoch = environment.start().epoch();
+  LaneRuntime(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      ReplicaStore store,
+      MisbehaviorRecord misbehavior,
+      LaneEnvironment environment,
+      Lane lane,
+      RosterHistory rosters) {
+    Epoch epoch = environment.epoch();
     ValidatorSet committee = lane.getCommittee();
-    this.context = context;
+    this.clock = clock;
+    this.outbox = outbox;
+    this.misbehavior = misbehavior;
     this.environment = environment;
     this.lane = lane;
-    this.rosters = environment.rosters().get(lane.getIndex());
-    this.relay = new Relay(context, epoch, committee, rosters);
-    this.pauses = new SupplierPauses(context, epoch.getParameters(), committee.getEngine());
+    this.rosters = rosters;
+    this.relay = new Relay(clock, outbox, epoch, committee, rosters);
+    this.pauses = new SupplierPauses(clock, outbox, epoch.getParameters(), committee.getEngine());
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
-    this.receiver = new BatchReceiver(context, environment, lane, orphans, relay);
-    this.repair = new LaneRepair(context, epoch, environment.flow(), lane, orphans);
-    this.validator =
-        committee.contains(context.getSelf())
-            ? new LaneValidator(context, environment, lane, receiver, relay)
-            : null;
+    this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
+    this.repair =
+        new LaneRepair(clock, outbox, random, store, epoch, environment.flow(), lane, orphans);
     lane.addOrderListener(this::onOrdered);
   }
 
-  /** Returns whether this replica votes in the lane. */
-  public boolean isValidatorActive() {
-    return validator != null && validator.getEngine().isActive();
+  BatchPublisher createPublisher(Keyring keys, List<RosterHistory> rostersByLane) {
+    Epoch epoch = environment.epoch();
+    ValidatorSet committee = lane.getCommittee();
+    RelayReporter reporter =
+        new RelayReporter(
+            clock, outbox, epoch, committee.getEngine(), relay, environment.exemption());
+    ProposalSender sender =
+        new ProposalSender(
+            clock,
+            outbox,
+            keys,
+            epoch,
+            committee,
+            relay,
+            rostersByLane,
+            index -> environment.lanes().get(index).isSuspended());
+    return new BatchPublisher(
+        outbox.getSelf(),
+        lane.getChain(),
+        environment.isCatchingUp(),
+        receiver,
+        relay,
+        reporter,
+        sender);
   }
 
-  public boolean isRecentlyDeposed() {
-    return validator != null && validator.getEngine().isRecentlyDeposed();
-  }
-
-  public void restartRecovery(Nonce nonce) {
-    if (validator != null) {
-      validator.getEngine().restartRecovery(nonce);
-    }
+  void setVoter(LaneVoter ownVoter) {
+    Checks.checkState(voter == null, "lane %s already has a voter", lane.getIndex());
+    voter = ownVoter;
   }
 
   /** Puts back a batch that an earlier incarnation stored. */
-  public void restoreBatch(StoredBatch stored) {
+  void restoreBatch(StoredBatch stored) {
     receiver.restoreBatch(stored);
   }
 
-  public void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+  void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     if (lane.isSuspended()) {
       return;
     }
@@ -83,7 +115,7 @@ public final class LaneRuntime {
     switch (message) {
       case BatchDelivery delivery -> onBatch(sender, delivery, bundles);
       case PeerMessage.InvalidBatchDelivery delivery -> {
-        context.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
+        misbehavior.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
         lane.onInvalidBatch(sender, delivery);
       }
       case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
@@ -97,23 +129,13 @@ public final class LaneRuntime {
       case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
       case PeerMessage.RelayEcho echo -> {
         relay.onEcho(sender, echo);
-        if (validator != null) {
+        if (voter != null) {
           environment.flow().onUploadQueueDelay(relay.computeQueueDelayMs());
         }
       }
-      case PeerMessage.OverloadNotice _ -> {
-        if (sender == lane.getLeader()) {
-          environment.flow().onOverloadNotice(lane.getIndex());
-        }
-      }
-      case PeerMessage.OverloadEnd _ -> {
-        if (sender == lane.getLeader()) {
-          environment.flow().onOverloadEnd(lane.getIndex());
-        }
-      }
-      case PeerMessage.Scoped _ when validator != null ->
-          validator.onMessage(sender, message, bundles);
-      default -> context.reportMisbehavior(sender, "unexpected message for " + message.engine());
+      case PeerMessage.Scoped _ when voter != null -> voter.onMessage(sender, message, bundles);
+      default ->
+          misbehavior.reportMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }
 
@@ -122,10 +144,10 @@ public final class LaneRuntime {
    * committed yet is held by few, who are busy relaying it, so those answers need repair credit.
    * Only its leader must answer, or its voters could not get past dead hubs.
    */
-  public List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
+  List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
     List<HeldBatch> path = lane.getChain().getPath(0, request.target());
     boolean isScarce =
-        lane.getLeader() != context.getSelf()
+        lane.getLeader() != outbox.getSelf()
             && request.target().height() > lane.getStatus().committed().height();
     long byteCount =
         lane.getChain().getSize(request.target()) - lane.getChain().getSize(request.held());
@@ -138,12 +160,12 @@ public final class LaneRuntime {
    * Returns whether requests for this lane's batches get an empty answer. Answers would delay this
    * replica's queued pushes, whose receivers would then fetch those too. A leader must answer.
    */
-  public boolean isRefusingRequests() {
-    return environment.flow().hasUploadQueue() && lane.getLeader() != context.getSelf();
+  boolean isRefusingRequests() {
+    return environment.flow().hasUploadQueue() && lane.getLeader() != outbox.getSelf();
   }
 
   /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
-  public boolean isExpected(int sender, BatchDelivery delivery) {
+  boolean isExpected(int sender, BatchDelivery delivery) {
     return delivery.pulled()
         ? repair.isExpected(sender)
         : (sender == lane.getLeader() || rosters.isSupplier(sender))
@@ -151,25 +173,25 @@ public final class LaneRuntime {
   }
 
   /** Reports the certificate of a batch that a neighbour holds. */
-  public void onOffer(int neighbor, QuorumCertificate certificate) {
+  void onOffer(int neighbor, QuorumCertificate certificate) {
     repair.onOffer(neighbor, certificate);
   }
 
-  public void onConnectionLost(int member) {
+  void onConnectionLost(int member) {
     repair.onConnectionLost(member);
-    if (validator != null) {
-      validator.onConnectionLost(member);
+    if (voter != null) {
+      voter.onConnectionLost(member);
     }
   }
 
-  public void poll() {
+  void poll() {
     if (lane.isSuspended()) {
       return;
     }
 
     boolean isCatchingUp = environment.isCatchingUp().getAsBoolean();
-    if (validator != null) {
-      validator.poll();
+    if (voter != null) {
+      voter.poll();
     }
     if (!isCatchingUp) {
       pauses.resumeAll();
@@ -177,8 +199,7 @@ public final class LaneRuntime {
     relay.poll();
     lane.poll();
     orphans.removePassed(lane.getChain());
-    repair.poll(
-        validator == null ? null : validator.getEngine().getMissingProposal(), isCatchingUp);
+    repair.poll(voter == null ? null : voter.getMissingProposal(), isCatchingUp);
   }
 
   private void onBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
@@ -194,25 +215,23 @@ public final class LaneRuntime {
   private boolean acceptPush(int sender, BatchDelivery delivery) {
     Proposal proposal = delivery.proposal();
     boolean isAuthorized =
-        (validator != null && sender == lane.getCommittee().getLeader(proposal.getView()))
-            ? validator.acceptProposal(
+        (voter != null && sender == lane.getCommittee().getLeader(proposal.getView()))
+            ? voter.acceptProposal(
                 sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
             : rosters.isSupplier(sender);
-    if (validator == null && environment.isCatchingUp().getAsBoolean()) {
+    if (voter == null && environment.isCatchingUp().getAsBoolean()) {
       pauses.pauseSupplier(sender);
     }
     return isAuthorized && lane.getChain().getQuotas().mayPush(sender);
   }
 
   private void onOrdered(LaneTip tip) {
-    long cost = lane.getChain().getCost(tip.batch());
-    environment.flow().onBlock(lane.getIndex(), tip.batch().height(), cost);
 
     QuorumCertificate certificate = tip.certificate();
     if (certificate != null) {
       rosters.removeBelow(new Rank(certificate.getView(), tip.batch().height()));
-      if (validator != null) {
-        validator.onOrdered(certificate);
+      if (voter != null) {
+        voter.onOrdered(certificate);
       }
     }
   }

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -20,19 +21,19 @@ public final class TipGossip {
   /** The distances to the neighbours, each way, on a ring that keeps each region together. */
   private static final List<Integer> NEIGHBOR_OFFSETS = List.of(1, 4, 13);
 
-  private final ReplicaContext context;
+  private final Outbox outbox;
   private final Epoch epoch;
   private final List<Lane> lanes;
   private final Set<Integer> neighbors = new LinkedHashSet<>();
   private final long[] announcedHeights;
   private final Deadline nextAnnouncement;
 
-  public TipGossip(ReplicaContext context, Epoch epoch, List<Lane> lanes) {
-    this.context = context;
+  public TipGossip(StepClock clock, Outbox outbox, Epoch epoch, List<Lane> lanes) {
+    this.outbox = outbox;
     this.epoch = epoch;
     this.lanes = lanes;
     this.announcedHeights = new long[lanes.size()];
-    this.nextAnnouncement = context.createDeadline();
+    this.nextAnnouncement = new Deadline(clock);
 
     // The candidates' order is a shuffle that no member chooses, so nobody picks its neighbours.
     List<Integer> shuffled = epoch.getValidators().getCandidates(0);
@@ -41,12 +42,12 @@ public final class TipGossip {
             .distinct()
             .sorted(Comparator.comparing(member -> epoch.getMember(member).region()))
             .toList();
-    int index = ring.indexOf(context.getSelf());
+    int index = ring.indexOf(outbox.getSelf());
     for (int offset : NEIGHBOR_OFFSETS) {
       neighbors.add(ring.get(Math.floorMod(index + offset, ring.size())));
       neighbors.add(ring.get(Math.floorMod(index - offset, ring.size())));
     }
-    neighbors.remove(context.getSelf());
+    neighbors.remove(outbox.getSelf());
   }
 
   public boolean isNeighbor(int member) {
@@ -59,7 +60,7 @@ public final class TipGossip {
    */
   public void poll() {
     if (!nextAnnouncement.hasExpired()
-        || lanes.get(epoch.getLane(context.getSelf())).getLeader() == context.getSelf()) {
+        || lanes.get(epoch.getLane(outbox.getSelf())).getLeader() == outbox.getSelf()) {
       return;
     }
 
@@ -73,10 +74,8 @@ public final class TipGossip {
     }
     if (!commits.isEmpty()) {
       nextAnnouncement.restart(epoch.getParameters().blockIntervalMs());
-      context
-          .outbox()
-          .multicast(
-              neighbors, new PeerMessage.LaneTips(epoch.getValidators().getEngine(), commits));
+      outbox.multicast(
+          neighbors, new PeerMessage.LaneTips(epoch.getValidators().getEngine(), commits));
     }
   }
 }

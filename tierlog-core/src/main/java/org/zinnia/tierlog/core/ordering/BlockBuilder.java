@@ -7,8 +7,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.ClockMonitor;
 import org.zinnia.tierlog.core.lane.Lane;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -33,7 +35,9 @@ final class BlockBuilder {
    */
   private static final int ATTEMPTS_PER_INTERVAL = 10;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Keyring keys;
+  private final ClockMonitor clockMonitor;
   private final Epoch epoch;
   private final List<Lane> lanes;
   private final BlockChain chain;
@@ -50,7 +54,9 @@ final class BlockBuilder {
   private long nextAttemptMs = Long.MIN_VALUE;
 
   BlockBuilder(
-      ReplicaContext context,
+      StepClock clock,
+      Keyring keys,
+      ClockMonitor clockMonitor,
       Epoch epoch,
       List<Lane> lanes,
       BlockChain chain,
@@ -59,7 +65,9 @@ final class BlockBuilder {
       EvidencePool evidencePool,
       GovernancePool governancePool,
       ExecutedStates executedStates) {
-    this.context = context;
+    this.clock = clock;
+    this.keys = keys;
+    this.clockMonitor = clockMonitor;
     this.epoch = epoch;
     this.lanes = lanes;
     this.chain = chain;
@@ -68,7 +76,7 @@ final class BlockBuilder {
     this.evidencePool = evidencePool;
     this.governancePool = governancePool;
     this.executedStates = executedStates;
-    this.nextEmptyBlock = context.createDeadline();
+    this.nextEmptyBlock = new Deadline(clock);
   }
 
   /**
@@ -82,7 +90,7 @@ final class BlockBuilder {
     // An idle log still commits, which keeps the followers' timers running and shows readers that
     // it is fresh.
     boolean isDue = isRequired || nextEmptyBlock.hasExpired();
-    if (!isDue && (parent.endsEpoch(epoch) || !context.clock().isDue(nextAttemptMs))) {
+    if (!isDue && (parent.endsEpoch(epoch) || !clock.isDue(nextAttemptMs))) {
       return null;
     }
     Block block =
@@ -93,7 +101,7 @@ final class BlockBuilder {
       nextEmptyBlock.restart(epoch.getTiming().idleBlockIntervalMs());
     } else if (isAnyLaneBlocked) {
       nextAttemptMs =
-          context.getNowMs() + epoch.getParameters().blockIntervalMs() / ATTEMPTS_PER_INTERVAL;
+          clock.getNowMs() + epoch.getParameters().blockIntervalMs() / ATTEMPTS_PER_INTERVAL;
     }
     return block;
   }
@@ -109,7 +117,7 @@ final class BlockBuilder {
   }
 
   private boolean canSelectTimestamp(HeldBlock parent) {
-    return parent.endsEpoch(epoch) || context.clockMonitor().isClockTrusted();
+    return parent.endsEpoch(epoch) || clockMonitor.isClockTrusted();
   }
 
   private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
@@ -164,12 +172,11 @@ final class BlockBuilder {
       Map.Entry<Long, Hash> state,
       @Nullable LaneEvidence evidence) {
     Checkpoint previous = parent.checkpoint();
-    long timestampMs = Math.max(previous.timestampMs(), context.clock().getWallClockMs());
+    long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
     GovernanceRecord record = governancePool.findRecord(timestampMs);
     Bytes seedSignature =
         rules.isBoundary(previous, view, timestampMs, record)
-            ? context
-                .getKeys(epoch)
+            ? keys.selectKeys(epoch.getConfiguration())
                 .voteSigner()
                 .sign(epoch.getValidators().createMessage(rules.getSeedStatement()))
             : null;

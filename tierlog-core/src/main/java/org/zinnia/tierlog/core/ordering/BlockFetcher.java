@@ -1,13 +1,15 @@
 package org.zinnia.tierlog.core.ordering;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
+import org.zinnia.tierlog.core.fetch.CongestionControl;
 import org.zinnia.tierlog.core.fetch.Fetcher;
-import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -32,9 +34,11 @@ final class BlockFetcher {
   private @Nullable ProposalRef target;
 
   BlockFetcher(
-      ReplicaContext context,
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
       Epoch epoch,
-      FlowControl flow,
+      CongestionControl flow,
       Engine engine,
       BlockChain chain,
       BlockInbox inbox) {
@@ -43,9 +47,15 @@ final class BlockFetcher {
     this.chain = chain;
     this.inbox = inbox;
     this.fetcher =
-        new Fetcher(context, epoch, flow, epoch.getCommitteesFrom(context.getSelf()).getFirst());
-    this.pollingEnd = context.createDeadline();
-    this.nextPoll = context.createDeadline();
+        new Fetcher(
+            clock,
+            outbox,
+            random,
+            epoch,
+            flow,
+            epoch.getCommitteesFrom(outbox.getSelf()).getFirst());
+    this.pollingEnd = new Deadline(clock);
+    this.nextPoll = new Deadline(clock);
   }
 
   /** Returns a request for the blocks that follow this replica's committed ones. */

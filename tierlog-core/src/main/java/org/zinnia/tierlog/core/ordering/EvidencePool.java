@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -15,14 +15,14 @@ import org.zinnia.tierlog.protocol.log.LaneTip;
 /** Holds the evidence that this replica has found or received, until its lane is suspended. */
 final class EvidencePool {
 
-  private final ReplicaContext context;
+  private final MisbehaviorRecord misbehavior;
   private final Epoch epoch;
   private final List<Lane> lanes;
   private final Map<Integer, LaneEvidence> verifiedByLane = new TreeMap<>();
   private final BitSet faultySenders = new BitSet();
 
-  EvidencePool(ReplicaContext context, Epoch epoch, List<Lane> lanes) {
-    this.context = context;
+  EvidencePool(MisbehaviorRecord misbehavior, Epoch epoch, List<Lane> lanes) {
+    this.misbehavior = misbehavior;
     this.epoch = epoch;
     this.lanes = lanes;
   }
@@ -35,7 +35,7 @@ final class EvidencePool {
       verifiedByLane.put(evidence.getEngine().lane(), evidence);
     } else {
       faultySenders.set(sender);
-      context.reportMisbehavior(sender, "invalid evidence against " + evidence.getEngine());
+      misbehavior.reportMisbehavior(sender, "invalid evidence against " + evidence.getEngine());
     }
   }
 

@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
@@ -20,7 +21,7 @@ final class GroupHub {
   /** An answer waits for others for the block interval divided by this: 5 ms by default. */
   private static final int LINGER_DIVISOR = 20;
 
-  private final ReplicaContext context;
+  private final Outbox outbox;
   private final EngineId engine;
   private final int lingerMs;
   private final Deadline nextReport;
@@ -28,21 +29,21 @@ final class GroupHub {
   private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
   private List<Integer> members = List.of();
 
-  GroupHub(ReplicaContext context, Epoch epoch) {
-    this.context = context;
+  GroupHub(StepClock clock, Outbox outbox, Epoch epoch) {
+    this.outbox = outbox;
     this.engine = epoch.getValidators().getEngine();
     this.lingerMs = epoch.getParameters().blockIntervalMs() / LINGER_DIVISOR;
-    this.nextReport = context.createDeadline();
+    this.nextReport = new Deadline(clock);
   }
 
   void forwardBroadcast(GroupBroadcast broadcast) {
     members = broadcast.members();
-    context.outbox().multicast(members, broadcast);
+    outbox.multicast(members, broadcast);
   }
 
   /** Takes a vote or a status of this replica or of a member of its group. */
   void addAnswer(int member, PeerMessage.Scoped answer) {
-    if (member != context.getSelf() && !members.contains(member)) {
+    if (member != outbox.getSelf() && !members.contains(member)) {
       return;
     }
     if (isEmpty()) {
@@ -57,9 +58,7 @@ final class GroupHub {
 
   void poll(int leader) {
     if (!isEmpty() && (votes.size() > members.size() || nextReport.hasExpired())) {
-      context
-          .outbox()
-          .send(leader, new GroupReport(engine, new TreeMap<>(votes), new TreeMap<>(statuses)));
+      outbox.send(leader, new GroupReport(engine, new TreeMap<>(votes), new TreeMap<>(statuses)));
       votes.clear();
       statuses.clear();
     }

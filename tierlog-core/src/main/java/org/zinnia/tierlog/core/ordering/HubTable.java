@@ -10,9 +10,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.context.RegionGroups;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
@@ -34,7 +35,8 @@ final class HubTable {
   /** One review in this many returns all members to their hubs. */
   private static final int REVIEWS_PER_RESET = 16;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final RandomGenerator random;
   private final Timing timing;
   private final IntPredicate isLaneLeader;
   private final List<Group> groups = new ArrayList<>();
@@ -67,13 +69,15 @@ final class HubTable {
   }
 
   /** Creates a table without hubs. The answers to the leader's claim yield the first ones. */
-  HubTable(ReplicaContext context, Epoch epoch, IntPredicate isLaneLeader) {
-    this.context = context;
+  HubTable(
+      int self, StepClock clock, RandomGenerator random, Epoch epoch, IntPredicate isLaneLeader) {
+    this.clock = clock;
+    this.random = random;
     this.timing = epoch.getTiming();
     this.isLaneLeader = isLaneLeader;
-    this.nextReview = context.createDeadline();
-    this.oldRoutesEnd = context.createDeadline();
-    for (List<Integer> members : listGroups(epoch, context.getSelf())) {
+    this.nextReview = new Deadline(clock);
+    this.oldRoutesEnd = new Deadline(clock);
+    for (List<Integer> members : listGroups(epoch, self)) {
       Group group = new Group(members);
       groups.add(group);
       members.forEach(member -> groupsByMember.put(member, group));
@@ -99,7 +103,7 @@ final class HubTable {
 
   /** Updates the routes for a new proposal. */
   void onProposal() {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     for (Group group : groups) {
       if (nowMs - group.unansweredSinceMs > timing.hubTimeoutMs()) {
         group.hub = NO_HUB;
@@ -181,7 +185,7 @@ final class HubTable {
     if (needsHub) {
       // Those that have answered directly are alive. Answering first must not help a liar.
       List<Integer> candidates = new ArrayList<>(group.bypassingMembers);
-      Collections.shuffle(candidates, context.random());
+      Collections.shuffle(candidates, random);
       group.hub = Collections.min(candidates, Comparator.comparing(isLaneLeader::test));
       group.unansweredSinceMs = Long.MAX_VALUE;
     }

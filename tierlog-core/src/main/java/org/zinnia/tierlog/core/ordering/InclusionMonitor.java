@@ -8,7 +8,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -24,7 +25,8 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
  * all that a quorum holds.
  */
 final class InclusionMonitor {
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Epoch epoch;
   private final Timing timing;
   private final List<Lane> lanes;
@@ -40,17 +42,19 @@ final class InclusionMonitor {
   /** The unordered commits of one lane, oldest first. The lane's window bounds them. */
   private record LaneQueue(Deque<Commit> commits, Deadline nextReminder) {}
 
-  InclusionMonitor(ReplicaContext context, Epoch epoch, List<Lane> lanes, BlockChain chain) {
-    this.context = context;
+  InclusionMonitor(
+      StepClock clock, Outbox outbox, Epoch epoch, List<Lane> lanes, BlockChain chain) {
+    this.clock = clock;
+    this.outbox = outbox;
     this.epoch = epoch;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.chain = chain;
     this.queues =
-        Stream.generate(() -> new LaneQueue(new ArrayDeque<>(), context.createDeadline()))
+        Stream.generate(() -> new LaneQueue(new ArrayDeque<>(), new Deadline(clock)))
             .limit(epoch.getLaneCount())
             .toList();
-    this.nextReportReminder = context.createDeadline();
+    this.nextReportReminder = new Deadline(clock);
   }
 
   /** Starts all times afresh in a new view, whose leader is not blamed for its predecessor. */
@@ -90,7 +94,7 @@ final class InclusionMonitor {
     if (commits.isEmpty()
         || commits.getLast().certificate().getCommitted().height()
             < newest.getCommitted().height()) {
-      commits.add(new Commit(newest, context.getNowMs()));
+      commits.add(new Commit(newest, clock.getNowMs()));
     }
     long sinceMs = commits.getFirst().sinceMs();
     boolean isProposed =
@@ -102,7 +106,7 @@ final class InclusionMonitor {
         commits.clear();
         return false;
       }
-      context.outbox().send(leader, new PeerMessage.LaneCommit(newest));
+      outbox.send(leader, new PeerMessage.LaneCommit(newest));
     }
     return isOverdue(sinceMs);
   }
@@ -114,32 +118,32 @@ final class InclusionMonitor {
   boolean pollReports(int leader, List<PeerMessage> reports) {
     if (reports.size() != reportCount) {
       reportCount = reports.size();
-      reportsSinceMs = context.getNowMs();
-      reports.forEach(report -> context.outbox().send(leader, report));
+      reportsSinceMs = clock.getNowMs();
+      reports.forEach(report -> outbox.send(leader, report));
     }
     if (reports.isEmpty()) {
       return false;
     }
     if (takeReminder(reportsSinceMs, nextReportReminder)) {
       // A block records one report, so one is enough to judge the leader by.
-      context.outbox().multicast(listRecipients(leader), reports.getFirst());
+      outbox.multicast(listRecipients(leader), reports.getFirst());
     }
     return isOverdue(reportsSinceMs);
   }
 
   private boolean takeReminder(long sinceMs, Deadline nextReminder) {
-    return context.clock().isDue(sinceMs + timing.orderReminderMs())
+    return clock.isDue(sinceMs + timing.orderReminderMs())
         && nextReminder.restartIfExpired(timing.orderReminderMs());
   }
 
   private boolean isOverdue(long sinceMs) {
-    return context.clock().isDue(sinceMs + timing.orderDeadlineMs());
+    return clock.isDue(sinceMs + timing.orderDeadlineMs());
   }
 
   /** Lists the leader, this replica's committee, and its slot in the other committees. */
   private Set<Integer> listRecipients(int leader) {
-    List<ValidatorSet> committees = epoch.getCommitteesFrom(context.getSelf());
-    int slot = committees.getFirst().getIndex(context.getSelf());
+    List<ValidatorSet> committees = epoch.getCommitteesFrom(outbox.getSelf());
+    int slot = committees.getFirst().getIndex(outbox.getSelf());
     Set<Integer> recipients = new TreeSet<>(committees.getFirst().getMembers());
     committees.forEach(
         other -> recipients.add(other.getMembers().get(Math.floorMod(slot, other.getSize()))));

@@ -5,14 +5,17 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -23,7 +26,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md.
  */
 final class LeaderLink {
-  private final ReplicaContext context;
+  private final Outbox outbox;
+  private final Keyring keys;
   private final Epoch epoch;
   private final Engine engine;
   private final StatusTable statuses;
@@ -52,23 +56,30 @@ final class LeaderLink {
 
   /** Creates the link of the current view. */
   LeaderLink(
-      ReplicaContext context,
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      Keyring keys,
       Epoch epoch,
       Engine engine,
       StatusTable statuses,
       IntPredicate isLaneLeader) {
-    this.context = context;
+    this.outbox = outbox;
+    this.keys = keys;
     this.epoch = epoch;
     this.engine = engine;
     this.statuses = statuses;
     this.view = engine.getView();
     this.leader = engine.getLeader();
-    this.groupHub = new GroupHub(context, epoch);
+    this.groupHub = new GroupHub(clock, outbox, epoch);
 
-    this.leaderSilence = context.createDeadline();
-    this.nextDirectRequest = context.createDeadline();
+    this.leaderSilence = new Deadline(clock);
+    this.nextDirectRequest = new Deadline(clock);
     this.usesHubs = engine.getConfig().usesHubs();
-    this.hubs = usesHubs && isLeader() ? new HubTable(context, epoch, isLaneLeader) : null;
+    this.hubs =
+        usesHubs && isLeader()
+            ? new HubTable(outbox.getSelf(), clock, random, epoch, isLaneLeader)
+            : null;
     this.groupPeers = usesHubs ? listGroupPeers() : List.of();
     onProposal(leader);
   }
@@ -101,28 +112,28 @@ final class LeaderLink {
         lastVote = message;
         sendAnswer(new PeerMessage.Agreement(message));
       }
-      default -> context.outbox().multicast(members, new PeerMessage.Agreement(message));
+      default -> outbox.multicast(members, new PeerMessage.Agreement(message));
     }
   }
 
   /** Sends a status to the leader itself. */
   void sendDirectly(PeerMessage.Status status) {
-    context.outbox().send(leader, status);
+    outbox.send(leader, status);
   }
 
   /** Asks {@code members} to repeat their statuses, which their hubs may have withheld. */
   void requestStatuses(Collection<Integer> members) {
     if (usesHubs) {
-      context.outbox().multicast(members, createDirectRequest());
+      outbox.multicast(members, createDirectRequest());
     }
   }
 
   /** Sends this replica's vote or status toward the leader. */
   void sendAnswer(PeerMessage.Scoped answer) {
-    if (upstream == context.getSelf() && !isLeader()) {
+    if (upstream == outbox.getSelf() && !isLeader()) {
       groupHub.addAnswer(upstream, answer);
     } else {
-      context.outbox().send(upstream, answer);
+      outbox.send(upstream, answer);
     }
   }
 
@@ -163,12 +174,12 @@ final class LeaderLink {
 
   /** Checks a broadcast's route and novelty, and only then its signature. */
   boolean acceptBroadcast(int sender, GroupBroadcast broadcast) {
-    if (broadcast.hub() == context.getSelf()) {
+    if (broadcast.hub() == outbox.getSelf()) {
       return sender == broadcast.leader();
     }
     if (sender != broadcast.hub()
         || ignoredHubs.get(sender)
-        || !broadcast.members().contains(context.getSelf())
+        || !broadcast.members().contains(outbox.getSelf())
         || !engine.isNew(broadcast.leader(), broadcast.message())) {
       return false;
     }
@@ -181,7 +192,7 @@ final class LeaderLink {
    * and only to its own group, so a lying leader cannot make it fill its control queues.
    */
   void onNewBroadcast(GroupBroadcast broadcast) {
-    if (broadcast.hub() == context.getSelf()
+    if (broadcast.hub() == outbox.getSelf()
         && broadcast.leader() == leader
         && broadcast
             .members()
@@ -213,7 +224,7 @@ final class LeaderLink {
         && !isLeader()
         && isLeaderSilent()
         && nextDirectRequest.restartIfExpired(epoch.getTiming().proposalTimeoutMs())) {
-      context.outbox().send(leader, createDirectRequest());
+      outbox.send(leader, createDirectRequest());
     }
   }
 
@@ -229,25 +240,24 @@ final class LeaderLink {
 
   private void sendOnRoute(HubTable.Route route, EngineMessage message) {
     if (route.hub() == HubTable.NO_HUB) {
-      context.outbox().multicast(route.members(), new PeerMessage.Agreement(message));
+      outbox.multicast(route.members(), new PeerMessage.Agreement(message));
     } else {
-      context
-          .outbox()
-          .send(
-              route.hub(),
-              BroadcastSignatures.signBroadcast(epoch, context.getKeys(epoch), route, message));
+      outbox.send(
+          route.hub(),
+          BroadcastSignatures.signBroadcast(
+              epoch, keys.selectKeys(epoch.getConfiguration()), route, message));
     }
   }
 
   boolean isLeader() {
-    return leader == context.getSelf();
+    return leader == outbox.getSelf();
   }
 
   private List<Integer> listGroupPeers() {
     return HubTable.listGroups(epoch, leader).stream()
-        .filter(group -> group.contains(context.getSelf()))
+        .filter(group -> group.contains(outbox.getSelf()))
         .flatMap(List::stream)
-        .filter(member -> member != context.getSelf())
+        .filter(member -> member != outbox.getSelf())
         .sorted()
         .toList();
   }

@@ -5,7 +5,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -16,7 +17,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  * and its certificate makes them fetch it, or their hub withholds their statuses.
  */
 final class StatusProbe {
-  private final ReplicaContext context;
+  private final Outbox outbox;
   private final int periodMs;
   private final List<Lane> lanes;
   private final StatusTable statuses;
@@ -25,12 +26,12 @@ final class StatusProbe {
   /** The commit certificates whose batches the leader held at the last check. */
   private List<QuorumCertificate> awaited = List.of();
 
-  StatusProbe(ReplicaContext context, Epoch epoch, List<Lane> lanes, StatusTable statuses) {
-    this.context = context;
+  StatusProbe(StepClock clock, Outbox outbox, Epoch epoch, List<Lane> lanes, StatusTable statuses) {
+    this.outbox = outbox;
     this.periodMs = epoch.getTiming().hubTimeoutMs();
     this.lanes = lanes;
     this.statuses = statuses;
-    this.nextCheck = context.createDeadline();
+    this.nextCheck = new Deadline(clock);
   }
 
   void poll(LeaderLink link) {
@@ -59,7 +60,7 @@ final class StatusProbe {
     if (members.isEmpty() || !lane.verifyCertificate(certificate)) {
       return List.of();
     }
-    context.outbox().multicast(members, new PeerMessage.LaneCommit(certificate));
+    outbox.multicast(members, new PeerMessage.LaneCommit(certificate));
     return members;
   }
 }

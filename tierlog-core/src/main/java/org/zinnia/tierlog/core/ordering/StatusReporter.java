@@ -3,7 +3,7 @@ package org.zinnia.tierlog.core.ordering;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -24,12 +24,11 @@ final class StatusReporter {
   private @Nullable View reportedView;
   private boolean isRepeatRequested;
 
-  StatusReporter(
-      ReplicaContext context, Epoch epoch, List<Lane> lanes, ExecutedStates executedStates) {
+  StatusReporter(StepClock clock, Epoch epoch, List<Lane> lanes, ExecutedStates executedStates) {
     this.epoch = epoch;
     this.lanes = lanes;
     this.executedStates = executedStates;
-    this.nextReport = context.createDeadline();
+    this.nextReport = new Deadline(clock);
   }
 
   /**

@@ -83,11 +83,13 @@ public final class TopLayer extends TierHost {
     this.inbox = new BlockInbox(chain);
     this.processor = new BlockProcessor(context, epoch, lanes, chain, inbox, rules, executedStates);
     this.statuses = new StatusTable(epoch, context.getSelf());
-    this.evidencePool = new EvidencePool(context, epoch, lanes);
+    this.evidencePool = new EvidencePool(context.misbehavior(), epoch, lanes);
     this.governancePool = new GovernancePool(context, epoch);
     this.builder =
         new BlockBuilder(
-            context,
+            context.clock(),
+            context.keys(),
+            context.clockMonitor(),
             epoch,
             lanes,
             chain,
@@ -96,10 +98,10 @@ public final class TopLayer extends TierHost {
             evidencePool,
             governancePool,
             executedStates);
-    this.reporter = new StatusReporter(context, epoch, lanes, executedStates);
-    this.probe = new StatusProbe(context, epoch, lanes, statuses);
+    this.reporter = new StatusReporter(context.clock(), epoch, lanes, executedStates);
+    this.probe = new StatusProbe(context.clock(), context.outbox(), epoch, lanes, statuses);
 
-    this.monitor = new InclusionMonitor(context, epoch, lanes, chain);
+    this.monitor = new InclusionMonitor(context.clock(), context.outbox(), epoch, lanes, chain);
     this.certificationMonitor = new CertificationMonitor(context.clock(), epoch);
     this.lanes = lanes;
     this.flow = flow;
@@ -118,7 +120,9 @@ public final class TopLayer extends TierHost {
                 .toList(),
             committee.getQuorum());
     this.engine = createEngine(config, chain, start);
-    this.fetcher = new BlockFetcher(context, epoch, flow, engine, chain, inbox);
+    this.fetcher =
+        new BlockFetcher(
+            context.clock(), context.outbox(), context.random(), epoch, flow, engine, chain, inbox);
     this.link = createLink();
     CommittedBlock last = start.lastBlock();
     this.startJustify =
@@ -360,7 +364,10 @@ public final class TopLayer extends TierHost {
 
   private LeaderLink createLink() {
     return new LeaderLink(
-        context,
+        context.clock(),
+        context.outbox(),
+        context.random(),
+        context.keys(),
         epoch,
         engine,
         statuses,

@@ -6,11 +6,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
 import org.zinnia.tierlog.core.message.RelayRoles;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -23,7 +25,9 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  */
 public final class ProposalSender {
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Keyring keys;
   private final Epoch epoch;
   private final ValidatorSet committee;
   private final List<RosterHistory> allRosters;
@@ -39,13 +43,17 @@ public final class ProposalSender {
   private @Nullable ProposalRef lastSent;
 
   public ProposalSender(
-      ReplicaContext context,
+      StepClock clock,
+      Outbox outbox,
+      Keyring keys,
       Epoch epoch,
       ValidatorSet committee,
       Relay relay,
       List<RosterHistory> allRosters,
       IntPredicate isLaneSuspended) {
-    this.context = context;
+    this.clock = clock;
+    this.outbox = outbox;
+    this.keys = keys;
     this.epoch = epoch;
     this.committee = committee;
     this.allRosters = allRosters;
@@ -73,12 +81,10 @@ public final class ProposalSender {
       boolean getsBody = !relay.isLarge(proposal) || (isFirstCopy && isSupplied);
       (getsBody ? bodyReceivers : headerReceivers).add(member);
     }
-    context
-        .outbox()
-        .multicast(
-            bodyReceivers,
-            new PeerMessage.BatchDelivery(proposal, message.viewCertificate(), false, body));
-    context.outbox().multicast(headerReceivers, new PeerMessage.Agreement(message));
+    outbox.multicast(
+        bodyReceivers,
+        new PeerMessage.BatchDelivery(proposal, message.viewCertificate(), false, body));
+    outbox.multicast(headerReceivers, new PeerMessage.Agreement(message));
   }
 
   public void onEngineMessage(int sender, EngineMessage message) {
@@ -111,7 +117,8 @@ public final class ProposalSender {
     if (selector == null || !selector.getView().equals(proposal.getView())) {
       selector =
           new RosterSelector(
-              context,
+              outbox.getSelf(),
+              clock,
               epoch,
               committee,
               message.viewCertificate(),
@@ -131,12 +138,15 @@ public final class ProposalSender {
               proposal.getHeight(),
               roles,
               Bytes.EMPTY);
-      Bytes signature = context.getKeys(epoch).replySigner().sign(unsigned.createMessage(epoch));
+      Bytes signature =
+          keys.selectKeys(epoch.getConfiguration())
+              .replySigner()
+              .sign(unsigned.createMessage(epoch));
       RelayRoster roster = unsigned.withSignature(signature);
-      rosters.addRoster(context.getSelf(), roster);
+      rosters.addRoster(outbox.getSelf(), roster);
       if (isFirstOfView && roster.viewCertificate() != null) {
         // It tells the entry replicas who leads now, whatever their suppliers do.
-        context.outbox().multicast(epoch.getValidators().getMembers(), roster);
+        outbox.multicast(epoch.getValidators().getMembers(), roster);
       }
     }
   }

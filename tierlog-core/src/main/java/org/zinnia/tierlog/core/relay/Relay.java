@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -25,7 +26,8 @@ public final class Relay {
    */
   private static final int MAX_DIRECT_BYTES = 256 << 10;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Parameters parameters;
   private final ValidatorSet committee;
   private final RosterHistory rosters;
@@ -41,15 +43,17 @@ public final class Relay {
 
   private record Push(Collection<Integer> receivers, PeerMessage message) {}
 
-  public Relay(ReplicaContext context, Epoch epoch, ValidatorSet committee, RosterHistory rosters) {
-    this.context = context;
+  public Relay(
+      StepClock clock, Outbox outbox, Epoch epoch, ValidatorSet committee, RosterHistory rosters) {
+    this.clock = clock;
+    this.outbox = outbox;
     this.parameters = epoch.getParameters();
     this.committee = committee;
     this.rosters = rosters;
-    this.upload = new UploadMonitor(context, epoch.getTiming(), committee.getEngine());
+    this.upload = new UploadMonitor(clock, outbox, epoch.getTiming(), committee.getEngine());
 
-    this.deferralEnd = context.createDeadline();
-    this.nextAnnouncement = context.createDeadline();
+    this.deferralEnd = new Deadline(clock);
+    this.nextAnnouncement = new Deadline(clock);
   }
 
   /** Returns how long a pause or an exemption lasts unless it is renewed. */
@@ -69,10 +73,10 @@ public final class Relay {
     int proposer = committee.getLeader(batch.getView());
     Set<Integer> receivers = listReceivers(route);
     receivers.remove(proposer);
-    if (proposer == context.getSelf() || !isLarge(batch)) {
+    if (proposer == outbox.getSelf() || !isLarge(batch)) {
       receivers.removeIf(committee::contains);
     }
-    if (proposer != context.getSelf()) {
+    if (proposer != outbox.getSelf()) {
       announceRoster(route, route.receivers());
     }
     RelayRoster roster = route.roster();
@@ -108,13 +112,13 @@ public final class Relay {
     if (roster != null && (!roster.equals(announced) || nextAnnouncement.hasExpired())) {
       announced = roster;
       nextAnnouncement.restart(parameters.laneTimeoutMs());
-      context.outbox().multicast(receivers, roster);
+      outbox.multicast(receivers, roster);
     }
   }
 
   public void onProbe(int sender, PeerMessage.RelayProbe probe) {
     if (rosters.isSupplier(sender)) {
-      context.outbox().send(sender, new PeerMessage.RelayEcho(probe.engine(), probe.sentMs()));
+      outbox.send(sender, new PeerMessage.RelayEcho(probe.engine(), probe.sentMs()));
     }
   }
 
@@ -127,7 +131,7 @@ public final class Relay {
   }
 
   public void setPaused(int member, boolean isPaused) {
-    pauseEndsMs.put(member, isPaused ? context.getNowMs() + getLeaseMs(parameters) : 0);
+    pauseEndsMs.put(member, isPaused ? clock.getNowMs() + getLeaseMs(parameters) : 0);
   }
 
   public void poll() {
@@ -138,7 +142,7 @@ public final class Relay {
 
   private Set<Integer> listReceivers(RosterHistory.Route route) {
     Set<Integer> receivers = new LinkedHashSet<>(route.receivers());
-    receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > context.getNowMs());
+    receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > clock.getNowMs());
 
     return receivers;
   }
@@ -158,7 +162,7 @@ public final class Relay {
   }
 
   private void flush() {
-    deferred.forEach(push -> context.outbox().multicast(push.receivers(), push.message()));
+    deferred.forEach(push -> outbox.multicast(push.receivers(), push.message()));
     deferred.clear();
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.relay;
 
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -9,7 +10,8 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
 /** Tells a lane's leader when this member's pushes queue up, or when it asks not to relay. */
 public final class RelayReporter {
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Parameters parameters;
   private final EngineId engine;
   private final Relay relay;
@@ -19,8 +21,14 @@ public final class RelayReporter {
   private long exemptionRenewalMs;
 
   public RelayReporter(
-      ReplicaContext context, Epoch epoch, EngineId engine, Relay relay, RelayExemption exemption) {
-    this.context = context;
+      StepClock clock,
+      Outbox outbox,
+      Epoch epoch,
+      EngineId engine,
+      Relay relay,
+      RelayExemption exemption) {
+    this.clock = clock;
+    this.outbox = outbox;
     this.parameters = epoch.getParameters();
     this.engine = engine;
     this.relay = relay;
@@ -33,7 +41,7 @@ public final class RelayReporter {
    * that the transport finds out if its process is down.
    */
   public void poll(int leader) {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     boolean isFirstPoll = reportedLeader < 0;
     if (leader != reportedLeader) {
       reportedLeader = leader;
@@ -46,7 +54,7 @@ public final class RelayReporter {
     boolean isExempt = exemption.isExempt();
     if (isFirstPoll || queueDelayMs > 0 || (isExempt && nowMs >= exemptionRenewalMs)) {
       exemptionRenewalMs = isExempt ? nowMs + Relay.getLeaseMs(parameters) / 2 : nowMs;
-      context.outbox().send(leader, new PeerMessage.RelayReport(engine, queueDelayMs, isExempt));
+      outbox.send(leader, new PeerMessage.RelayReport(engine, queueDelayMs, isExempt));
     }
   }
 }

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -21,7 +21,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 public final class RosterHistory {
   private static final int MAX_ROUTE_COUNT = 32;
 
-  private final ReplicaContext context;
+  private final int self;
+  private final MisbehaviorRecord misbehavior;
   private final Epoch epoch;
   private final ValidatorSet committee;
   private final NavigableMap<Rank, Route> routes = new TreeMap<>();
@@ -37,8 +38,10 @@ public final class RosterHistory {
   record Route(
       @Nullable RelayRoster roster, RelayPlan plan, int supplier, List<Integer> receivers) {}
 
-  public RosterHistory(ReplicaContext context, Epoch epoch, ValidatorSet committee) {
-    this.context = context;
+  public RosterHistory(
+      int self, MisbehaviorRecord misbehavior, Epoch epoch, ValidatorSet committee) {
+    this.self = self;
+    this.misbehavior = misbehavior;
     this.epoch = epoch;
     this.committee = committee;
     routes.put(
@@ -80,9 +83,9 @@ public final class RosterHistory {
       return;
     }
     int leader = committee.getLeader(rank.view());
-    if (sender != context.getSelf() && !isValid(roster, leader)) {
+    if (sender != self && !isValid(roster, leader)) {
       faultySenders.set(sender);
-      context.reportMisbehavior(sender, "invalid roster for " + committee.getEngine());
+      misbehavior.reportMisbehavior(sender, "invalid roster for " + committee.getEngine());
       return;
     }
     RelayPlan plan = new RelayPlan(epoch, committee, leader, roster.roles());
@@ -125,7 +128,6 @@ public final class RosterHistory {
   }
 
   private Route createRoute(@Nullable RelayRoster roster, RelayPlan plan) {
-    int self = context.getSelf();
     return new Route(roster, plan, plan.getSupplier(self), plan.listReceivers(self));
   }
 }

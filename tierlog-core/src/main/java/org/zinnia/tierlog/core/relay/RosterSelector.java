@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
@@ -24,7 +24,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 final class RosterSelector {
   private static final long NO_VOTE = -1;
 
-  private final ReplicaContext context;
+  private final int self;
+  private final StepClock clock;
   private final Parameters parameters;
   private final ValidatorSet committee;
   private final View view;
@@ -43,18 +44,20 @@ final class RosterSelector {
 
   /** Starts with the signers of {@code viewCertificate}, or with everyone in the first view. */
   RosterSelector(
-      ReplicaContext context,
+      int self,
+      StepClock clock,
       Epoch epoch,
       ValidatorSet committee,
       @Nullable ViewCertificate viewCertificate,
       List<Integer> inheritedWeights) {
-    this.context = context;
+    this.self = self;
+    this.clock = clock;
     this.parameters = epoch.getParameters();
     this.committee = committee;
     this.view =
         viewCertificate == null ? committee.getFirstView() : viewCertificate.statement().view();
     this.viewCertificate = viewCertificate;
-    this.weights = new RelayWeights(inheritedWeights, parameters.roundTripMs(), context.getNowMs());
+    this.weights = new RelayWeights(inheritedWeights, parameters.roundTripMs(), clock.getNowMs());
     this.votedHeights = new long[committee.getSize()];
     this.exemptUntilMs = new long[committee.getSize()];
     if (viewCertificate != null) {
@@ -86,14 +89,14 @@ final class RosterSelector {
   void onReport(int member, PeerMessage.RelayReport report) {
     int slot = committee.getIndex(member);
     if (report.isExempt()) {
-      exemptUntilMs[slot] = context.getNowMs() + Relay.getLeaseMs(parameters);
+      exemptUntilMs[slot] = clock.getNowMs() + Relay.getLeaseMs(parameters);
     }
-    weights.onReport(slot, report.queueDelayMs(), context.getNowMs());
+    weights.onReport(slot, report.queueDelayMs(), clock.getNowMs());
   }
 
   /** Returns the queue delay that weights do not remove. */
   int computeQueueDelayMs() {
-    return weights.computeCommonDelayMs(context.getNowMs());
+    return weights.computeCommonDelayMs(clock.getNowMs());
   }
 
   List<Integer> listWeights() {
@@ -102,7 +105,7 @@ final class RosterSelector {
 
   /** A member is absent if it has not voted for what was certified half a timeout ago. */
   void onProposal(Proposal proposal) {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     if (proposal.getJustify().getView().equals(view)) {
       certifiedHeights.put(nowMs, proposal.getJustify().getProposal().height());
     }
@@ -124,7 +127,7 @@ final class RosterSelector {
 
   /** Leaves out the absent, and then the exempt while enough others remain. */
   BitSet selectRelays() {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     BitSet relays = new BitSet();
     streamSlots().forEach(relays::set);
     for (IntStream slots :
@@ -147,7 +150,7 @@ final class RosterSelector {
 
   /** Returns the slots of the members other than this leader. */
   private IntStream streamSlots() {
-    int ownSlot = committee.getIndex(context.getSelf());
+    int ownSlot = committee.getIndex(self);
     return IntStream.range(0, committee.getSize()).filter(slot -> slot != ownSlot);
   }
 }

@@ -4,7 +4,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Timing;
@@ -27,7 +28,8 @@ final class UploadMonitor {
   /** A delay below a round trip divided by this is jitter. */
   private static final int JITTER_DIVISOR = 8;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Timing timing;
   private final EngineId engine;
   private final Map<Integer, Path> paths = new HashMap<>();
@@ -52,8 +54,9 @@ final class UploadMonitor {
     }
   }
 
-  UploadMonitor(ReplicaContext context, Timing timing, EngineId engine) {
-    this.context = context;
+  UploadMonitor(StepClock clock, Outbox outbox, Timing timing, EngineId engine) {
+    this.clock = clock;
+    this.outbox = outbox;
     this.timing = timing;
     this.engine = engine;
   }
@@ -65,7 +68,7 @@ final class UploadMonitor {
     if (unprobedBytes >= PROBE_INTERVAL_BYTES) {
       receivers.stream()
           .map(this::getPath)
-          .filter(path -> path.echoDeadlineMs <= context.getNowMs())
+          .filter(path -> path.echoDeadlineMs <= clock.getNowMs())
           .sorted(Comparator.comparingLong(path -> path.probedMs))
           .limit(wasEchoLate ? MAX_PROBE_COUNT : 1)
           .forEach(this::sendProbe);
@@ -76,7 +79,7 @@ final class UploadMonitor {
    * Keeps probing {@code receiver}, and returns whether it has answered in the last two timeouts.
    */
   boolean pollAlive(int receiver) {
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     Path path = getPath(receiver);
     if (path.echoDeadlineMs <= nowMs && path.probedMs <= nowMs - timing.laneTimeoutMs() / 2) {
       sendProbe(path);
@@ -86,7 +89,7 @@ final class UploadMonitor {
 
   void onEcho(int sender, PeerMessage.RelayEcho echo) {
     cancelProbesAfterPause();
-    long nowMs = context.getNowMs();
+    long nowMs = clock.getNowMs();
     Path path = paths.get(sender);
     if (path == null || path.probedMs != echo.sentMs() || path.echoDeadlineMs <= nowMs) {
       return;
@@ -107,7 +110,7 @@ final class UploadMonitor {
   int computeQueueDelayMs() {
     int[] delaysMs =
         paths.values().stream()
-            .filter(path -> context.getNowMs() < path.sampleExpiryMs)
+            .filter(path -> clock.getNowMs() < path.sampleExpiryMs)
             .mapToInt(path -> path.delayMs)
             .sorted()
             .toArray();
@@ -120,7 +123,7 @@ final class UploadMonitor {
    */
   private void cancelProbesAfterPause() {
     long pauseStartMs = lastActivityMs;
-    lastActivityMs = context.getNowMs();
+    lastActivityMs = clock.getNowMs();
     if (lastActivityMs - pauseStartMs > 2L * timing.laneTimeoutMs()) {
       paths.values().stream()
           .filter(path -> path.probedMs <= pauseStartMs)
@@ -138,8 +141,8 @@ final class UploadMonitor {
 
   private void sendProbe(Path path) {
     unprobedBytes = 0;
-    path.probedMs = context.getNowMs();
+    path.probedMs = clock.getNowMs();
     path.echoDeadlineMs = path.probedMs + (long) PROBE_TIMEOUT_FACTOR * timing.laneTimeoutMs();
-    context.outbox().send(path.receiver, new PeerMessage.RelayProbe(engine, path.probedMs));
+    outbox.send(path.receiver, new PeerMessage.RelayProbe(engine, path.probedMs));
   }
 }

@@ -12,9 +12,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -33,7 +35,9 @@ public final class ReplyCollector {
   private static final int MAX_TALLIES = 32;
   private static final int MAX_EARLY_REPLIES_PER_MEMBER = 8;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final ReplicaListener listener;
   private final NavigableMap<Long, ReplyTally> tallies = new TreeMap<>();
 
   /** Replies for heights that this replica has not committed yet. */
@@ -55,19 +59,21 @@ public final class ReplyCollector {
 
   private @Nullable ReplyTally previousSaved;
 
-  public ReplyCollector(ReplicaContext context) {
-    this.context = context;
-    this.nextRenewal = context.createDeadline();
-    this.nextWidening = context.createDeadline();
+  public ReplyCollector(StepClock clock, Outbox outbox, ReplicaListener listener) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.listener = listener;
+    this.nextRenewal = new Deadline(clock);
+    this.nextWidening = new Deadline(clock);
   }
 
   /** Keeps replies coming for a few seconds. */
   public void extendInterest() {
-    if (context.getNowMs() > interestExpiryMs) {
+    if (clock.getNowMs() > interestExpiryMs) {
       nextRenewal.expire();
       postponeWidening();
     }
-    interestExpiryMs = context.getNowMs() + INTEREST_MS;
+    interestExpiryMs = clock.getNowMs() + INTEREST_MS;
   }
 
   public void onCommitted(Epoch epoch, CommittedBlock block) {
@@ -110,12 +116,12 @@ public final class ReplyCollector {
   }
 
   public void poll() {
-    if (context.getNowMs() > interestExpiryMs || tallies.isEmpty()) {
+    if (clock.getNowMs() > interestExpiryMs || tallies.isEmpty()) {
       return;
     }
     Epoch epoch = tallies.lastEntry().getValue().getEpoch();
     if (isWaiting() && nextWidening.hasExpired()) {
-      List<ValidatorSet> committees = epoch.getCommitteesFrom(context.getSelf());
+      List<ValidatorSet> committees = epoch.getCommitteesFrom(outbox.getSelf());
       List<Integer> members =
           committees.get(widenedCommitteeCount++ % committees.size()).getMembers();
       askedMembers.addAll(members);
@@ -129,7 +135,7 @@ public final class ReplyCollector {
         askedMembers.clear();
         askedMembers.addAll(previousSaved.getFastestRepliers(SPARE_REPLIERS));
       } else if (askedMembers.isEmpty()) {
-        askedMembers.addAll(epoch.getCommitteesFrom(context.getSelf()).getFirst().getMembers());
+        askedMembers.addAll(epoch.getCommitteesFrom(outbox.getSelf()).getFirst().getMembers());
       }
       sendRequest(askedMembers);
     }
@@ -145,7 +151,7 @@ public final class ReplyCollector {
       lastSaved = tally;
       widenedCommitteeCount = 0;
       postponeWidening();
-      context.listener().onSaved(saved);
+      listener.onSaved(saved);
     }
   }
 
@@ -163,6 +169,6 @@ public final class ReplyCollector {
   }
 
   private void sendRequest(Collection<Integer> members) {
-    context.outbox().multicast(members, new PeerMessage.ReplyRequest(tallies.lastKey()));
+    outbox.multicast(members, new PeerMessage.ReplyRequest(tallies.lastKey()));
   }
 }

@@ -5,13 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
+import org.zinnia.tierlog.core.context.SyncQueue;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Reply;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Signs a reply for each committed checkpoint once it is on disk, for the entry replicas that have
@@ -23,14 +27,23 @@ public final class ReplySigner {
 
   private static final int RECENT_COUNT = 32;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Keyring keys;
+  private final EpochChain epochs;
+  private final SyncQueue syncQueue;
 
   private final Map<Integer, Long> leaseExpiriesMs = new TreeMap<>();
   private final NavigableMap<Long, Checkpoint> durableCheckpoints = new TreeMap<>();
   private long certifiedLogSize;
 
-  public ReplySigner(ReplicaContext context) {
-    this.context = context;
+  public ReplySigner(
+      StepClock clock, Outbox outbox, Keyring keys, EpochChain epochs, SyncQueue syncQueue) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.keys = keys;
+    this.epochs = epochs;
+    this.syncQueue = syncQueue;
   }
 
   /**
@@ -43,21 +56,19 @@ public final class ReplySigner {
     if (isNews) {
       certifiedLogSize = checkpoint.logSize();
     }
-    context
-        .syncQueue()
-        .runAfterSync(
-            () -> {
-              durableCheckpoints.put(checkpoint.height(), checkpoint);
-              durableCheckpoints.headMap(checkpoint.height() - RECENT_COUNT).clear();
-              leaseExpiriesMs.values().removeIf(expiryMs -> expiryMs < context.getNowMs());
-              if (isCurrent && isNews && !leaseExpiriesMs.isEmpty()) {
-                sendReply(leaseExpiriesMs.keySet(), checkpoint);
-              }
-            });
+    syncQueue.runAfterSync(
+        () -> {
+          durableCheckpoints.put(checkpoint.height(), checkpoint);
+          durableCheckpoints.headMap(checkpoint.height() - RECENT_COUNT).clear();
+          leaseExpiriesMs.values().removeIf(expiryMs -> expiryMs < clock.getNowMs());
+          if (isCurrent && isNews && !leaseExpiriesMs.isEmpty()) {
+            sendReply(leaseExpiriesMs.keySet(), checkpoint);
+          }
+        });
   }
 
   public void onRequest(int sender, PeerMessage.ReplyRequest request) {
-    leaseExpiriesMs.put(sender, context.getNowMs() + LEASE_MS);
+    leaseExpiriesMs.put(sender, clock.getNowMs() + LEASE_MS);
     Checkpoint checkpoint = durableCheckpoints.get(request.height());
     if (checkpoint != null) {
       sendReply(List.of(sender), checkpoint);
@@ -65,14 +76,11 @@ public final class ReplySigner {
   }
 
   private void sendReply(Collection<Integer> members, Checkpoint checkpoint) {
-    Epoch epoch = context.epochs().getEpoch(checkpoint.epoch());
+    Epoch epoch = epochs.getEpoch(checkpoint.epoch());
     Bytes signature =
-        context
-            .getKeys(epoch)
+        keys.selectKeys(epoch.getConfiguration())
             .replySigner()
             .sign(Reply.createMessage(epoch.getClusterId(), checkpoint));
-    context
-        .outbox()
-        .multicast(members, new PeerMessage.ReplyDelivery(checkpoint.height(), signature));
+    outbox.multicast(members, new PeerMessage.ReplyDelivery(checkpoint.height(), signature));
   }
 }

@@ -21,11 +21,18 @@ class EntryReplicaTest {
   private final Epoch epoch = fixture.start.epoch();
   private final EntryReplica entry =
       new EntryReplica(
-          fixture.context,
+          fixture.context.clock(),
+          fixture.context.outbox(),
+          fixture.context.random(),
           epoch,
           fixture.lanes,
           new FlowControl(
-              fixture.context, epoch.getTiming(), epoch.getParameters().laneWindowBytes(), 1),
+              fixture.context.clock(),
+              fixture.context.store(),
+              fixture.context.listener(),
+              epoch.getTiming(),
+              epoch.getParameters().laneWindowBytes(),
+              1),
           fixture.counters);
 
   @Test

@@ -24,9 +24,20 @@ class FetcherTest {
   private final int timeoutMs = epoch.getTiming().requestTimeoutMs();
   private final FlowControl flow =
       new FlowControl(
-          fixture.context, epoch.getTiming(), epoch.getParameters().laneWindowBytes(), 2);
+          fixture.context.clock(),
+          fixture.context.store(),
+          fixture.context.listener(),
+          epoch.getTiming(),
+          epoch.getParameters().laneWindowBytes(),
+          2);
   private final Fetcher fetcher =
-      new Fetcher(fixture.context, epoch, flow, epoch.getCommittees().getFirst());
+      new Fetcher(
+          fixture.context.clock(),
+          fixture.context.outbox(),
+          fixture.context.random(),
+          epoch,
+          flow,
+          epoch.getCommittees().getFirst());
 
   @Test
   void aSilentPeerCostsOneTimeoutAndIsThenAvoided() {

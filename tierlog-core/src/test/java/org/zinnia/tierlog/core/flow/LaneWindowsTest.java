@@ -58,7 +58,12 @@ class LaneWindowsTest {
       this.clock = context.clock();
       this.flow =
           new FlowControl(
-              context, Timing.derive(parameters), parameters.laneWindowBytes(), LANE_COUNT);
+              context.clock(),
+              context.store(),
+              context.listener(),
+              Timing.derive(parameters),
+              parameters.laneWindowBytes(),
+              LANE_COUNT);
       this.pacers =
           IntStream.range(0, LANE_COUNT)
               .mapToObj(lane -> new Pacer(flow, lane, 4, Timing.derive(parameters), 0))
@@ -180,11 +185,11 @@ class LaneWindowsTest {
     model.offerLoad(LANE_COUNT, 96);
     model.runFor(10);
     FlowControl next =
-        new FlowControl(
-            new LaneFixture(CLUSTER, RecoveryMarker.NONE).context,
-            Timing.derive(model.parameters),
-            model.parameters.laneWindowBytes(),
-            LANE_COUNT / 2);
+        new LaneFixture(CLUSTER, RecoveryMarker.NONE)
+            .createFlowControl(
+                Timing.derive(model.parameters),
+                model.parameters.laneWindowBytes(),
+                LANE_COUNT / 2);
 
     next.inheritRates(model.flow);
 

@@ -26,7 +26,12 @@ class PacerTest {
     Pacer pacer =
         new Pacer(
             new FlowControl(
-                fixture.context, Timing.derive(parameters), parameters.laneWindowBytes(), 1),
+                fixture.context.clock(),
+                fixture.context.store(),
+                fixture.context.listener(),
+                Timing.derive(parameters),
+                parameters.laneWindowBytes(),
+                1),
             0,
             4,
             Timing.derive(parameters),

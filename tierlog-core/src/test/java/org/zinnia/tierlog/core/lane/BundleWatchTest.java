@@ -22,7 +22,12 @@ class BundleWatchTest {
   private final LaneFixture fixture =
       new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
   private final BundleWatch watch =
-      new BundleWatch(fixture.context, TIMEOUT_MS, new EngineId(0, 0), fixture.counters);
+      new BundleWatch(
+          fixture.context.clock(),
+          fixture.context.outbox(),
+          TIMEOUT_MS,
+          new EngineId(0, 0),
+          fixture.counters);
   private final List<Integer> forwardedMembers = new ArrayList<>();
 
   @Test

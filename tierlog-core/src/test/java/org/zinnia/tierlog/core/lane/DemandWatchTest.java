@@ -32,10 +32,12 @@ class DemandWatchTest {
       new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
   private final Lane lane = fixture.lanes.getFirst();
   private final DemandWatch watch =
-      new DemandWatch(fixture.context, TIMEOUT_MS, lane, fixture.counters);
+      new DemandWatch(
+          fixture.context.clock(), fixture.context.outbox(), TIMEOUT_MS, lane, fixture.counters);
   private final LaneIntake intake =
       new LaneIntake(
-          fixture.context,
+          fixture.context.clock(),
+          fixture.context.outbox(),
           Parameters.derive(1, 2, Limits.MAX_COMMITTEES),
           lane.getCommittee().getEngine(),
           fixture.counters,

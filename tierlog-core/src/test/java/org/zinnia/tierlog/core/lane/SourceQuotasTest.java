@@ -28,7 +28,7 @@ class SourceQuotasTest {
       new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
   private final Epoch epoch = fixture.start.epoch();
   private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
-  private final LaneRuntime runtime = fixture.createRuntime(lane.getIndex());
+  private final Dissemination dissemination = fixture.startLanes();
 
   @Test
   void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {
@@ -66,7 +66,7 @@ class SourceQuotasTest {
         Proposal batch =
             fixture.cluster.createBatch(
                 lane.getIndex(), lane.getChain().getNewest(), junk.getBatch());
-        runtime.onMessage(
+        dissemination.onMessage(
             supplier,
             new PeerMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
             junk.getBundles());
@@ -104,7 +104,7 @@ class SourceQuotasTest {
   /** Returns whether the lane then holds the batch. */
   private boolean pushBatch(int sender, ProposalRef parent, Batch payload) {
     Proposal batch = fixture.cluster.createBatch(lane.getIndex(), parent, payload);
-    runtime.onMessage(
+    dissemination.onMessage(
         sender, new PeerMessage.BatchDelivery(batch, null, false, Bytes.EMPTY), List.of());
     return lane.getChain().holds(batch.getRef());
   }

@@ -38,7 +38,12 @@ class ThroughputWatchTest {
     LaneFixture fixture = new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
     FlowControl flow =
         new FlowControl(
-            fixture.context, Timing.derive(parameters), parameters.laneWindowBytes(), 1);
+            fixture.context.clock(),
+            fixture.context.store(),
+            fixture.context.listener(),
+            Timing.derive(parameters),
+            parameters.laneWindowBytes(),
+            1);
     ThroughputWatch watch = new ThroughputWatch(fixture.context.clock(), flow, 0);
     for (long nowMs = 0; nowMs < MAX_DURATION_MS; nowMs += STEP_MS) {
       fixture.context.clock().setTime(nowMs, 0);

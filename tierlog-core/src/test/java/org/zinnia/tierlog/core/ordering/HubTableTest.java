@@ -14,7 +14,13 @@ class HubTableTest {
   void directProposalReachesEveryoneAndOnlyItsVotersBecomeHubs() {
     LaneFixture fixture = new LaneFixture(new SigningCluster(17, 1), RecoveryMarker.NONE);
     Epoch epoch = fixture.start.epoch();
-    HubTable hubs = new HubTable(fixture.context, epoch, _ -> false);
+    HubTable hubs =
+        new HubTable(
+            fixture.context.getSelf(),
+            fixture.context.clock(),
+            fixture.context.random(),
+            epoch,
+            _ -> false);
     List<List<Integer>> groups = HubTable.listGroups(epoch, fixture.context.getSelf());
     List<Integer> members = groups.stream().flatMap(List::stream).toList();
     members.forEach(hubs::onBypass);

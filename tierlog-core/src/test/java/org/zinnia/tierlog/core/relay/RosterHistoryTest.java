@@ -29,7 +29,8 @@ class RosterHistoryTest {
   private final List<Integer> members = committee.getMembers();
   private final int leader = committee.getLeader(VIEW);
   private final RosterHistory history =
-      new RosterHistory(new LaneFixture(cluster, RecoveryMarker.NONE).context, epoch, committee);
+      new RosterHistory(
+          0, new LaneFixture(cluster, RecoveryMarker.NONE).context.misbehavior(), epoch, committee);
 
   @Test
   void onlyTheProvenLeaderCanChangeTheSupplier() {

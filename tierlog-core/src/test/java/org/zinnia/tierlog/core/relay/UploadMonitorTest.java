@@ -20,7 +20,8 @@ class UploadMonitorTest {
   private final Epoch epoch = fixture.start.epoch();
   private final EngineId engine = epoch.getCommittees().getFirst().getEngine();
   private final UploadMonitor monitor =
-      new UploadMonitor(fixture.context, epoch.getTiming(), engine);
+      new UploadMonitor(
+          fixture.context.clock(), fixture.context.outbox(), epoch.getTiming(), engine);
 
   @Test
   void aLongPathIsNoQueue() {
