@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
@@ -90,7 +91,13 @@ public final class Gateway implements AutoCloseable {
               log, settings.member(), table, cipher, settings.retention().plus(RETENTION_MARGIN));
       WriterElection election =
           new WriterElection(
-              log, probe, identity, keys, settings.peerAddress(), settings.instance());
+              log,
+              probe,
+              identity,
+              keys,
+              Optional::empty,
+              settings.peerAddress(),
+              settings.instance());
       closeSteps.push(
           () -> {
             election.resignWriter();

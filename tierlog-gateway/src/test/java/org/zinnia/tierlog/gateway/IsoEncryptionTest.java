@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
@@ -95,19 +94,22 @@ class IsoEncryptionTest {
     List<Bytes> earlierKeys = getPayeeKeys();
     replaceKeyAfterSigning();
 
-    Bytes attachment = Transfer.parse(readInstruction()).attachment();
+    Bytes attachment = Transfer.parse(readInstruction("key")).attachment();
     assertThat(MessageRecipients.excludesKeys(attachment, earlierKeys)).isFalse();
     assertThat(MessageRecipients.excludesKeys(attachment, getPayeeKeys())).isTrue();
   }
 
+  /** Bug 17: no record can recall a ciphertext that a replica has, but none is added to it. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 17: a revoked key decrypts a message that was signed before its revocation",
-      withExceptions = AssertionError.class)
-  void encryptsForAKeyThatIsReplacedAfterThePaymentIsSigned() throws Exception {
+  void letsARevokedKeyDecryptOnlyWhatWasSignedBeforeItsRevocation() throws Exception {
     replaceKeyAfterSigning();
+    postFile(fixture.gateway, FILE.replace(">key<", ">later<"));
 
-    assertOnlyNewKeyDecrypts();
+    AttachmentCipher revoked = new AttachmentCipher(List.of(FakeCluster.getClientSecret(1)));
+    assertThat(revoked.decryptAttachment(readTransfer("key"))).isPresent();
+    assertThat(revoked.decryptAttachment(readTransfer("later"))).isEmpty();
+    assertThat(new AttachmentCipher(List.of(NEW_SECRET)).decryptAttachment(readTransfer("later")))
+        .isPresent();
   }
 
   private void replaceKeyAfterSigning() throws InterruptedException {
@@ -136,7 +138,7 @@ class IsoEncryptionTest {
   }
 
   private void assertOnlyNewKeyDecrypts() {
-    Transfer transfer = GatewayRecord.parse(readInstruction()).orElseThrow().payment().transfer();
+    Transfer transfer = readTransfer("key");
     assertThat(new AttachmentCipher(List.of(NEW_SECRET)).decryptAttachment(transfer)).isPresent();
     assertThat(
             new AttachmentCipher(List.of(FakeCluster.getClientSecret(1)))
@@ -144,9 +146,13 @@ class IsoEncryptionTest {
         .isEmpty();
   }
 
-  private Bytes readInstruction() {
+  private Transfer readTransfer(String key) {
+    return GatewayRecord.parse(readInstruction(key)).orElseThrow().payment().transfer();
+  }
+
+  private Bytes readInstruction(String key) {
     long index =
-        HttpCaller.parseJson(new HttpCaller(fixture.gateway).sendGet("/v1/payments/key"))
+        HttpCaller.parseJson(new HttpCaller(fixture.gateway).sendGet("/v1/payments/" + key))
             .required("index")
             .asLong();
     try (TierlogClient client = fixture.connectClient(2)) {

@@ -11,6 +11,8 @@ import static org.zinnia.tierlog.gateway.IsoFiles.createTransaction;
 import static org.zinnia.tierlog.gateway.IsoFiles.parseStatuses;
 import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -395,101 +398,130 @@ class IsoRetryTest {
         .isEqualTo(first);
   }
 
-  /** Bug 286. */
+  /** Bug 286: version 0.2.0 settled these files. */
   @Test
-  void repeatsTheStatusesOfFilesThatOnlyThePreviousVersionAccepted() throws Exception {
-    String unknownPayee = createKeyedTransaction("rejected", "").replace("BBBBFRPP", "CCCCFRPP");
-    Function<String, String> createMixedFile =
-        key -> createFile("run", createKeyedTransaction(key, ""), unknownPayee);
-    Map<String, String> filesByKey =
+  void refusesInvalidFilesThatWereSettledAndReplaysTheirCorrections() throws Exception {
+    Function<String, String> createValidFile =
+        key -> createFile("run", createKeyedTransaction(key, ""));
+    Map<String, UnaryOperator<String>> defectsByKey =
         Map.of(
-            "header", createMixedFile.apply("header").replaceAll("<SttlmInf>.*</SttlmInf>", ""),
-            "size", createMixedFile.apply("size").replaceFirst("Dupont", ">".repeat(200_000)),
-            "control",
-                "<?xml version='1.1'?>"
-                    + createMixedFile.apply("control").replace("Dupont", "a&#1;b"),
-            "charset", createMixedFile.apply("charset"));
+            "header", file -> file.replaceAll("<SttlmInf>.*</SttlmInf>", ""),
+            "long-header", file -> file.replace(">run<", ">" + "x".repeat(33_000) + "<"),
+            "sum", file -> file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>"),
+            "size", file -> file.replaceFirst("Dupont", ">".repeat(200_000)),
+            "control", file -> "<?xml version='1.1'?>" + file.replace("Dupont", "a&#1;b"),
+            "charset", file -> file);
     fixture.gateway.close();
     Map<String, Long> indexesByKey = new HashMap<>();
-    for (Map.Entry<String, String> file : filesByKey.entrySet()) {
-      String stored = file.getValue().replace("&#1;", "&#xFFFD;");
-      indexesByKey.put(file.getKey(), fixture.orderMessage(256, file.getKey(), 1250, stored));
-    }
+    defectsByKey.forEach(
+        (key, defect) -> {
+          String stored = defect.apply(createValidFile.apply(key)).replace("&#1;", "&#xFFFD;");
+          indexesByKey.put(key, fixture.orderMessage(256, key, 1250, stored));
+        });
 
     try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
-      filesByKey.forEach(
-          (key, file) -> {
+      long logSize = fetchLogSize();
+      String unknownPayee = createKeyedTransaction("rejected", "").replace("BBBBFRPP", "CCCCFRPP");
+      defectsByKey.forEach(
+          (key, defect) -> {
+            String file =
+                defect.apply(createFile("run", createKeyedTransaction(key, ""), unknownPayee));
             String contentType =
                 key.equals("charset") ? "text/xml; charset=iso-8859-1" : "text/xml";
-            var statuses =
-                parseStatuses(
-                    new HttpCaller(upgraded).postXml(file.getBytes(UTF_8), "", contentType));
-            assertThat(statuses.getFirst().getTxSts() + statuses.getFirst().getClrSysRef())
+            assertThat(
+                    new HttpCaller(upgraded).postXml(file.getBytes(UTF_8), "", contentType).body())
                 .as(key)
-                .isEqualTo("ACSC" + indexesByKey.get(key));
-            assertRejected(statuses.getLast(), "RC01", "CCCCFRPP");
+                .contains("\"status\":400", "an earlier one may have");
+          });
+      assertThat(fetchLogSize()).isEqualTo(logSize);
+
+      indexesByKey.forEach(
+          (key, index) -> {
+            var status = postFile(upgraded, createValidFile.apply(key)).getFirst();
+            if (key.equals("size") || key.equals("control")) {
+              assertRejected(status, "AM05", "index " + index);
+            } else {
+              assertThat(status.getTxSts() + status.getClrSysRef())
+                  .as(key)
+                  .isEqualTo("ACSC" + index);
+            }
           });
     }
   }
 
-  /** Bug 286. */
+  /** Bugs 286 and 324. */
   @Test
-  void neitherRefusesNorCompletesAPartlySettledFileWithAWrongSum() {
+  void writesNothingForAnInvalidFileThatRepeatsASettledTransaction() {
     String settled = createKeyedTransaction("settled", "");
     postFile(fixture.gateway, createFile("run", settled));
     String file = createFile("run", settled, createKeyedTransaction("new", ""));
-    String invalid = file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>");
     HttpCaller caller = new HttpCaller(fixture.gateway);
+    long logSize = fetchLogSize();
 
-    assertThat(caller.postXml(invalid.getBytes(UTF_8)).body())
-        .contains("\"status\":503", "CtrlSum is 1");
-    assertThat(caller.postXml(invalid.replace("Dupont", "Durand").getBytes(UTF_8)).body())
+    String wrongDate =
+        file.replace("<SttlmInf>", "<IntrBkSttlmDt>01.02.2026</IntrBkSttlmDt><SttlmInf>");
+    assertThat(caller.postXml(wrongDate.getBytes(UTF_8)).body())
+        .contains("\"status\":400", "IntrBkSttlmDt");
+    String wrongSum = file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>");
+    assertThat(caller.postXml(wrongSum.getBytes(UTF_8)).body())
         .contains("\"status\":400", "CtrlSum is 1");
 
+    assertThat(fetchLogSize()).isEqualTo(logSize);
     assertThat(caller.sendGet("/v1/payments/new").statusCode()).isEqualTo(404);
     assertThat(postFile(fixture.gateway, file))
         .extracting(status -> status.getTxSts())
         .containsExactly("ACSC", "ACSC");
   }
 
+  /** Bug 325. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 286: a file above a limit that 0.2.0 lacked is refused before its keys are read",
-      withExceptions = AssertionError.class)
-  void repeatsTheStatusOfWhatThePreviousVersionSettledWithAnOversizedHeader() throws Exception {
-    String file = createFile("x".repeat(33_000), createKeyedTransaction("key", ""));
-    fixture.gateway.close();
-    fixture.orderMessage(256, "key", 1250, file);
+  void repeatsTheFirstStatusWithControlCharactersAroundAValue() {
+    String settled = createKeyedTransaction("settled", "");
+    var first = postFile(fixture.gateway, createFile("run", settled)).getFirst();
+    String padded = settled.replaceFirst("<Nm>([^<]*)<", "<Nm>&#xB;$1&#x1F; <");
+    assertThat(padded).isNotEqualTo(settled);
 
-    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
-      assertThat(postFile(upgraded, file).getFirst().getTxSts()).isEqualTo("ACSC");
+    for (String file :
+        List.of(
+            createFile("run", padded),
+            createFile("run", padded, createKeyedTransaction("new", "")))) {
+      assertThat(postFile(fixture.gateway, "<?xml version='1.1'?>" + file).getFirst())
+          .isEqualTo(first);
     }
   }
 
-  /** Version 0.2.0 rejected this amount for its 20 digits, and left the log empty. */
+  /** Bug 323. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 286: 0.2.0 recorded no rejection, so its retry equals a first attempt",
-      withExceptions = AssertionError.class)
-  void repeatsThePreviousVersionsRejectionOfAValidTransaction() {
-    String file =
-        createFile("run", createKeyedTransaction("key", ""))
-            .replace("12.50", "1.0000000000000000000");
+  void asksToRepeatAnUploadThatIsCutOffOrOutlastsTheGateway() throws Exception {
+    byte[] file = createFile("run", createKeyedTransaction("key", "")).getBytes(UTF_8);
+    String headers =
+        "POST /v1/iso20022 HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/xml\r\nExpect: 100-continue\r\n";
+    for (boolean isStopping : new boolean[] {false, true}) {
+      try (Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), fixture.gateway.getHttpPort())) {
+        socket
+            .getOutputStream()
+            .write((headers + "Content-Length: " + file.length + "\r\n\r\n").getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12))
+            .asString(UTF_8)
+            .isEqualTo("HTTP/1.1 100");
+        socket.getOutputStream().write(file, 0, file.length - 200);
+        if (isStopping) {
+          fixture.gateway.close();
+        } else {
+          socket.shutdownOutput();
+        }
 
-    assertThat(postFile(fixture.gateway, file).getFirst().getTxSts()).isEqualTo("RJCT");
+        assertThat(socket.getInputStream())
+            .asString(UTF_8)
+            .contains("HTTP/1.1 503", "repeat the same request");
+      }
+    }
   }
 
-  /** Bug 286. */
-  @Test
-  void repeatsTheStatusOfWhatThePreviousVersionSettledWithAWrongSum() throws Exception {
-    String file = createFile("run", createKeyedTransaction("key", ""));
-    fixture.gateway.close();
-    long index = fixture.orderMessage(256, "key", 1250, file);
-
-    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
-      assertThat(postFile(upgraded, file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>")))
-          .extracting(status -> status.getTxSts() + status.getClrSysRef())
-          .containsExactly("ACSC" + index);
+  private long fetchLogSize() {
+    try (TierlogClient client = fixture.connectClient(1)) {
+      return client.refreshFloor().join().logSize();
     }
   }
 }

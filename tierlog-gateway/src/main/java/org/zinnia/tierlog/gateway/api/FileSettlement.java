@@ -12,10 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +47,6 @@ public final class FileSettlement {
   private final int member;
   private final MessageCipher cipher;
   private final WriterRouter router;
-  private final Supplier<CompletableFuture<Void>> requireUpgrade;
   private final TierlogClient client;
   private final LogTermGuard termGuard;
   private final FreshCheckpoints checkpoints;
@@ -60,7 +57,6 @@ public final class FileSettlement {
       int member,
       MessageCipher cipher,
       WriterRouter router,
-      Supplier<CompletableFuture<Void>> requireUpgrade,
       TierlogClient client,
       LogTermGuard termGuard,
       FreshCheckpoints checkpoints,
@@ -69,7 +65,6 @@ public final class FileSettlement {
     this.member = member;
     this.cipher = cipher;
     this.router = router;
-    this.requireUpgrade = requireUpgrade;
     this.client = client;
     this.termGuard = termGuard;
     this.checkpoints = checkpoints;
@@ -77,7 +72,8 @@ public final class FileSettlement {
   }
 
   /**
-   * Submits nothing unless all of {@code input} is a pacs.008. The timeout starts again at its end.
+   * Writes nothing to the log unless all of {@code input} is a valid pacs.008. The timeout starts
+   * again at its end.
    *
    * @param charset the one that the request names, if any
    */
@@ -88,55 +84,39 @@ public final class FileSettlement {
           checkpoints.fetchCheckpoint(System.nanoTime() + timeout.toNanos()).timestampMs();
       long configurationNumber = cipher.getConfigurationNumber();
       PaymentFile file =
-          PaymentFile.read(
+          readFile(
               input,
               charset,
               new PaymentFile.Context(participants, member, cipher, logTimeMs, expiresAtMs),
-              lease::acquireMore);
+              lease);
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Runnable termCheck = termGuard.createTermCheck();
-      Consumer<Map<String, SubmitResult>> reportResults =
-          resultsByKey -> {
-            StatusReport report = createReport(file, resultsByKey, deadlineNs);
+      router.checkExpiries(file.listPayments());
+      ApiException.runAfterSubmission(
+          () -> {
+            StatusReport report =
+                createReport(
+                    file, submitPayments(file, configurationNumber, deadlineNs), deadlineNs);
             termCheck.run();
             sink.accept(report);
-          };
-      String error = file.error();
-      if (error == null) {
-        router.checkExpiries(file.listPayments());
-        ApiException.runAfterSubmission(
-            () -> reportResults.accept(submitPayments(file, configurationNumber, deadlineNs)));
-      } else {
-        Map<String, SubmitResult> resultsByKey = findEarlierPayments(file, error, deadlineNs);
-        ApiException.runAfterSubmission(() -> reportResults.accept(resultsByKey));
-      }
+          });
     }
   }
 
-  /**
-   * Returns a conflict for each used key of a file with an {@code error}, if none of its payments
-   * remains to be submitted. A refusal would deny the transactions that are in the log.
-   */
-  private Map<String, SubmitResult> findEarlierPayments(
-      PaymentFile file, String error, long deadlineNs) {
-    Map<Integer, SubmitResult> conflicts = findConflicts(file.transactions(), deadlineNs);
-    if (new RetryResolver(client, checkpoints, cipher, deadlineNs)
-        .resolveResults(file, conflicts).values().stream()
-            .noneMatch(StatusReport.Ordered.class::isInstance)) {
-      throw new IllegalArgumentException(error);
+  /** A refusal precedes any look-up, so it proves nothing about the file's transactions. */
+  private static PaymentFile readFile(
+      InputStream input,
+      @Nullable Charset charset,
+      PaymentFile.Context context,
+      Quota.Lease lease) {
+    try {
+      return PaymentFile.read(input, charset, context, lease::acquireMore);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          e.getMessage()
+              + "; this request submitted nothing, but an earlier one may have, so keep each UETR and TxId",
+          e);
     }
-    Map<String, SubmitResult> resultsByKey = new HashMap<>();
-    conflicts.values().forEach(result -> resultsByKey.put(result.idempotencyKey(), result));
-    if (!file.listPayments().stream()
-        .map(Payment::idempotencyKey)
-        .allMatch(resultsByKey::containsKey)) {
-      throw new ApiException(
-          ApiException.Kind.UNAVAILABLE,
-          "the log holds a part of the file, and the rest cannot be submitted: "
-              + error
-              + "; correct that, and send the file with the same UETR and TxId values");
-    }
-    return resultsByKey;
   }
 
   /** The messages are encrypted for {@code configurationNumber}, or a later configuration. */
@@ -215,10 +195,7 @@ public final class FileSettlement {
       List<FileTransaction> transactions,
       Function<FileTransaction, Optional<RejectionRecord>> createRecord,
       long deadlineNs) {
-    if (!transactions.isEmpty()) {
-      // Gateways of 0.2.0 ignore rejection records, and accept some invalid transactions.
-      awaitResult(requireUpgrade.get(), deadlineNs);
-    }
+
     transactions.stream()
         .flatMap(transaction -> createRecord.apply(transaction).stream())
         .gather(Gatherers.windowFixed(PaymentStore.MAX_PAYMENTS_PER_CALL))

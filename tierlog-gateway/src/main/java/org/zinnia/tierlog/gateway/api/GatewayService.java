@@ -94,7 +94,6 @@ public final class GatewayService {
                 member,
                 cipher,
                 router,
-                election::requireUpgrade,
                 client,
                 termGuard,
                 new FreshCheckpoints(floorRefreshes),

@@ -2,10 +2,12 @@ package org.zinnia.tierlog.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import io.netty.util.NetUtil;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.util.regex.Matcher;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
@@ -58,7 +60,7 @@ final class HttpRouter extends Handler.Abstract {
         runRoute(route, exchange, encodedPath);
       }
     } catch (UncheckedIOException e) {
-      throw e;
+      sendUploadFailure(exchange, e);
     } catch (RuntimeException e) {
       sendProblem(exchange, Problem.fromFailure(e));
     } finally {
@@ -111,6 +113,21 @@ final class HttpRouter extends Handler.Abstract {
           HttpStatus.MISDIRECTED_REQUEST_421,
           "Host is " + host + ", expected localhost or an IP address on a gateway without TLS");
     }
+  }
+
+  /** An upload that timed out or was cut off proves nothing about its content. */
+  private static void sendUploadFailure(Exchange exchange, UncheckedIOException failure) {
+    if (exchange.response().isCommitted()) {
+      throw failure;
+    }
+    Problem problem =
+        new Problem(
+            HttpStatus.SERVICE_UNAVAILABLE_503,
+            "the body did not arrive completely: "
+                + Throwables.getRootCause(failure).getMessage()
+                + "; repeat the same request");
+    exchange.response().getHeaders().put(HttpFields.CONNECTION_CLOSE);
+    exchange.writeContent(Problem.CONTENT_TYPE, problem.prepareResponse(exchange.response()), true);
   }
 
   private static void sendProblem(Exchange exchange, Problem problem) {

@@ -12,7 +12,6 @@ import com.google.common.xml.XmlEscapers;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ final class ElementCopier {
 
   private final XMLStreamReader reader;
   private final int maxChars;
-  private final Consumer<String> onError;
   private final StringBuilder xml;
 
   /** The text since the last tag, which the parser may deliver in several parts. */
@@ -42,9 +40,7 @@ final class ElementCopier {
   /** The namespaces that each open element declares, by prefix, outermost first. */
   private final ArrayDeque<Map<String, String>> scopes = new ArrayDeque<>();
 
-  ElementCopier(
-      XMLStreamReader reader, StringBuilder copyBuffer, int maxChars, Consumer<String> onError) {
-    this.onError = onError;
+  ElementCopier(XMLStreamReader reader, StringBuilder copyBuffer, int maxChars) {
     this.xml = copyBuffer;
     this.reader = reader;
     this.maxChars = maxChars;
@@ -177,7 +173,8 @@ final class ElementCopier {
       String value = text.toString();
       if (!omitsBlank || !value.isBlank()) {
         // A parser turns a literal carriage return into a line feed.
-        xml.append(XmlEscapers.xmlContentEscaper().escape(checkText(value)).replace("\r", "&#xD;"));
+        xml.append(
+            XmlEscapers.xmlContentEscaper().escape(toXml10Text(value)).replace("\r", "&#xD;"));
       }
       text.setLength(0);
     }
@@ -185,16 +182,19 @@ final class ElementCopier {
 
   private void appendAttribute(String name, String value) {
     xml.append(' ').append(name).append("=\"");
-    xml.append(XmlEscapers.xmlAttributeEscaper().escape(checkText(value))).append('"');
+    xml.append(XmlEscapers.xmlAttributeEscaper().escape(toXml10Text(value))).append('"');
   }
 
-  private String checkText(String value) {
-    if (CONTROL_CHARACTERS.matchesAnyOf(value)) {
-      onError.accept(
-          "a value on line %d has a control character, which XML 1.0 does not allow"
-              .formatted(reader.getLocation().getLineNumber()));
+  /** Drops the control characters among the whitespace around a value, and refuses any other. */
+  private String toXml10Text(String value) {
+    if (CONTROL_CHARACTERS.matchesNoneOf(value)) {
+      return value;
     }
-    return value;
+    Checks.checkArgument(
+        CONTROL_CHARACTERS.matchesNoneOf(value.strip()),
+        "a value on line %d has a control character, which XML 1.0 does not allow",
+        reader.getLocation().getLineNumber());
+    return CONTROL_CHARACTERS.removeFrom(value);
   }
 
   private void appendEndTag(String name) {

@@ -8,11 +8,11 @@ import com.google.common.io.CountingInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -48,7 +48,6 @@ final class Pacs008Reader {
   private static final int BUFFER_BYTES_PER_INPUT_BYTE = 8;
 
   private final IntConsumer chargeBytes;
-  private final Consumer<String> onError;
   private final CountingInputStream input;
   private final int maxElementBytes;
   private final XMLStreamReader reader;
@@ -65,30 +64,13 @@ final class Pacs008Reader {
 
   /**
    * {@code charset} is the one that the transport names, if any. {@code chargeBytes} gets the
-   * growth of the buffers before each wait for input, and the size of each new name.
+   * growth of the buffers before each wait for input, and the size of each new name. Every method
+   * throws {@link UncheckedIOException} if {@code source} fails.
    */
   Pacs008Reader(
       InputStream source, @Nullable Charset charset, int maxElementBytes, IntConsumer chargeBytes)
       throws XMLStreamException {
-    this(
-        source,
-        charset,
-        maxElementBytes,
-        chargeBytes,
-        error -> {
-          throw new IllegalArgumentException(error);
-        });
-  }
 
-  /** {@code onError} gets each control character or charset conflict, and reading continues. */
-  Pacs008Reader(
-      InputStream source,
-      @Nullable Charset charset,
-      int maxElementBytes,
-      IntConsumer chargeBytes,
-      Consumer<String> onError)
-      throws XMLStreamException {
-    this.onError = onError;
     this.chargeBytes = chargeBytes;
     StringBuilder copyBuffer = new StringBuilder();
     this.maxElementBytes = maxElementBytes;
@@ -98,10 +80,10 @@ final class Pacs008Reader {
             IsoXml.createReader(
                 new FilterInputStream(input) {
                   @Override
-                  public int read(byte[] buffer, int offset, int length) throws IOException {
+                  public int read(byte[] buffer, int offset, int length) {
                     checkInputSize();
                     chargeBuffers(copyBuffer.capacity());
-                    int byteCount = super.read(buffer, offset, length);
+                    int byteCount = readInput(buffer, offset, length);
                     for (int i = offset; isInputAscii && i < offset + byteCount; i++) {
                       isInputAscii = buffer[i] >= ' ' || Character.isWhitespace(buffer[i] & 0xff);
                     }
@@ -109,7 +91,7 @@ final class Pacs008Reader {
                   }
                 }),
             chargeBytes);
-    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes, onError);
+    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes);
     // The parser adds the byte order to UTF-16 and UTF-32.
     conflictingCharset =
         Charset.forName(reader.getEncoding()).equals(charset)
@@ -204,11 +186,20 @@ final class Pacs008Reader {
     elementOffset = input.getCount();
     String xml = copier.copyElement(namespace);
     if (conflictingCharset != null && !isInputAscii && !CharMatcher.ascii().matchesAllOf(xml)) {
-      onError.accept(
+      throw new IllegalArgumentException(
           "Content-Type has the charset %s, but the XML has the encoding %s and is not ASCII"
               .formatted(conflictingCharset, reader.getEncoding()));
     }
     return xml;
+  }
+
+  /** The parser would report an {@link IOException} as malformed XML. */
+  private int readInput(byte[] buffer, int offset, int length) {
+    try {
+      return input.read(buffer, offset, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void chargeBuffers(int copyBufferChars) {

@@ -9,11 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLStreamException;
@@ -23,14 +22,8 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
 
-/**
- * A whole pacs.008, with each valid transaction compressed and encrypted.
- *
- * @param error why none of its payments may be submitted, or null. Version 0.2.0 ignored these
- *     errors, so the log may hold the payments already.
- */
-public record PaymentFile(
-    String messageId, List<FileTransaction> transactions, @Nullable String error) {
+/** A whole pacs.008, with each valid transaction compressed and encrypted. */
+public record PaymentFile(String messageId, List<FileTransaction> transactions) {
   public static final long MAX_FILE_BYTES = 1 << 30;
   public static final int MAX_MEMORY_BYTES = 384 << 20;
 
@@ -66,24 +59,22 @@ public record PaymentFile(
    * Reads all of {@code input}, and calls {@code chargeBytes} for the memory that it needs.
    *
    * @param charset the one that the request names, if any
-   * @throws IllegalArgumentException if no version of the gateway could settle the file, or it
-   *     exceeds a limit
+   * @throws IllegalArgumentException if the file is invalid or exceeds a limit
+   * @throws java.io.UncheckedIOException if {@code input} fails
    */
   public static PaymentFile read(
       InputStream input, @Nullable Charset charset, Context context, IntConsumer chargeBytes) {
     IntConsumer chargeMemory = limitCharges(chargeBytes);
-    AtomicReference<@Nullable String> firstError = new AtomicReference<>();
-    Consumer<String> onError = error -> firstError.compareAndSet(null, error);
     try {
       Pacs008Reader reader =
-          new Pacs008Reader(input, charset, Pacs008Reader.MAX_ELEMENT_BYTES, chargeMemory, onError);
-      TransactionMapper mapper =
-          new TransactionMapper(context, reader.readGroupHeader(false), onError);
-      List<FileTransaction> transactions =
-          new ChunkedMapping(mapper, chargeMemory).mapAll(reader, onError);
-      return new PaymentFile(mapper.getMessageId(), transactions, firstError.get());
+          new Pacs008Reader(input, charset, Pacs008Reader.MAX_ELEMENT_BYTES, chargeMemory);
+      TransactionMapper mapper = new TransactionMapper(context, reader.readGroupHeader(false));
+      List<FileTransaction> transactions = new ChunkedMapping(mapper, chargeMemory).mapAll(reader);
+      return new PaymentFile(mapper.getMessageId(), transactions);
     } catch (XMLStreamException e) {
       throw Pacs008Reader.describeFailure(e);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IllegalArgumentException invalid ? invalid : e;
     }
   }
 
@@ -112,8 +103,7 @@ public record PaymentFile(
       this.chargeBytes = chargeBytes;
     }
 
-    List<FileTransaction> mapAll(Pacs008Reader reader, Consumer<String> onError)
-        throws XMLStreamException {
+    List<FileTransaction> mapAll(Pacs008Reader reader) throws XMLStreamException {
       while (startChunk(reader)) {
         if (chunks.size() == MAX_CHUNKS_IN_PROGRESS) {
           chunks.remove().results().join().forEach(this::addTransaction);
@@ -121,11 +111,7 @@ public record PaymentFile(
       }
       chunks.forEach(chunk -> chunk.results().join().forEach(this::addTransaction));
       totals.checkCount();
-      try {
-        totals.checkSums();
-      } catch (IllegalArgumentException e) {
-        onError.accept(String.valueOf(e.getMessage()));
-      }
+      totals.checkSums();
       if (!reader.getSupplementaryData().isEmpty()) {
         addSupplementaryData(reader.getSupplementaryData());
       }

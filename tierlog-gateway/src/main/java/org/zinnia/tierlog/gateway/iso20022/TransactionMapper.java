@@ -5,7 +5,6 @@ import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Locale;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
@@ -30,28 +29,17 @@ final class TransactionMapper {
   private static final int MAX_TRANSACTION_BYTES = 768 << 10;
 
   private final PaymentFile.Context context;
-  private final Consumer<String> onError;
   private final ParsedElement header;
   private final String messagePrefix;
 
-  /**
-   * {@code onError} gets each {@link PaymentFile#error}, on any thread.
-   *
-   * @throws IllegalArgumentException if {@code headerXml} is too long or has no {@code MsgId}
-   */
-  TransactionMapper(PaymentFile.Context context, String headerXml, Consumer<String> onError) {
-    this.onError = onError;
+  /** Throws {@link IllegalArgumentException} if {@code headerXml} is invalid or too long. */
+  TransactionMapper(PaymentFile.Context context, String headerXml) {
     this.context = context;
     Checks.checkRange(
         "characters of GrpHdr", headerXml.length(), 0, Pacs008Reader.MAX_SHARED_CHARS);
     header = ParsedElement.parseXml(headerXml);
-    if (getMessageId().isEmpty()) {
-      header.checkValid();
-      throw new IllegalArgumentException("GrpHdr: element MsgId is empty");
-    }
-    if (header.error() != null) {
-      onError.accept("GrpHdr: " + header.error());
-    }
+    header.checkValid();
+    Checks.checkArgument(!getMessageId().isEmpty(), "GrpHdr: element MsgId is empty");
     messagePrefix =
         "<Document xmlns=\""
             + Pacs008Reader.NAMESPACE
@@ -84,7 +72,7 @@ final class TransactionMapper {
     Payment payment = null;
     Rejection rejection = null;
     try {
-      // Version 0.2.0 paid a transaction without an identifier under its position.
+      // The log may hold a payment of 0.2.0 under the position. That key is only looked up.
       key = checkKey(identifier.isEmpty() ? getMessageId() + "#" + position : identifier);
       String error = parsed.transaction().error();
       if (error != null) {
@@ -95,15 +83,12 @@ final class TransactionMapper {
             Reason.INVALID_FORMAT, "PmtId needs UETR or TxId, by which a retry is recognised");
       }
       // The size depends on the layout, which a retry may change, so this is no rejection.
-      boolean isOversized = Utf8.encodedLength(xml) > MAX_TRANSACTION_BYTES;
-      if (isOversized) {
-        onError.accept(
-            "transaction %d exceeds %d bytes in UTF-8 with its escapes"
-                .formatted(position, MAX_TRANSACTION_BYTES));
-      }
-      // After an error, a payment is only compared with the log, which needs no attachment.
-      Transfer transfer = createTransfer(isOversized ? "" : xml, parsed);
-      payment = context.cipher().encryptPayment(key, transfer, rejectionId);
+      Checks.checkArgument(
+          Utf8.encodedLength(xml) <= MAX_TRANSACTION_BYTES,
+          "transaction %d exceeds %d bytes in UTF-8 with its escapes",
+          position,
+          MAX_TRANSACTION_BYTES);
+      payment = context.cipher().encryptPayment(key, createTransfer(xml, parsed), rejectionId);
     } catch (Rejection e) {
       rejection = e;
     }

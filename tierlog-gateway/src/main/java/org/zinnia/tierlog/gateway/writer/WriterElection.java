@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -52,6 +53,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private final LogProbe probe;
   private final MemberIdentity identity;
   private final KeyIndex keys;
+  private final Supplier<Optional<String>> listenerFailure;
   private final PeerService peerService;
   private final PeerListener peerListener;
   private final Announcement ownAnnouncement;
@@ -79,11 +81,13 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private long nextTableUpdateNs = System.nanoTime();
   private long earliestCandidacyNs = System.nanoTime();
 
+  /** {@code listenerFailure} returns why no caller can use this gateway, or empty if one can. */
   public WriterElection(
       LogAccess log,
       LogProbe probe,
       MemberIdentity identity,
       KeyIndex keys,
+      Supplier<Optional<String>> listenerFailure,
       InetSocketAddress peerAddress,
       int instance)
       throws IOException {
@@ -91,6 +95,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
     this.probe = probe;
     this.identity = identity;
     this.keys = keys;
+    this.listenerFailure = listenerFailure;
     this.peerService = new PeerService(this::findFailure, keys.getRetention());
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
@@ -103,9 +108,11 @@ public final class WriterElection implements TermSource, AutoCloseable {
     return currentTerm;
   }
 
-  /** Returns why this gateway cannot reach the log or its own disk, or empty if it can. */
+  /**
+   * Returns why this gateway cannot reach the log, its own disk or its callers, or empty if it can.
+   */
   public Optional<String> findFailure() {
-    return keys.findStall().or(probe::getFailure);
+    return keys.findStall().or(listenerFailure).or(probe::getFailure);
   }
 
   /** Completes once the member's gateways of 0.2.0 are fenced, and can win no further term. */
@@ -160,15 +167,20 @@ public final class WriterElection implements TermSource, AutoCloseable {
                 .map(LogEntry::instruction)
                 .flatMap(Announcement::parse);
     boolean hasReachedWriter = false;
-    if (writer.isPresent()
-        && !writer.get().certificateHash().equals(ownAnnouncement.certificateHash())
-        && writer.get().address().hasUriHost()) {
+    if (writer.isPresent() && writer.get().address().equals(ownAnnouncement.address())) {
+      // A connection would reach this process. The announcer has ended, or is on another host.
+      if (!writer.get().certificateHash().equals(ownAnnouncement.certificateHash())) {
+        LOGGER.log(
+            Logger.Level.INFO,
+            "the last writer, " + writer.get() + ", had this gateway's --peer address");
+      }
+    } else if (writer.isPresent() && writer.get().address().hasUriHost()) {
       hasReachedWriter = runStandby(termCount - 1, writer.get());
     }
     if (termination.isDone()) {
       return;
     }
-    if (keys.findStall().isPresent()
+    if (keys.findStall().or(listenerFailure).isPresent()
         || (!hasReachedWriter && System.nanoTime() - earliestCandidacyNs < 0)) {
       waitForEvent(RETRY_DELAY, termination);
       return;
@@ -208,7 +220,10 @@ public final class WriterElection implements TermSource, AutoCloseable {
           readinessDeadlineNs = createReadinessDeadlineNs();
         } else if (System.nanoTime() - readinessDeadlineNs >= 0) {
           LOGGER.log(
-              Logger.Level.WARNING, "the writer, " + writer + ", cannot reach the log or its disk");
+              Logger.Level.WARNING,
+              "the writer, "
+                  + writer
+                  + ", cannot reach the log or its disk, or has unusable TLS files");
           break;
         }
         if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {

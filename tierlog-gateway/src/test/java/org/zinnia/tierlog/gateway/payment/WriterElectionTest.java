@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -81,6 +82,25 @@ class WriterElectionTest {
     long termNumber = new ModelGateway().election.getTerm().get().number();
 
     assertThat(termNumber).isEqualTo(1 + StreamSet.createReserved(ModelLog.MEMBER).window());
+  }
+
+  /** Bug 339. */
+  @Test
+  void replacesAWriterThatNoCallerCanUseWhichTakesOverOnlyWhenOneCan() throws Exception {
+    ModelGateway first = new ModelGateway();
+    first.waitForTerm(0);
+    ModelGateway second = new ModelGateway();
+    second.waitForTerm(0);
+
+    first.listenerFailure = Optional.of("the certificate has expired");
+    second.waitForTerm(1);
+    first.waitForTerm(1);
+    second.stopGateway();
+    Thread.sleep(Duration.ofSeconds(3));
+
+    assertThat(getTermCount()).isEqualTo(2);
+    first.listenerFailure = Optional.empty();
+    first.waitForTerm(2);
   }
 
   @Test
@@ -312,6 +332,7 @@ class WriterElectionTest {
 
   private final class ModelGateway {
     volatile boolean isLogReachable = true;
+    volatile Optional<String> listenerFailure = Optional.empty();
     final LogProbe probe =
         new LogProbe(this::refreshFloor, () -> false, () -> Duration.ofSeconds(5));
     final WriterElection election;
@@ -323,6 +344,10 @@ class WriterElectionTest {
     }
 
     ModelGateway(Duration retention, InetAddress peerHost) throws IOException {
+      this(retention, new InetSocketAddress(peerHost, 0));
+    }
+
+    ModelGateway(Duration retention, InetSocketAddress peerAddress) throws IOException {
       LogAccess access = createLogAccess(table);
       int member = ModelLog.MEMBER;
       election =
@@ -331,7 +356,8 @@ class WriterElectionTest {
               probe,
               createIdentity(),
               new KeyIndex(access, member, table, Payments.CIPHER, retention),
-              new InetSocketAddress(peerHost, 0),
+              () -> listenerFailure,
+              peerAddress,
               runningGateways.size());
       runningGateways.add(this);
     }
