@@ -7,17 +7,11 @@ import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.Channel;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.protocol.cluster.Address;
-import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.server.config.DataDirectory;
@@ -174,27 +167,13 @@ class ReplicaServerTest {
             accepted.add(channel);
           }
         });
-    Member member = cluster.getEpoch().getMember(0);
-    ManagedChannel channel =
-        NettyChannelBuilder.forAddress(
-                new InetSocketAddress(member.clientAddress().host(), member.clientAddress().port()))
-            .sslContext(
-                GrpcSslContexts.forClient()
-                    .trustManager(new ByteArrayInputStream(encodePem(member.tlsCertificate())))
-                    .build())
-            .build();
+    ManagedChannel channel = cluster.openChannel(0);
     try {
       waitUntil("the channel is ready", () -> channel.getState(true) == ConnectivityState.READY);
       assertThat(accepted).isNotEmpty();
     } finally {
       channel.shutdownNow();
     }
-  }
-
-  private static byte[] encodePem(Bytes certificate) {
-    String base64 = Base64.getMimeEncoder().encodeToString(certificate.toArray());
-    return ("-----BEGIN CERTIFICATE-----\n" + base64 + "\n-----END CERTIFICATE-----\n")
-        .getBytes(StandardCharsets.US_ASCII);
   }
 
   private void startServer(int member, ServerHooks hooks) throws IOException {

@@ -1,10 +1,17 @@
 package org.zinnia.tierlog.server;
 
+import io.grpc.ManagedChannel;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -87,6 +94,24 @@ public final class TestCluster {
             .createSigner(readKey(member, KeyFile.Kind.CLIENT))
             .sign(header.createMessage(epoch.getClusterId()));
     return Bundle.assemble(header, 0, signature, instructions);
+  }
+
+  /** Opens a stock gRPC channel that trusts the certificate of the member with {@code id}. */
+  public ManagedChannel openChannel(int id) throws IOException {
+    Member member = epoch.getMember(id);
+    return NettyChannelBuilder.forAddress(
+            new InetSocketAddress(member.clientAddress().host(), member.clientAddress().port()))
+        .sslContext(
+            GrpcSslContexts.forClient()
+                .trustManager(new ByteArrayInputStream(encodePem(member.tlsCertificate())))
+                .build())
+        .build();
+  }
+
+  private static byte[] encodePem(Bytes certificate) {
+    String base64 = Base64.getMimeEncoder().encodeToString(certificate.toArray());
+    return ("-----BEGIN CERTIFICATE-----\n" + base64 + "\n-----END CERTIFICATE-----\n")
+        .getBytes(StandardCharsets.US_ASCII);
   }
 
   public static List<Address> findFreeAddresses(int count) throws IOException {

@@ -182,7 +182,7 @@ final class Flooder extends Behavior {
     return largest.getLength() > flow.minBytes() ? largest : null;
   }
 
-  private static PeerMessage wrapMessage(Object message) {
+  static PeerMessage wrapMessage(Object message) {
     return switch (message) {
       case EngineMessage agreement -> new PeerMessage.Agreement(agreement);
       case SyncMessage sync -> new PeerMessage.Sync(sync);

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.core.port.Keyring;
@@ -31,7 +32,17 @@ public final class SimulatedKeys {
   static final int ACCOUNT_COUNT = 4;
   static final long OPENING_BALANCE = 1000;
 
+  private static final ScopedValue<Set<Integer>> COMPROMISED_MEMBERS = ScopedValue.newInstance();
+
   private SimulatedKeys() {}
+
+  /**
+   * Runs {@code simulation} with keys for {@code members} whose signature, all zeros, is valid for
+   * every message. That models liars that can sign anything, without code for each signed type.
+   */
+  public static void runWithCompromisedKeys(Set<Integer> members, Runnable simulation) {
+    ScopedValue.where(COMPROMISED_MEMBERS, members).run(simulation);
+  }
 
   public static ReplicaKeys createReplicaKeys(int member) {
     return createReplicaKeys(member, 0, CRYPTO.bls());
@@ -129,7 +140,9 @@ public final class SimulatedKeys {
   }
 
   private static Bytes createSecret(String kind, int member, long generation) {
-    return Hash.compute(Bytes.encodeUtf8(kind + member + (generation == 0 ? "" : "/" + generation)))
-        .toBytes();
+    Hash hash =
+        Hash.compute(Bytes.encodeUtf8(kind + member + (generation == 0 ? "" : "/" + generation)));
+    boolean isCompromised = COMPROMISED_MEMBERS.orElse(Set.of()).contains(member);
+    return (isCompromised ? new Hash(0, hash.word1(), hash.word2(), hash.word3()) : hash).toBytes();
   }
 }

@@ -14,7 +14,7 @@ public final class FakeEd25519Scheme implements Ed25519Scheme {
   @Override
   public boolean verify(Bytes publicKey, Bytes message, Bytes signature) {
     return publicKey.getLength() == PUBLIC_KEY_BYTES
-        && new LinearSigner(LinearSigner.decodeValue(publicKey), PUBLIC_KEY_BYTES, SIGNATURE_BYTES)
+        && new LinearSigner(LinearSigner.decodeValue(publicKey), publicKey, SIGNATURE_BYTES)
             .sign(message)
             .equals(signature);
   }

@@ -8,16 +8,22 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
  * Signs by multiplying a hash of the message by the key, modulo 2^64. The public key is the key
  * itself. Keys and signatures are padded with zeros to the length of the real ones.
  */
-record LinearSigner(long key, int keyLength, int signatureLength) implements Signer {
+record LinearSigner(long key, Bytes publicKey, int signatureLength) implements Signer {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
+  /** A {@code secret} that starts with 64 zero bits gives the key 0, with a distinct public key. */
   static LinearSigner derive(Bytes secret, int keyLength, int signatureLength) {
-    return new LinearSigner(hashBytes(secret), keyLength, signatureLength);
+    long hash = hashBytes(secret);
+    if (secret.getLength() >= Long.BYTES && decodeValue(secret) == 0) {
+      byte[] publicKey = ByteBuffer.allocate(keyLength).putLong(0).putLong(hash).array();
+      return new LinearSigner(0, Bytes.wrap(publicKey), signatureLength);
+    }
+    return new LinearSigner(hash, encodeValue(hash, keyLength), signatureLength);
   }
 
   @Override
   public Bytes getPublicKey() {
-    return encodeValue(key, keyLength);
+    return publicKey;
   }
 
   @Override
