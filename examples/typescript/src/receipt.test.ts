@@ -79,6 +79,17 @@ test("prints a receipt's control characters as escapes", (context) => {
   assert.match(stdout.toString(), /^invalid: format is [ -~]+\n$/);
 });
 
+test("prints a transfer only together with what is proven about its outcome", () => {
+  const program = fileURLToPath(new URL("verify.js", import.meta.url));
+  for (const [name, expected] of [
+    ["receipt.json", /^valid: .* 7 from 5:0 to 1:1, outcome NOT PROVEN\n$/],
+    ["rejected.json", /^valid: .* from 5:0 to 1:1, outcome insufficient_funds\n$/],
+  ] as const) {
+    const files = ["genesis.json", name].map(resolveTestData);
+    assert.match(spawnSync(process.execPath, [program, ...files]).stdout.toString(), expected);
+  }
+});
+
 const ALTERATIONS: [Partial<Receipt>, RegExp][] = [
   [{ index: receipt.index + 1n }, /shows the index/],
   [{ cluster_id: alterByte(receipt.cluster_id, 0) }, /another cluster/],

@@ -1,4 +1,4 @@
-// Saves one payment through a gateway, and prints its receipt.
+// Saves one payment through a gateway, and prints the receipt that proves its outcome.
 // Usage: submit.js HOST:PORT IDEMPOTENCY_KEY FROM TO AMOUNT
 
 import { fileURLToPath } from "node:url";
@@ -7,10 +7,7 @@ import { Client, credentials } from "@grpc/grpc-js";
 import { loadSync, type ServiceDefinition } from "@grpc/proto-loader";
 import { check } from "./encoding.js";
 
-const PROTO_URL = new URL(
-  "../../../tierlog-gateway/src/main/proto/tierlog/gateway/v1/gateway.proto",
-  import.meta.url,
-);
+const PROTO_URL = new URL("../gateway.proto", import.meta.url);
 
 const [address, idempotencyKey, from, to, amount] = process.argv.slice(2);
 check(
@@ -33,7 +30,14 @@ function callMethod<Response>(name: string, request: object): Promise<Response> 
 const { results } = await callMethod<{ results: { status: string }[] }>("SubmitPayments", {
   payments: [{ idempotencyKey, from, to, amount }],
 });
-check(results[0]?.status !== "SUBMIT_STATUS_CONFLICT", "the key belongs to another payment");
-const { receiptJson } = await callMethod<{ receiptJson: string }>("GetReceipt", { idempotencyKey });
+const status = results[0]?.status;
+check(
+  status === "SUBMIT_STATUS_SAVED" || status === "SUBMIT_STATUS_REPLAYED",
+  `the payment has the status ${status}`,
+);
+const { receiptJson } = await callMethod<{ receiptJson: string }>("GetReceipt", {
+  idempotencyKey,
+  proveOutcome: true,
+});
 process.stdout.write(receiptJson);
 client.close();

@@ -13,10 +13,10 @@ function describeInstruction(bytes: Buffer): string {
   const hasExpiry =
     bytes.length >= EXPIRING_HEADER_BYTES && bytes.toString("latin1", 25, 33) === "TLEXPIRY";
   if (!(bytes[0] === 1 ? bytes.length >= TRANSFER_HEADER_BYTES : bytes[0] === 2 && hasExpiry)) {
-    return "is not a transfer";
+    return "not a transfer";
   }
   const formatAccount = (at: number) => `${bytes.readInt32BE(at)}:${bytes.readInt32BE(at + 4)}`;
-  return `transfers ${bytes.readBigInt64BE(17)} from ${formatAccount(1)} to ${formatAccount(9)}`;
+  return `${bytes.readBigInt64BE(17)} from ${formatAccount(1)} to ${formatAccount(9)}`;
 }
 
 /** A message may quote the receipt, whose control characters could rewrite a terminal's line. */
@@ -33,10 +33,9 @@ try {
     readJson(genesisFile) as Genesis,
     readReceipt(receiptFile),
   );
-  console.log(`valid: ${id} at index ${index} ${describeInstruction(instruction)}`);
-  if (outcome !== undefined) {
-    console.log(`outcome: ${outcome}`);
-  }
+  // A saved transfer has moved money only if its outcome is settled.
+  const description = `${describeInstruction(instruction)}, outcome ${outcome ?? "NOT PROVEN"}`;
+  console.log(`valid: ${id} is saved at index ${index}; ${description}`);
 } catch (error) {
   console.log(escapeLine(`invalid: ${error instanceof Error ? error.message : error}`));
   process.exitCode = 1;
