@@ -43,8 +43,7 @@ class FoundingCommandsTest {
   void generateKeys() {
     for (String name : NAMES) {
       runKeygen(
-              name,
-              "--name "
+              name, "--opening-balance " + (name.equals("d") ? 100 : 0) + " --name "
                   + name
                   + " --peer-address "
                   + name
@@ -53,6 +52,15 @@ class FoundingCommandsTest {
                   + ".test:2")
           .assertSuccess();
     }
+  }
+
+  /** Bug 343. */
+  @Test
+  void theGenesisRejectsALedgerWithoutMoney() {
+    runKeygen("e", "--name e --peer-address e.test:1 --client-address e.test:2").assertSuccess();
+
+    runGenesis("genesis.json", "x", List.of("a", "b", "c", "e")).assertInvalidInput("--opening-balance");
+    assertThat(directory.resolve("genesis.json")).doesNotExist();
   }
 
   /** Bug 113. */
