@@ -10,7 +10,8 @@ info:
     send the same request again: a payment is saved at most once for each idempotency key.
 
     On a loopback address the gateway serves plain HTTP. On any other it requires TLS and a client
-    certificate.
+    certificate. A caller needs the role `pay` to submit, `monitor` for the status, the metrics and
+    this document, and `read` for the rest. Without it the answer is 403, and nothing is submitted.
   license:
     name: Apache-2.0
     url: https://www.apache.org/licenses/LICENSE-2.0

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
-import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.access.TlsFiles;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -50,7 +50,7 @@ final class GatewayCommand implements Callable<Integer> {
         names = "--tls-client-ca",
         required = true,
         paramLabel = "FILE",
-        description = "The authorities whose certificates admit a caller, in PEM.")
+        description = "The authorities that issue the callers' certificates, in PEM.")
     Path clientAuthority;
   }
 
@@ -87,6 +87,13 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "H",
       description = "How long keys are remembered at least (default: ${DEFAULT-VALUE}).")
   int retentionHours = 24;
+
+  @Option(
+      names = "--roles",
+      paramLabel = "FILE",
+      description =
+          "Each caller's role: monitor, read or pay. TLS requires it (default: only root and the gateway's user may call).")
+  @Nullable Path rolesFile;
 
   @Option(
       names = "--participants",
@@ -164,6 +171,7 @@ final class GatewayCommand implements Callable<Integer> {
         tls == null
             ? null
             : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority),
+        rolesFile,
         participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
   }
 

@@ -127,7 +127,9 @@ final class GenesisCommand implements Callable<Integer> {
             || genesis.members().stream().anyMatch(member -> member.region().equals(leaderRegion)),
         "--leader-region is \"%s\", but no founder has that region",
         leaderRegion);
-    Checks.checkArgument(genesis.members().stream().anyMatch(member -> member.accountCount() > 0 && member.openingBalance() > 0),
+    Checks.checkArgument(
+        genesis.members().stream()
+            .anyMatch(member -> member.accountCount() > 0 && member.openingBalance() > 0),
         "no founder has an opening balance, so no payment could settle; run keygen with --opening-balance");
     GenesisFile.write(genesisFile, genesis);
 

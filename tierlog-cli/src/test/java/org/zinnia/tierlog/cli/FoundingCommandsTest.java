@@ -43,7 +43,10 @@ class FoundingCommandsTest {
   void generateKeys() {
     for (String name : NAMES) {
       runKeygen(
-              name, "--opening-balance " + (name.equals("d") ? 100 : 0) + " --name "
+              name,
+              "--opening-balance "
+                  + (name.equals("d") ? 100 : 0)
+                  + " --name "
                   + name
                   + " --peer-address "
                   + name
@@ -59,7 +62,8 @@ class FoundingCommandsTest {
   void theGenesisRejectsALedgerWithoutMoney() {
     runKeygen("e", "--name e --peer-address e.test:1 --client-address e.test:2").assertSuccess();
 
-    runGenesis("genesis.json", "x", List.of("a", "b", "c", "e")).assertInvalidInput("--opening-balance");
+    runGenesis("genesis.json", "x", List.of("a", "b", "c", "e"))
+        .assertInvalidInput("--opening-balance");
     assertThat(directory.resolve("genesis.json")).doesNotExist();
   }
 

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.access.AccessControl;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.grpc.GrpcListener;
@@ -50,6 +50,9 @@ public final class Gateway implements AutoCloseable {
       List<Bytes> clientSecrets)
       throws IOException {
     try {
+      AccessControl access = new AccessControl(settings.tls(), settings.rolesFile());
+      closeSteps.push(access::close);
+      admission.getMetrics().registerAccess(access);
       RocksKeyTable table =
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
@@ -57,10 +60,10 @@ public final class Gateway implements AutoCloseable {
               settings.member(),
               settings.retention());
       closeSteps.push(table::close);
-      HttpListener http = new HttpListener(settings.httpAddress(), settings.tls(), admission);
+      HttpListener http = new HttpListener(settings.httpAddress(), access, admission);
       closeSteps.push(http::close);
       httpPort = http.getPort();
-      GrpcListener grpc = new GrpcListener(settings.grpcAddress(), settings.tls(), admission);
+      GrpcListener grpc = new GrpcListener(settings.grpcAddress(), access, admission);
       closeSteps.push(grpc::close);
       grpcPort = grpc.getPort();
       TierlogClient client = clientBuilder.setStreams(0, 0).connect().join();
@@ -95,7 +98,7 @@ public final class Gateway implements AutoCloseable {
               probe,
               identity,
               keys,
-              Optional::empty,
+              access::findFailure,
               settings.peerAddress(),
               settings.instance());
       closeSteps.push(

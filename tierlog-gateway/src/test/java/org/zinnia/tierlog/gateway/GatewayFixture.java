@@ -3,18 +3,20 @@ package org.zinnia.tierlog.gateway;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
-import org.zinnia.tierlog.gateway.api.TlsFiles;
+import org.zinnia.tierlog.gateway.access.TlsFiles;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -34,9 +36,19 @@ final class GatewayFixture implements AutoCloseable {
   final ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
   final Gateway gateway;
 
+  /** Of the next gateway, or 0 for a free one. */
+  int peerPort;
+
   GatewayFixture(Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException, GeneralSecurityException {
     gateway = startGateway(0, directory, requestTimeout, tls);
+  }
+
+  /** Blocks until {@code condition} holds, or the test times out. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(50);
+    }
   }
 
   /** Starts a further gateway, which the caller closes. */
@@ -44,7 +56,8 @@ final class GatewayFixture implements AutoCloseable {
     return startGateway(member, directory, Duration.ofMinutes(1), null);
   }
 
-  private Gateway startGateway(int member, Path directory, Duration requestTimeout, TlsFiles tls)
+  /** A {@code roles.json} beside {@code directory} is the roles file. */
+  Gateway startGateway(int member, Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException {
     return startGateway(
         member,
@@ -72,6 +85,7 @@ final class GatewayFixture implements AutoCloseable {
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Bytes secret = secrets.getFirst();
+    Path rolesFile = directory.resolveSibling("roles.json");
     return new Gateway(
         new GatewaySettings(
             member,
@@ -81,8 +95,9 @@ final class GatewayFixture implements AutoCloseable {
             requestTimeout,
             address,
             address,
-            address,
+            new InetSocketAddress(address.getAddress(), peerPort),
             tls,
+            Files.exists(rolesFile) ? rolesFile : null,
             participants),
         context,
         context.newClient(member, CRYPTO.ed25519().createSigner(secret)),

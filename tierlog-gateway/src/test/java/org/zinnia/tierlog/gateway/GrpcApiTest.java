@@ -219,6 +219,12 @@ class GrpcApiTest {
                 .map(GetPaymentResponse::getIdempotencyKey)
                 .toList())
         .isEqualTo(keys);
+    assertThatThrownBy(
+            () ->
+                gateway.getPayments(
+                    GetPaymentsRequest.newBuilder().addAllIdempotencyKeys(keys).build()))
+        .hasMessageStartingWith("INVALID_ARGUMENT")
+        .hasMessageEndingWith("send the same request to StreamPayments");
     assertThat(states.getLast().getUnknownKeysList()).containsExactly("x");
     assertThat(states.getFirst().getAsOf()).isNotEmpty().isEqualTo(states.getLast().getAsOf());
     assertThat(payments.stream().mapToInt(part -> part.getPaymentsCount()).sum())

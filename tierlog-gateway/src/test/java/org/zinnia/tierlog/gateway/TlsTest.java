@@ -1,65 +1,183 @@
 package org.zinnia.tierlog.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.tierlog.gateway.GatewayFixture.waitUntil;
+import static org.zinnia.tierlog.gateway.TestCertificate.getTomorrow;
 
-import io.grpc.ManagedChannel;
-import io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.NettyChannelBuilder;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
-import java.util.Date;
 import java.util.List;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.tierlog.gateway.api.TlsFiles;
-import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
-import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.gateway.TlsFixture.TlsCaller;
 
 @Timeout(120)
 class TlsTest {
-  private record Identity(Path certificate, Path key) {}
-
   @TempDir Path directory;
+  private TlsFixture tls;
+
+  @BeforeEach
+  void writeFiles() throws Exception {
+    tls = new TlsFixture(directory);
+  }
+
+  @AfterEach
+  void closeCallers() {
+    tls.close();
+  }
 
   @Test
   void bothListenersAdmitOnlyACallerWithATrustedCertificate() throws Exception {
-    Identity server = createIdentity("server");
-    Identity caller = createIdentity("caller");
-    TlsFiles tls = new TlsFiles(server.certificate(), server.key(), caller.certificate());
-    try (GatewayFixture fixture = new GatewayFixture(directory, Duration.ofMinutes(1), tls)) {
-      assertThat(callHttp(fixture, configureClient(server, caller))).contains("member");
-      assertThat(callGrpc(fixture, configureClient(server, caller))).isEqualTo("0:0");
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller trusted = tls.createCaller(fixture.gateway, "CN=payer");
+      assertThat(trusted.sendGet("/v1/status").body()).contains("member");
+      assertThat(trusted.fetchAccountOverGrpc()).isEqualTo("0:0");
 
-      for (Identity untrusted : new Identity[] {createIdentity("other"), null}) {
-        assertThatThrownBy(() -> callHttp(fixture, configureClient(server, untrusted)))
-            .isInstanceOf(IOException.class);
-        assertThatThrownBy(() -> callGrpc(fixture, configureClient(server, untrusted)))
-            .hasMessageStartingWith("UNAVAILABLE");
+      TestCertificate other =
+          TestCertificate.createAuthority("CN=ca", getTomorrow()).issueCaller("CN=payer");
+      for (var identity : List.of(Optional.of(other), Optional.<TestCertificate>empty())) {
+        TlsCaller untrusted = tls.createCaller(fixture.gateway, identity);
+        assertThatThrownBy(() -> untrusted.sendGet("/v1/status")).isInstanceOf(IOException.class);
+        assertThatThrownBy(untrusted::fetchAccountOverGrpc).hasMessageStartingWith("UNAVAILABLE");
       }
+    }
+  }
+
+  /** Bug 339. */
+  @ParameterizedTest
+  @CsvSource({
+    "expired, expired at",
+    "other key, handshake fails",
+    "caller's certificate, handshake fails",
+    "no key, no unencrypted private key",
+    "truncated, is malformed",
+    "expired authority, ca.pem: the certificate",
+    "empty authority, has no certificate",
+    "no roles file, needs a --roles file",
+    "no caller, needs a --roles file"
+  })
+  void refusesToStartWithFilesThatNoCallerCouldUse(String defect, String expectedMessage)
+      throws Exception {
+    Instant yesterday = Instant.now().minus(Duration.ofDays(1));
+    Path chainFile = tls.files.certificateChain();
+    switch (defect) {
+      case "expired" -> tls.writeServer(tls.authority.issueServer("EC", yesterday));
+      case "other key" -> tls.authority.writeKey(tls.files.privateKey());
+      case "caller's certificate" -> tls.writeServer(tls.authority.issueCaller("CN=gateway"));
+      case "no key" -> tls.authority.writeCertificate(tls.files.privateKey());
+      case "truncated" ->
+          Files.writeString(chainFile, Files.readString(chainFile).substring(0, 200));
+      case "expired authority" ->
+          TestCertificate.createAuthority("CN=ca", yesterday)
+              .writeCertificate(tls.files.clientAuthority());
+      case "empty authority" -> Files.writeString(tls.files.clientAuthority(), "");
+      case "no roles file" -> Files.delete(tls.rolesFile);
+      default -> tls.writeRoles(Map.of("UID:0", "pay"));
+    }
+    Path dataDirectory = directory.resolve("refused");
+
+    try (GatewayFixture fixture =
+        new GatewayFixture(directory.resolve("plain/data"), Duration.ofMinutes(1), null)) {
+      assertThatThrownBy(
+              () -> fixture.startGateway(0, dataDirectory, Duration.ofMinutes(1), tls.files))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining(expectedMessage);
+    }
+    assertThat(dataDirectory).doesNotExist();
+  }
+
+  /** Bug 339. */
+  @ParameterizedTest
+  @ValueSource(strings = {"RSA", "Ed25519"})
+  void isUnreadyFromItsCertificatesExpiryUntilItsRenewal(String keyAlgorithm) throws Exception {
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller monitor = tls.createCaller(fixture.gateway, "CN=monitor");
+      assertThat(monitor.sendGet("/v1/status").statusCode()).isEqualTo(200);
+
+      // A certificate that expires before it is reloaded is ignored, so this may need another.
+      while (monitor.sendGet("/v1/status").statusCode() == 200) {
+        tls.writeServer(tls.authority.issueServer("EC", Instant.now().plusSeconds(4)));
+        Thread.sleep(Duration.ofSeconds(5));
+      }
+      assertThat(monitor.sendGet("/v1/status").body()).contains("\"status\":503", "expired at");
+
+      Instant expiry = getTomorrow();
+      tls.writeServer(tls.authority.issueServer(keyAlgorithm, expiry));
+      waitUntil(() -> monitor.sendGet("/v1/status").statusCode() == 200);
+
+      TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
+      assertThat(payer.postPayment("renewed").statusCode()).isEqualTo(201);
+      assertThat(payer.fetchAccountOverGrpc()).isEqualTo("0:0");
+      assertThat(monitor.sendGet("/metrics").body())
+          .contains(
+              "expiry_timestamp_seconds{file=\"certificate\"} " + (double) expiry.getEpochSecond());
+    }
+  }
+
+  @Test
+  void keepsItsCertificateWhileTheRenewedKeyIsMissingAndStillReloadsTheRoles() throws Exception {
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller monitor = tls.createCaller(fixture.gateway, "CN=monitor");
+      TestCertificate renewed = tls.authority.issueServer("EC", getTomorrow());
+
+      renewed.writeCertificate(tls.files.certificateChain());
+      waitUntil(() -> monitor.sendGet("/metrics").body().contains("reload_failed 1.0"));
+      TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
+      assertThat(payer.postPayment("before").statusCode()).isEqualTo(201);
+      assertThat(payer.fetchAccountOverGrpc()).isEqualTo("0:0");
+      tls.writeRoles(Map.of("CN=monitor", "monitor"));
+      waitUntil(() -> payer.sendGet("/v1/status").statusCode() == 403);
+
+      renewed.writeKey(tls.files.privateKey());
+      waitUntil(() -> monitor.sendGet("/metrics").body().contains("reload_failed 0.0"));
+    }
+  }
+
+  @Test
+  void appliesAReplacedAuthorityToOpenAndNewConnections() throws Exception {
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller earlier = tls.createCaller(fixture.gateway, "CN=payer");
+      assertThat(earlier.postPayment("before").statusCode()).isEqualTo(201);
+      assertThat(earlier.fetchAccountOverGrpc()).isEqualTo("0:0");
+
+      TestCertificate successor = TestCertificate.createAuthority("CN=successor", getTomorrow());
+      successor.writeCertificate(tls.files.clientAuthority());
+      waitUntil(() -> earlier.sendGet("/v1/status").statusCode() == 403);
+
+      assertThatThrownBy(earlier::fetchAccountOverGrpc).hasMessageStartingWith("PERMISSION_DENIED");
+      TlsCaller later =
+          tls.createCaller(fixture.gateway, Optional.of(successor.issueCaller("CN=payer")));
+      assertThat(later.postPayment("after").statusCode()).isEqualTo(201);
+      assertThat(later.fetchAccountOverGrpc()).isEqualTo("0:0");
+    }
+  }
+
+  /** Bug 390. */
+  @Test
+  void acceptsAHostThatItsCertificateDoesNotName() throws Exception {
+    try (GatewayFixture fixture = tls.startGateway();
+        Socket socket = tls.createCaller(fixture.gateway, "CN=monitor").openSocket()) {
+      socket
+          .getOutputStream()
+          .write("GET /v1/status HTTP/1.1\r\nHost: proxy.test\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
     }
   }
 
@@ -80,67 +198,9 @@ class TlsTest {
                       addresses.getLast(),
                       loopback,
                       null,
+                      null,
                       null))
           .hasMessageContaining("is not a loopback address");
     }
-  }
-
-  private static SslContextBuilder configureClient(Identity server, Identity caller) {
-    SslContextBuilder builder =
-        SslContextBuilder.forClient().trustManager(server.certificate().toFile());
-    return caller == null
-        ? builder
-        : builder.keyManager(caller.certificate().toFile(), caller.key().toFile());
-  }
-
-  private static String callHttp(GatewayFixture fixture, SslContextBuilder tls) throws Exception {
-    JdkSslContext context = (JdkSslContext) tls.sslProvider(SslProvider.JDK).build();
-    URI uri = URI.create("https://127.0.0.1:" + fixture.gateway.getHttpPort() + "/v1/status");
-    try (HttpClient client = HttpClient.newBuilder().sslContext(context.context()).build()) {
-      return client.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString()).body();
-    }
-  }
-
-  private static String callGrpc(GatewayFixture fixture, SslContextBuilder tls) throws Exception {
-    ManagedChannel channel =
-        NettyChannelBuilder.forAddress("127.0.0.1", fixture.gateway.getGrpcPort())
-            .sslContext(GrpcSslContexts.configure(tls).build())
-            .build();
-    try {
-      return GatewayGrpc.newBlockingStub(channel)
-          .getBalance(GetBalanceRequest.newBuilder().setAccount("0:0").build())
-          .getAccount();
-    } finally {
-      channel.shutdownNow();
-    }
-  }
-
-  private Identity createIdentity(String name) throws Exception {
-    KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
-    X500Name subject = new X500Name("CN=" + name);
-    byte[] certificate =
-        new JcaX509v3CertificateBuilder(
-                subject,
-                BigInteger.ONE,
-                Date.from(Instant.EPOCH),
-                Date.from(Instant.now().plus(Duration.ofDays(1))),
-                subject,
-                keys.getPublic())
-            .addExtension(
-                Extension.subjectAlternativeName,
-                false,
-                new GeneralNames(new GeneralName(GeneralName.iPAddress, "127.0.0.1")))
-            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
-            .getEncoded();
-    return new Identity(
-        writePem(name + ".crt", "CERTIFICATE", certificate),
-        writePem(name + ".key", "PRIVATE KEY", keys.getPrivate().getEncoded()));
-  }
-
-  private Path writePem(String fileName, String label, byte[] content) throws IOException {
-    return Files.writeString(
-        directory.resolve(fileName),
-        "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
-            .formatted(label, Base64.getMimeEncoder().encodeToString(content)));
   }
 }

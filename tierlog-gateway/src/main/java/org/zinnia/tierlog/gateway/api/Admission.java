@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.api;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Admits the requests of both listeners, once the gateway is ready and within one memory bound. */
 public final class Admission {
   public static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** A proxy may add a token, and the certificate chain of its own client. */
+  public static final int MAX_HEADER_BYTES = 32 << 10;
+
+  /** How long a request waits for its caller to send or take more bytes. */
+  public static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int MAX_TOTAL_REQUEST_BYTES = 64 << 20;
 

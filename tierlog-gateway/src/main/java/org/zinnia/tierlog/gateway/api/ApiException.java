@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.zinnia.tierlog.gateway.access.ForbiddenException;
 import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
 
 /** A request has failed. The message is for the caller. */
@@ -17,6 +18,7 @@ public final class ApiException extends RuntimeException {
   /** Each kind has one HTTP status and one gRPC code. */
   public enum Kind {
     INVALID,
+    FORBIDDEN,
     NOT_FOUND,
     OVERLOADED,
     UNAVAILABLE,
@@ -26,7 +28,7 @@ public final class ApiException extends RuntimeException {
 
   private final Kind kind;
 
-  ApiException(Kind kind, String message) {
+  public ApiException(Kind kind, String message) {
     super(message, null, false, false);
     this.kind = kind;
   }
@@ -35,6 +37,8 @@ public final class ApiException extends RuntimeException {
   public static ApiException fromFailure(RuntimeException failure) {
     return switch (failure) {
       case ApiException known -> known;
+      case ForbiddenException denial ->
+          new ApiException(Kind.FORBIDDEN, String.valueOf(denial.getMessage()));
       case CompletionException wrapper -> fromAsyncFailure(wrapper);
       case IllegalArgumentException invalid ->
           new ApiException(Kind.INVALID, String.valueOf(invalid.getMessage()));

@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
@@ -78,7 +79,11 @@ public final class FileSettlement {
    * @param charset the one that the request names, if any
    */
   public void settleFile(
-      InputStream input, @Nullable Charset charset, long expiresAtMs, Consumer<StatusReport> sink) {
+      Caller caller,
+      InputStream input,
+      @Nullable Charset charset,
+      long expiresAtMs,
+      Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
       long logTimeMs =
           checkpoints.fetchCheckpoint(System.nanoTime() + timeout.toNanos()).timestampMs();
@@ -91,12 +96,15 @@ public final class FileSettlement {
               lease);
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Runnable termCheck = termGuard.createTermCheck();
+      caller.checkRole();
       router.checkExpiries(file.listPayments());
       ApiException.runAfterSubmission(
           () -> {
             StatusReport report =
                 createReport(
-                    file, submitPayments(file, configurationNumber, deadlineNs), deadlineNs);
+                    file,
+                    submitPayments(caller, file, configurationNumber, deadlineNs),
+                    deadlineNs);
             termCheck.run();
             sink.accept(report);
           });
@@ -121,17 +129,21 @@ public final class FileSettlement {
 
   /** The messages are encrypted for {@code configurationNumber}, or a later configuration. */
   private Map<String, SubmitResult> submitPayments(
-      PaymentFile file, long configurationNumber, long deadlineNs) {
+      Caller caller, PaymentFile file, long configurationNumber, long deadlineNs) {
     Map<String, SubmitResult> resultsByKey = new HashMap<>();
     splitBatches(file.listPayments()).stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_BATCHES_IN_FLIGHT,
                 batch ->
-                    router.submitUntilAccepted(
-                        batch.size(),
-                        () -> encryptForCurrentKeys(batch, configurationNumber, deadlineNs),
-                        deadlineNs)))
+                    PaymentAudit.runSubmission(
+                        caller,
+                        batch,
+                        () ->
+                            router.submitUntilAccepted(
+                                batch.size(),
+                                () -> encryptForCurrentKeys(batch, configurationNumber, deadlineNs),
+                                deadlineNs))))
         .flatMap(List::stream)
         .forEach(result -> resultsByKey.put(result.idempotencyKey(), result));
     return resultsByKey;

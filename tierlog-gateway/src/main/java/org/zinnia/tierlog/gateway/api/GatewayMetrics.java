@@ -15,6 +15,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.gateway.access.AccessControl;
+import org.zinnia.tierlog.gateway.access.ServerTls;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 
 /**
@@ -55,6 +57,15 @@ public final class GatewayMetrics {
         () -> service.get().filter(GatewayService::isWriter).isPresent());
   }
 
+  /** Adds the metrics of the TLS and roles files. */
+  public void registerAccess(AccessControl access) {
+    registerFlag(
+        "tierlog_gateway_reload_failed",
+        "1 while a TLS or roles file is unusable, and its previous content is in effect.",
+        access::hasReloadFailed);
+    access.getTls().ifPresent(this::registerExpiries);
+  }
+
   /** Records a request that began at {@code startNs} on {@link System#nanoTime}. */
   public void recordRequest(String operation, String status, long startNs) {
     requestSeconds.labelValues(operation, status).observe((System.nanoTime() - startNs) / 1e9);
@@ -86,6 +97,19 @@ public final class GatewayMetrics {
       throw new UncheckedIOException(e);
     }
     return text.toByteArray();
+  }
+
+  private void registerExpiries(ServerTls tls) {
+    GaugeWithCallback.builder()
+        .name("tierlog_gateway_tls_expiry_timestamp_seconds")
+        .help("Unix time at which the loaded TLS file becomes unusable.")
+        .labelNames("file")
+        .callback(
+            callback -> {
+              callback.call((double) tls.getCertificateExpiry().getEpochSecond(), "certificate");
+              callback.call((double) tls.getAuthorityExpiry().getEpochSecond(), "client_ca");
+            })
+        .register(registry);
   }
 
   private void registerFlag(String name, String help, BooleanSupplier flag) {

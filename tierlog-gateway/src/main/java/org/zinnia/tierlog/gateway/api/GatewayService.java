@@ -16,6 +16,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
@@ -130,7 +131,7 @@ public final class GatewayService {
   }
 
   /** Returns one result for each payment. If any is invalid, or on overload, none is submitted. */
-  public List<SubmitResult> submitPayments(List<Payment> payments) {
+  public List<SubmitResult> submitPayments(Caller caller, List<Payment> payments) {
     Checks.checkRange("number of payments", payments.size(), 1, MAX_PAYMENTS_PER_REQUEST);
     for (Payment payment : payments) {
       Checks.checkArgument(
@@ -141,7 +142,11 @@ public final class GatewayService {
           member);
     }
     try (Quota.Lease _ = requestKeys.acquireLease(payments.size())) {
-      return termGuard.runInOneTerm(() -> router.submitPayments(payments, createDeadlineNs()));
+      caller.checkRole();
+      return PaymentAudit.runSubmission(
+          caller,
+          payments,
+          () -> termGuard.runInOneTerm(() -> router.submitPayments(payments, createDeadlineNs())));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.GatewayService;
@@ -50,7 +51,9 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         request,
         responses,
         service ->
-            Messages.encodeResults(service.submitPayments(Messages.decodePayments(request))));
+            Messages.encodeResults(
+                service.submitPayments(
+                    CallerInterceptor.CALLER.get(), Messages.decodePayments(request))));
   }
 
   @Override
@@ -129,7 +132,10 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         GatewayGrpc.getGetPaymentsMethod(),
         request,
         responses,
-        service -> Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())));
+        service ->
+            ResponseSplitter.checkUnarySize(
+                Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())),
+                "StreamPayments"));
   }
 
   @Override
@@ -139,7 +145,8 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         GatewayGrpc.getGetStatementMethod(),
         request,
         responses,
-        service -> readStatement(service, request));
+        service ->
+            ResponseSplitter.checkUnarySize(readStatement(service, request), "StreamStatement"));
   }
 
   @Override
@@ -216,11 +223,11 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
       StreamObserver<R> responses,
       BiConsumer<GatewayService, Consumer<R>> feed) {
     ServerCallStreamObserver<R> call = (ServerCallStreamObserver<R>) responses;
+    Caller caller = CallerInterceptor.CALLER.get();
     Consumer<R> sink =
         response -> {
-          while (!call.isReady() && !Thread.currentThread().isInterrupted()) {
-            LockSupport.park();
-          }
+          waitUntilReady(call);
+          caller.checkRole();
           call.onNext(response);
         };
     Thread thread =
@@ -229,6 +236,20 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
     call.setOnReadyHandler(() -> LockSupport.unpark(thread));
     call.setOnCancelHandler(thread::interrupt);
     thread.start();
+  }
+
+  /** A caller that answers pings but takes no messages would keep its feed for good. */
+  private static void waitUntilReady(ServerCallStreamObserver<?> call) {
+    long deadlineNs = System.nanoTime() + Admission.TRANSFER_TIMEOUT.toNanos();
+    while (!call.isReady() && !Thread.currentThread().isInterrupted()) {
+      long remainingNs = deadlineNs - System.nanoTime();
+      if (remainingNs <= 0) {
+        throw new ApiException(
+            ApiException.Kind.TIMEOUT,
+            "the caller has taken no message for " + Admission.TRANSFER_TIMEOUT.toSeconds() + " s");
+      }
+      LockSupport.parkNanos(remainingNs);
+    }
   }
 
   private void runCall(
@@ -259,6 +280,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
     Status status =
         switch (failure.getKind()) {
           case INVALID -> Status.INVALID_ARGUMENT;
+          case FORBIDDEN -> Status.PERMISSION_DENIED;
           case NOT_FOUND -> Status.NOT_FOUND;
           case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
           case UNAVAILABLE -> Status.UNAVAILABLE;

@@ -7,16 +7,31 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import org.zinnia.tierlog.protocol.Checks;
 
 /** Splits streamed responses into messages that a client with gRPC's default limit accepts. */
 final class ResponseSplitter {
+  /** The default limit of gRPC's clients. */
+  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+
   /** Only a message with one element is larger. */
   private static final int MAX_PART_BYTES = 1 << 20;
 
-  /** Leaves room for the message's other fields within the default limit of 4 MiB. */
-  private static final int MAX_ELEMENT_BYTES = (4 << 20) - 64;
+  /** Leaves room for the message's other fields. */
+  private static final int MAX_ELEMENT_BYTES = MAX_MESSAGE_BYTES - 64;
 
   private ResponseSplitter() {}
+
+  /** A client would fail a larger {@code response} with RESOURCE_EXHAUSTED, which means "retry". */
+  static <R extends Message> R checkUnarySize(R response, String streamingMethod) {
+    Checks.checkArgument(
+        response.getSerializedSize() <= MAX_MESSAGE_BYTES,
+        "the response has %d bytes, expected at most %d; send the same request to %s",
+        response.getSerializedSize(),
+        MAX_MESSAGE_BYTES,
+        streamingMethod);
+    return response;
+  }
 
   static List<FollowLogResponse> splitEntries(FollowLogResponse page) {
     List<FollowLogResponse> parts = splitMessage(page, FollowLogResponse.class);

@@ -5,22 +5,27 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLSession;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.access.KernelSockets;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.protocol.Checks;
 
@@ -28,11 +33,31 @@ import org.zinnia.tierlog.protocol.Checks;
 record Exchange(Request request, Response response, InputStream requestBody) {
   static final String JSON_TYPE = "application/json";
 
+  private static final Pattern COMPRESSED_ENCODING =
+      Pattern.compile("(?i)gzip|deflate|compress|br|zstd");
   private static final int READ_STEP_BYTES = 4 << 10;
   private static final long MAX_DISCARDED_BYTES = 1 << 30;
 
+  /** The delays between retransmissions double from about 0.2 s, so these take about 30 s. */
+  private static final int MAX_RETRANSMISSIONS = 7;
+
   Exchange(Request request, Response response) {
     this(request, response, Content.Source.asInputStream(request));
+  }
+
+  InetSocketAddress getLocalAddress() {
+    return (InetSocketAddress) request.getConnectionMetaData().getLocalSocketAddress();
+  }
+
+  InetSocketAddress getRemoteAddress() {
+    return (InetSocketAddress) request.getConnectionMetaData().getRemoteSocketAddress();
+  }
+
+  /** Returns null for plain text. */
+  @Nullable SSLSession getTlsSession() {
+    EndPoint.SslSessionData tls =
+        request.getConnectionMetaData().getConnection().getEndPoint().getSslSessionData();
+    return tls == null ? null : tls.sslSession();
   }
 
   /** Buffers the body, and charges for it as it arrives: a chunked body declares no length. */
@@ -60,6 +85,12 @@ record Exchange(Request request, Response response, InputStream requestBody) {
       throw new Problem(
           HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
           "Content-Type is " + contentType + ", expected " + mediaTypes.getFirst());
+    }
+    String encoding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
+    if (encoding != null && COMPRESSED_ENCODING.matcher(encoding).find()) {
+      throw new Problem(
+          HttpStatus.UNSUPPORTED_MEDIA_TYPE_415,
+          "Content-Encoding is " + encoding + ", expected an uncompressed body");
     }
     checkBodySize(request.getLength(), maxDeclaredBytes);
     return requestBody;
@@ -156,6 +187,16 @@ record Exchange(Request request, Response response, InputStream requestBody) {
 
   /** Sends one line of a streamed response at once. */
   void sendJsonLine(Object value) {
+    if (!response.isCommitted()) {
+      // nginx would otherwise hold lines back until its buffer is full.
+      response.getHeaders().put("X-Accel-Buffering", "no");
+    }
+    // Writes to a vanished reader succeed until the socket's buffer is full, and Java cannot set
+    // TCP_USER_TIMEOUT.
+    if (KernelSockets.countRetransmissions(getLocalAddress(), getRemoteAddress())
+        >= MAX_RETRANSMISSIONS) {
+      throw new UncheckedIOException(new IOException("the caller acknowledges no data"));
+    }
     writeContent("application/x-ndjson", ApiJson.encodeLine(value), false);
   }
 

@@ -20,6 +20,7 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Times;
+import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.LogFeeds.PaymentFilter;
@@ -36,7 +37,11 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Answers one admitted request, by the operation that {@code openapi.yaml} gives for its path. */
 record HttpApi(
-    GatewayService service, Exchange exchange, IntConsumer chargeBytes, String pathValue) {
+    GatewayService service,
+    Caller caller,
+    Exchange exchange,
+    IntConsumer chargeBytes,
+    String pathValue) {
   /** {@code template} has at most one parameter, whose value may contain slashes. */
   record Route(
       String method,
@@ -64,6 +69,8 @@ record HttpApi(
   record KeysBody(@Nullable List<String> idempotencyKeys) {}
 
   record BatchBody(@Nullable List<@Nullable PaymentFields> payments) {}
+
+  static final String STATUS_PATH = "/v1/status";
 
   private static final String XML_TYPE = "application/xml";
   private static final String FIRST_INDEX = "first_index";
@@ -97,7 +104,7 @@ record HttpApi(
               FIRST_INDEX,
               END_INDEX),
           new Route("GET", "/v1/members/{member}/statement", HttpApi::getStatement, SINCE, AS_OF),
-          new Route("GET", "/v1/status", HttpApi::getStatus),
+          new Route("GET", STATUS_PATH, HttpApi::getStatus),
           new Route("GET", "/openapi.yaml", HttpApi::getDescription));
 
   private void submitPayment() {
@@ -107,7 +114,7 @@ record HttpApi(
         new PaymentFields(
                 key, body.from(), body.to(), body.amount(), body.attachment(), body.expiresAt())
             .toPayment();
-    SubmitResult result = service.submitPayments(List.of(payment)).getFirst();
+    SubmitResult result = service.submitPayments(caller, List.of(payment)).getFirst();
     if (result.status() == SubmitResult.Status.CONFLICT) {
       throw new Problem(
           HttpStatus.CONFLICT_409,
@@ -130,7 +137,8 @@ record HttpApi(
         fields.stream().allMatch(Objects::nonNull), "field payments contains null");
     List<Payment> payments =
         IntStream.range(0, fields.size()).mapToObj(i -> fields.get(i).toPaymentAt(i)).toList();
-    exchange.sendJson(HttpStatus.OK_200, Map.of("results", service.submitPayments(payments)));
+    exchange.sendJson(
+        HttpStatus.OK_200, Map.of("results", service.submitPayments(caller, payments)));
   }
 
   private void settleFile() {
@@ -140,7 +148,7 @@ record HttpApi(
         expiresAt == null ? Transfer.NO_EXPIRY : Times.parseTimeMs(EXPIRES_AT, expiresAt);
     service
         .getFileSettlement()
-        .settleFile(body, exchange.getCharset(), expiresAtMs, this::sendReport);
+        .settleFile(caller, body, exchange.getCharset(), expiresAtMs, this::sendReport);
   }
 
   private void sendReport(StatusReport report) {
@@ -184,15 +192,18 @@ record HttpApi(
   }
 
   private void followLog() {
-
-    service.getFeeds().followLog(getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
+    service.getFeeds().followLog(getFirstIndex(), getEndIndex(), this::sendPage);
   }
 
   private void followPayments(PaymentFilter filter) {
     service
         .getFeeds()
-        .followPayments(
-            parseMember(), filter, getFirstIndex(), getEndIndex(), exchange::sendJsonLine);
+        .followPayments(parseMember(), filter, getFirstIndex(), getEndIndex(), this::sendPage);
+  }
+
+  private void sendPage(Object page) {
+    caller.checkRole();
+    exchange.sendJsonLine(page);
   }
 
   private void getStatement() {

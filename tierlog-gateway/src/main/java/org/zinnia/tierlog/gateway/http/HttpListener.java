@@ -1,31 +1,36 @@
 package org.zinnia.tierlog.gateway.http;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.access.AccessControl;
+import org.zinnia.tierlog.gateway.access.ServerTls;
 import org.zinnia.tierlog.gateway.api.Admission;
-import org.zinnia.tierlog.gateway.api.TlsFiles;
 
 /** The HTTP/1.1 server. */
 public final class HttpListener implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 16_384;
   private static final int ACCEPT_QUEUE_SIZE = 4096;
-  private static final int IDLE_TIMEOUT_MS = 120_000;
   private static final int STOP_TIMEOUT_MS = 2000;
+
+  /**
+   * Between requests. Load balancers reuse a connection for up to 600 s, and a request fails if the
+   * gateway closes it first.
+   */
+  private static final int IDLE_TIMEOUT_MS = 620_000;
 
   /** Held here because a logger keeps its level only while it is reachable. */
   private static final Logger JETTY_LOGGER = Logger.getLogger("org.eclipse.jetty");
@@ -33,7 +38,7 @@ public final class HttpListener implements AutoCloseable {
   private final Server server;
   private final ServerConnector connector;
 
-  public HttpListener(InetSocketAddress address, @Nullable TlsFiles tls, Admission admission)
+  public HttpListener(InetSocketAddress address, AccessControl access, Admission admission)
       throws IOException {
     JETTY_LOGGER.setLevel(Level.WARNING);
     QueuedThreadPool threads = new QueuedThreadPool();
@@ -46,10 +51,14 @@ public final class HttpListener implements AutoCloseable {
     configuration.setUriCompliance(UriCompliance.UNSAFE);
     // The cache takes 100 KiB for each connection, and an overloaded caller opens thousands.
     configuration.setHeaderCacheSize(0);
+    configuration.setRequestHeaderSize(Admission.MAX_HEADER_BYTES);
+    configuration.setIdleTimeout(Admission.TRANSFER_TIMEOUT.toMillis());
+    // A proxy passes on its own client's Host, which the gateway's certificate need not name.
+    configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     connector =
         new ServerConnector(
             server,
-            tls == null ? null : createTlsFactory(tls),
+            access.getTls().map(HttpListener::createTlsFactory).orElse(null),
             new HttpConnectionFactory(configuration));
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
@@ -57,7 +66,7 @@ public final class HttpListener implements AutoCloseable {
     connector.setIdleTimeout(IDLE_TIMEOUT_MS);
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
-    server.setHandler(new GracefulHandler(new HttpRouter(admission, tls == null)));
+    server.setHandler(new GracefulHandler(new HttpRouter(admission, access)));
     server.setErrorHandler(Problem::handleServerError);
     server.setStopTimeout(STOP_TIMEOUT_MS);
     connector.open();
@@ -82,11 +91,22 @@ public final class HttpListener implements AutoCloseable {
     }
   }
 
-  private static SslContextFactory.Server createTlsFactory(TlsFiles tls) throws IOException {
-    JdkSslContext context =
-        (JdkSslContext) tls.createContextBuilder().sslProvider(SslProvider.JDK).build();
-    SslContextFactory.Server factory = new SslContextFactory.Server();
-    factory.setSslContext(context.context());
+  private static SslContextFactory.Server createTlsFactory(ServerTls tls) {
+    SslContextFactory.Server factory =
+        new SslContextFactory.Server() {
+          @Override
+          public SSLEngine newSSLEngine() {
+            SSLEngine engine = tls.getContext().context().createSSLEngine();
+            customize(engine);
+            return engine;
+          }
+
+          @Override
+          public SSLEngine newSSLEngine(String host, int port) {
+            return newSSLEngine();
+          }
+        };
+    factory.setSslContext(tls.getContext().context());
     factory.setNeedClientAuth(true);
     return factory;
   }

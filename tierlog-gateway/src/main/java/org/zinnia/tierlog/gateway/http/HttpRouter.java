@@ -14,6 +14,8 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.zinnia.tierlog.gateway.access.AccessControl;
+import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.GatewayMetrics;
 import org.zinnia.tierlog.gateway.http.HttpApi.Route;
@@ -23,15 +25,19 @@ final class HttpRouter extends Handler.Abstract {
   private static final String METRICS_PATH = "/metrics";
 
   private final Admission admission;
-  private final boolean isLoopbackOnly;
+  private final AccessControl access;
 
-  HttpRouter(Admission admission, boolean isLoopbackOnly) {
+  HttpRouter(Admission admission, AccessControl access) {
     this.admission = admission;
-    this.isLoopbackOnly = isLoopbackOnly;
+    this.access = access;
   }
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
+    // Only a pending read or write times out: a request may wait longer for the log.
+    request.addIdleTimeoutListener(_ -> false);
+    // A proxy may cache a 200 or a 404 by default, and both change.
+    response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store");
     try {
       answerRequest(new Exchange(request, response));
       callback.succeeded();
@@ -51,6 +57,7 @@ final class HttpRouter extends Handler.Abstract {
       if (encodedPath.equals(METRICS_PATH)) {
         // A gateway that starts, stops or is overloaded still reports its metrics.
         operation = METRICS_PATH;
+        var _ = authorizeCaller(METRICS_PATH, exchange);
         checkMethod(exchange, "GET");
         exchange.writeContent(
             GatewayMetrics.CONTENT_TYPE, admission.getMetrics().formatText(), true);
@@ -76,6 +83,7 @@ final class HttpRouter extends Handler.Abstract {
 
   private void runRoute(Route route, Exchange exchange, String encodedPath) {
     checkMethod(exchange, route.method());
+    Caller caller = authorizeCaller(route.template(), exchange);
     exchange.checkQueryNames(route.queryNames());
     Matcher match = route.pattern().matcher(encodedPath);
     String pathValue =
@@ -84,7 +92,17 @@ final class HttpRouter extends Handler.Abstract {
             : "";
     admission.runRequest(
         (service, chargeBytes) ->
-            route.operation().accept(new HttpApi(service, exchange, chargeBytes, pathValue)));
+            route
+                .operation()
+                .accept(new HttpApi(service, caller, exchange, chargeBytes, pathValue)));
+  }
+
+  private Caller authorizeCaller(String operation, Exchange exchange) {
+    return access.authorizeCaller(
+        operation,
+        exchange.getLocalAddress(),
+        exchange.getRemoteAddress(),
+        exchange.getTlsSession());
   }
 
   private static Route findRoute(String encodedPath) {
@@ -95,7 +113,10 @@ final class HttpRouter extends Handler.Abstract {
   }
 
   private static void checkMethod(Exchange exchange, String method) {
-    if (!method.equals(exchange.request().getMethod())) {
+    boolean isHealthCheck =
+        exchange.request().getMethod().equals("HEAD")
+            && exchange.request().getHttpURI().getPath().equals(HttpApi.STATUS_PATH);
+    if (!isHealthCheck && !method.equals(exchange.request().getMethod())) {
       exchange.response().getHeaders().put(HttpHeader.ALLOW, method);
       throw new Problem(
           HttpStatus.METHOD_NOT_ALLOWED_405,
@@ -105,7 +126,7 @@ final class HttpRouter extends Handler.Abstract {
 
   /** A web page could otherwise reach the gateway under its own name, by DNS rebinding. */
   private void checkHost(String host) {
-    if (isLoopbackOnly
+    if (access.getTls().isEmpty()
         && !host.equalsIgnoreCase("localhost")
         && !NetUtil.isValidIpV4Address(host)
         && !NetUtil.isValidIpV6Address(host)) {

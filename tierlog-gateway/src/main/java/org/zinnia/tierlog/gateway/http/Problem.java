@@ -39,6 +39,7 @@ final class Problem extends RuntimeException {
     int status =
         switch (known.getKind()) {
           case INVALID -> HttpStatus.BAD_REQUEST_400;
+          case FORBIDDEN -> HttpStatus.FORBIDDEN_403;
           case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
           case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
           case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE_503;

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.gateway.access.AccessControl;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.Quota;
@@ -34,7 +35,8 @@ class UploadAdmissionTest {
             .setType(MethodDescriptor.MethodType.CLIENT_STREAMING)
             .build();
     CompletableFuture<Status> firstStatus = new CompletableFuture<>();
-    try (GrpcListener listener = new GrpcListener(address, null, admission)) {
+    try (AccessControl access = new AccessControl(null, null);
+        GrpcListener listener = new GrpcListener(address, access, admission)) {
       ManagedChannel channel =
           NettyChannelBuilder.forAddress("127.0.0.1", listener.getPort()).usePlaintext().build();
       try {

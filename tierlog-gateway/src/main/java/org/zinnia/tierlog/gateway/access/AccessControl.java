@@ -1,0 +1,176 @@
+package org.zinnia.tierlog.gateway.access;
+
+import com.google.common.util.concurrent.RateLimiter;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+
+/**
+ * Decides for both listeners whether a caller may run an operation, and reloads the files on which
+ * that depends. A caller is known by its certificate or, without TLS, by its Unix user.
+ * Thread-safe.
+ */
+public final class AccessControl implements AutoCloseable {
+  private static final Logger LOGGER = System.getLogger(AccessControl.class.getName());
+  private static final long RELOAD_INTERVAL_MS = 1000;
+  private static final double MAX_LOGGED_DENIALS_PER_S = 5;
+  private static final long ROOT_USER_ID = 0;
+
+  private final @Nullable ServerTls tls;
+  private final @Nullable ReloadedFiles<CallerRoles> roles;
+  private final RateLimiter logLimiter = RateLimiter.create(MAX_LOGGED_DENIALS_PER_S);
+  private final ScheduledExecutorService reloader =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("gateway-reload").daemon().factory());
+
+  /**
+   * Throws {@link IllegalArgumentException} for files with which no caller could use the gateway.
+   */
+  public AccessControl(@Nullable TlsFiles tlsFiles, @Nullable Path rolesFile) throws IOException {
+    tls = tlsFiles == null ? null : new ServerTls(tlsFiles);
+    roles =
+        rolesFile == null
+            ? null
+            : new ReloadedFiles<>(
+                "--roles", List.of(rolesFile), () -> CallerRoles.readFile(rolesFile));
+    Optional<String> failure = findFailure();
+    Checks.checkArgument(failure.isEmpty(), "%s", failure.orElse(""));
+    Checks.checkArgument(
+        tls != null || !listsCertificate(),
+        "--roles lists a certificate, so it needs --tls-cert, --tls-key and --tls-client-ca");
+    if (tls == null) {
+      KernelSockets.checkAvailable();
+    }
+    var _ =
+        reloader.scheduleWithFixedDelay(
+            this::reloadFiles, RELOAD_INTERVAL_MS, RELOAD_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns empty for plain text. */
+  public Optional<ServerTls> getTls() {
+    return Optional.ofNullable(tls);
+  }
+
+  /** Returns why no caller can use the gateway, or empty if one can. */
+  public Optional<String> findFailure() {
+    if (tls != null && !listsCertificate()) {
+      return Optional.of(
+          "TLS needs a --roles file that lists a certificate, such as {\"version\": 1, \"callers\": {\"CN=payments\": \"pay\"}}");
+    }
+    return getTls().flatMap(ServerTls::findFailure);
+  }
+
+  /** Returns whether a file is unusable, so that its previous content is in effect. */
+  public boolean hasReloadFailed() {
+    return (tls != null && tls.hasReloadFailed()) || (roles != null && roles.hasFailed());
+  }
+
+  /**
+   * Returns the caller at {@code remote}, or throws {@link ForbiddenException}.
+   *
+   * @param operation an HTTP path template or a gRPC method
+   * @param session null for plain text
+   */
+  public Caller authorizeCaller(
+      String operation,
+      InetSocketAddress local,
+      InetSocketAddress remote,
+      @Nullable SSLSession session) {
+    Supplier<Identity> identity;
+    ServerTls serverTls = tls;
+    if (serverTls == null) {
+      Identity user = identifyUser(local, remote);
+      identity = () -> user;
+    } else {
+      identity = () -> serverTls.identifyCaller(Objects.requireNonNull(session));
+    }
+    String name = checkRole(identity.get(), operation, remote).name();
+    return new Caller(name, remote, () -> checkRole(identity.get(), operation, remote));
+  }
+
+  @Override
+  public void close() {
+    reloader.shutdown();
+  }
+
+  /** Root and the gateway's own user can read the client key, so they could pay anyway. */
+  private static Identity identifyUser(
+      InetSocketAddress listenerAddress, InetSocketAddress callerAddress) {
+    OptionalLong owner = KernelSockets.findOwner(callerAddress, listenerAddress);
+    if (owner.isEmpty()) {
+      return new Identity.Unknown("no process on this host owns the connection, so it needs TLS");
+    }
+    long userId = owner.getAsLong();
+    String name = CallerNames.formatUser(userId);
+    boolean canReadKey = userId == ROOT_USER_ID || userId == KernelSockets.getOwnUserId();
+    return new Identity.Known(name, List.of(name), canReadKey ? Role.PAY : null);
+  }
+
+  private Identity.Known checkRole(Identity identity, String operation, InetSocketAddress remote) {
+    Identity.Known caller =
+        switch (identity) {
+          case Identity.Known known -> known;
+          case Identity.Unknown(String reason) -> throw denyRequest(reason, remote);
+        };
+    Role required =
+        Role.findRequiredRole(operation)
+            .orElseThrow(() -> denyRequest("no role allows " + operation, remote));
+    Role role =
+        getRoles()
+            .flatMap(listed -> listed.findRole(caller.normalizedNames()))
+            .orElse(caller.defaultRole());
+    if (role == null || role.compareTo(required) < 0) {
+      throw denyRequest(
+          "%s needs the role %s, but --roles gives the caller \"%s\" %s"
+              .formatted(
+                  operation,
+                  required,
+                  caller.name(),
+                  role == null ? "no role" : "the role " + role),
+          remote);
+    }
+    return caller;
+  }
+
+  private ForbiddenException denyRequest(String reason, InetSocketAddress remote) {
+    if (logLimiter.tryAcquire()) {
+      LOGGER.log(
+          Logger.Level.WARNING, "denied a request from " + remote.getHostString() + ": " + reason);
+    }
+    return new ForbiddenException(reason);
+  }
+
+  private Optional<CallerRoles> getRoles() {
+    return Optional.ofNullable(roles).map(ReloadedFiles::getValue);
+  }
+
+  private boolean listsCertificate() {
+    return getRoles().filter(CallerRoles::listsCertificate).isPresent();
+  }
+
+  private void reloadFiles() {
+    try {
+      if (roles != null) {
+        roles.reloadIfChanged();
+      }
+      if (tls != null) {
+        tls.reloadFiles();
+      }
+    } catch (SSLException | RuntimeException e) {
+      LOGGER.log(Logger.Level.WARNING, "cannot use the reloaded TLS files", e);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.zinnia.tierlog.gateway.access;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.zinnia.tierlog.protocol.Checks;
+
+/** The certificates that may have issued a caller's certificate. */
+record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
+  /** Throws {@link IllegalArgumentException} unless one of the certificates is valid. */
+  static ClientAuthorities readFile(Path path) throws IOException {
+    PemFile file = new PemFile("--tls-client-ca", path);
+    ClientAuthorities authorities = new ClientAuthorities(file, file.readCertificates());
+    Optional<String> failure = authorities.findFailure();
+    Checks.checkArgument(failure.isEmpty(), "%s", failure.orElse(""));
+    return authorities;
+  }
+
+  Optional<String> findFailure() {
+    return listValidCertificates().isEmpty()
+        ? file.findValidityError(certificates.getFirst())
+        : Optional.empty();
+  }
+
+  /** Returns when the last authority expires. */
+  Instant getExpiry() {
+    return Collections.max(Lists.transform(certificates, X509Certificate::getNotAfter)).toInstant();
+  }
+
+  /** Repeats the handshake's check, without the authorities that have expired. */
+  void verifyChain(List<X509Certificate> chain) throws GeneralSecurityException, IOException {
+    KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+    anchors.load(null, null);
+    for (X509Certificate certificate : listValidCertificates()) {
+      anchors.setCertificateEntry(Integer.toString(anchors.size()), certificate);
+    }
+    if (anchors.size() == 0) {
+      throw new CertificateException("every authority has expired");
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(anchors);
+    ((X509TrustManager) factory.getTrustManagers()[0])
+        .checkClientTrusted(
+            chain.toArray(X509Certificate[]::new), chain.getFirst().getPublicKey().getAlgorithm());
+  }
+
+  private List<X509Certificate> listValidCertificates() {
+    return certificates.stream()
+        .filter(certificate -> file.findValidityError(certificate).isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,19 @@
+package org.zinnia.tierlog.gateway.access;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a connection proves about its caller. */
+sealed interface Identity {
+  /**
+   * An authenticated caller.
+   *
+   * @param name how logs and errors name it
+   * @param defaultRole its role if the roles file lists none of {@code normalizedNames}
+   */
+  record Known(String name, List<String> normalizedNames, @Nullable Role defaultRole)
+      implements Identity {}
+
+  /** A caller that has no role, whatever the roles file lists. */
+  record Unknown(String reason) implements Identity {}
+}
