@@ -45,8 +45,15 @@ class BenchIngestCommandTest {
     assertThat(result.get("relayed_bytes_per_instruction").asDouble()).isPositive();
   }
 
-  @ParameterizedTest
-  @CsvSource(
+  @Test
+void bundlesOfOneInstructionAreIngestedWithoutARateLimit() {
+JsonNode result = runIngest("--members 50 --cores 1 --bundle-instructions 1 --warm-up-s 1 --duration-s 1 --json").parseJson();
+
+assertThat(result.get("instruction_count").asLong()).isPositive();
+}
+
+@ParameterizedTest
+@CsvSource(
       delimiter = '|',
       value = {
         "--cores 0                        | --cores is 0",

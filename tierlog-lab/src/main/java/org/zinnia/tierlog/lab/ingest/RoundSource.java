@@ -62,7 +62,7 @@ final class RoundSource implements AutoCloseable {
         Math.clamp(
             Math.round(bundlesPerRound / batchesPerRound / factories.size()),
             1,
-            Math.max(1, maxBatchBytes / options.getBundleBytes()));
+            Math.clamp(maxBatchBytes / options.getBundleBytes(), 1, Limits.MAX_BATCH_BUNDLES));
   }
 
   int getBundlesPerRound() {
