@@ -46,14 +46,17 @@ class BenchIngestCommandTest {
   }
 
   @Test
-void bundlesOfOneInstructionAreIngestedWithoutARateLimit() {
-JsonNode result = runIngest("--members 50 --cores 1 --bundle-instructions 1 --warm-up-s 1 --duration-s 1 --json").parseJson();
+  void bundlesOfOneInstructionAreIngestedWithoutARateLimit() {
+    JsonNode result =
+        runIngest(
+                "--members 50 --cores 1 --bundle-instructions 1 --warm-up-s 1 --duration-s 1 --json")
+            .parseJson();
 
-assertThat(result.get("instruction_count").asLong()).isPositive();
-}
+    assertThat(result.get("instruction_count").asLong()).isPositive();
+  }
 
-@ParameterizedTest
-@CsvSource(
+  @ParameterizedTest
+  @CsvSource(
       delimiter = '|',
       value = {
         "--cores 0                        | --cores is 0",
