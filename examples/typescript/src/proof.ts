@@ -12,12 +12,20 @@ export const readPath = (decoder: Decoder) => ({
   siblings: decoder.readList(decoder.readHash),
 });
 
+/** The top bit selects the layout of protocol version 4, whose second word is the term. */
+function readBundlePrefix(decoder: Decoder) {
+  const firstWord = decoder.readInt32();
+  const secondWord = decoder.readInt32();
+  return firstWord < 0
+    ? { member: (firstWord >>> 16) & 0x7fff, stream: firstWord & 0xffff }
+    : { member: firstWord, stream: secondWord };
+}
+
 export const readInstructionProof = (decoder: Decoder) => ({
   instruction: decoder.readBytes(),
   path: readPath(decoder),
   run: decoder.readWithEncoding(() => ({
-    member: decoder.readInt32(),
-    stream: decoder.readInt32(),
+    ...readBundlePrefix(decoder),
     firstSequence: decoder.readInt64(),
     writerId: decoder.readInt64(),
     instructionCount: BigInt(decoder.readInt32()),

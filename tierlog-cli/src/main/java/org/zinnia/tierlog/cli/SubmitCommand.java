@@ -20,6 +20,7 @@ import org.zinnia.tierlog.client.ConflictException;
 import org.zinnia.tierlog.client.PreparedSubmission;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.client.RevokedException;
 import org.zinnia.tierlog.client.Submission;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.StreamSet;
@@ -44,7 +45,10 @@ final class SubmitCommand implements Callable<Integer> {
 
   private static final long MAX_TOTAL_BYTES = 256 << 20;
 
-  /** What became of one instruction. {@code status} is saved, conflict, token_reused or timeout. */
+  /**
+   * What became of one instruction. {@code status} is saved, conflict, token_reused, revoked or
+   * timeout.
+   */
   record Result(
       String id,
       String status,
@@ -265,6 +269,10 @@ final class SubmitCommand implements Callable<Integer> {
           id + " has no receipt after " + clientOptions.timeoutS + " s. It may still be ordered.");
       return new Result(id, "timeout", null, null, null);
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof RevokedException revoked) {
+        output.printProgress(id + ": " + revoked.getMessage());
+        return new Result(id, "revoked", null, null, null);
+      }
       if (!(e.getCause() instanceof ConflictException conflict)) {
         throw e;
       }

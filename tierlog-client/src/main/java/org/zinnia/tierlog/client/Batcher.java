@@ -49,6 +49,12 @@ final class Batcher {
 
     long nextSequence;
     int unresolvedBundleCount;
+
+    /**
+     * The highest sequence for which this client has reported a conflict. The event loop owns it.
+     */
+    long lastConflictSequence = -1;
+
     @Nullable Draft openDraft;
     @Nullable Draft openRetryDraft;
 
@@ -60,11 +66,14 @@ final class Batcher {
   /** An instruction that has an identifier, and is not yet in a draft. */
   private static final class HeldInstruction {
     final RetryToken token;
+    final long term;
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     Bytes instruction;
     boolean isReleased;
+    boolean isPrepared;
 
-    HeldInstruction(RetryToken token, Bytes instruction) {
+    HeldInstruction(RetryToken token, long term, Bytes instruction) {
+      this.term = term;
       this.token = token;
       this.instruction = instruction;
     }
@@ -146,6 +155,7 @@ final class Batcher {
     }
     StreamState stream = selectStream(instruction);
     HeldInstruction held = assignIdentifier(stream, instruction);
+    held.isPrepared = true;
     return new PreparedSubmission(
         held.token, held.receipt, isSent -> releaseInstruction(stream, held, isSent));
   }
@@ -216,15 +226,17 @@ final class Batcher {
   private CompletableFuture<Receipt> appendRetry(
       StreamState stream, RetryToken token, Bytes instruction) {
     stream.nextSequence = Math.max(stream.nextSequence, token.id().sequence() + 1);
+    long term = cluster.getLatestTerm();
     Draft draft = stream.openRetryDraft;
-    if (draft == null || !draft.canAppend(token, instruction, getBundleLimitBytes())) {
+    if (draft == null || !draft.canAppend(token, term, instruction, getBundleLimitBytes())) {
       sealRetryDraft(stream);
-      draft = new Draft(token);
+      draft = new Draft(token, term);
       stream.openRetryDraft = draft;
       cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
     }
     CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     draft.appendInstruction(instruction.copy(), receipt);
+    draft.hasRecordedToken = true;
     bufferedBytes += Draft.getCharge(instruction);
     return receipt;
   }
@@ -293,7 +305,8 @@ final class Batcher {
   }
 
   private HeldInstruction assignIdentifier(StreamState stream, Bytes instruction) {
-    HeldInstruction held = new HeldInstruction(createNextToken(stream), instruction.copy());
+    HeldInstruction held =
+        new HeldInstruction(createNextToken(stream), cluster.getLatestTerm(), instruction.copy());
     stream.heldInstructions.add(held);
     stream.nextSequence++;
     bufferedBytes += Draft.getCharge(instruction);
@@ -305,6 +318,7 @@ final class Batcher {
     if (!isSent) {
       bufferedBytes -= held.instruction.getLength();
       held.instruction = Bytes.EMPTY;
+      held.isPrepared = false;
     }
     held.isReleased = true;
     Deque<HeldInstruction> queue = stream.heldInstructions;
@@ -317,13 +331,15 @@ final class Batcher {
   private void appendToDraft(StreamState stream, HeldInstruction held) {
     RetryToken token = held.token;
     Draft draft = stream.openDraft;
-    if (draft == null || !draft.canAppend(token, held.instruction, getBundleLimitBytes())) {
+    if (draft == null
+        || !draft.canAppend(token, held.term, held.instruction, getBundleLimitBytes())) {
       sealOpenDraft(stream);
-      draft = new Draft(token);
+      draft = new Draft(token, held.term);
       stream.openDraft = draft;
       cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
+    draft.hasRecordedToken |= held.isPrepared;
   }
 
   /**
@@ -369,16 +385,31 @@ final class Batcher {
 
   private void sealDraft(StreamState stream, Draft draft, Consumer<PendingBundle> sink) {
     int chargedBytes = draft.chargedBytes;
+    long firstSequence = draft.firstToken.id().sequence();
+    boolean hasRecordedToken = draft.hasRecordedToken;
     stream.unresolvedBundleCount++;
     if (unresolvedBundleCount++ == 0) {
       lastProgressMs = ClusterAccess.getNowMs();
     }
     // It does not capture the draft, whose instructions the signed bundle has copied.
-    Consumer<PendingBundle> onResolved =
-        bundle -> {
-          releaseBundle(stream, chargedBytes);
-          if (bundle.hasConflict()) {
-            onConflict.run();
+    PendingBundle.Owner owner =
+        new PendingBundle.Owner() {
+          @Override
+          public void onConflict(long sequence) {
+            stream.lastConflictSequence = Math.max(stream.lastConflictSequence, sequence);
+          }
+
+          @Override
+          public void onResolved(boolean hasConflict) {
+            releaseBundle(stream, chargedBytes);
+            if (hasConflict) {
+              onConflict.run();
+            }
+          }
+
+          @Override
+          public boolean canSignInLaterTerm() {
+            return !hasRecordedToken && stream.lastConflictSequence < firstSequence;
           }
         };
     cluster
@@ -387,11 +418,12 @@ final class Batcher {
             () ->
                 sink.accept(
                     new PendingBundle(
-                        cluster.getCredentials(),
+                        cluster,
                         draft.firstToken,
+                        draft.term,
                         draft.instructions,
                         draft.receipts,
-                        onResolved)));
+                        owner)));
   }
 
   private synchronized void releaseBundle(StreamState stream, int chargedBytes) {

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** The settings of one client. The defaults suit a member's only submitting process. */
@@ -35,10 +36,20 @@ public final class ClientBuilder {
    * Sets the streams that the client writes, which no other running client may write. With one
    * stream, the log keeps the order of submission; with none, the client only reads. The default is
    * one stream for each lane of the epoch with the most, but at least two, from stream 0.
+   *
+   * @throws IllegalArgumentException if one of the streams is reserved for gateways
    */
   public ClientBuilder setStreams(int firstStream, int streamCount) {
     Checks.checkRange("stream", firstStream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
     Checks.checkRange("streamCount", streamCount, 0, Limits.MAX_STREAMS_PER_MEMBER - firstStream);
+    Checks.checkArgument(
+        IntStream.range(firstStream, firstStream + streamCount)
+            .noneMatch(StreamId::isGatewayStream),
+        "streams %d to %d overlap %d to %d, which are reserved for gateways",
+        firstStream,
+        firstStream + streamCount - 1,
+        StreamId.FIRST_GATEWAY_STREAM,
+        StreamId.LAST_GATEWAY_STREAM);
     streamSelector = () -> IntStream.range(firstStream, firstStream + streamCount).boxed().toList();
     return this;
   }

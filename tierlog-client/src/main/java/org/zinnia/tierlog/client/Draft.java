@@ -20,7 +20,14 @@ final class Draft {
   final long openedMs = ClusterAccess.getNowMs();
   int chargedBytes;
 
-  Draft(RetryToken firstToken) {
+  /** The client's term when it accepted the instructions. */
+  final long term;
+
+  /** Whether another client may have one of the retry tokens, and see it lose a conflict. */
+  boolean hasRecordedToken;
+
+  Draft(RetryToken firstToken, long term) {
+    this.term = term;
     this.firstToken = firstToken;
   }
 
@@ -35,8 +42,9 @@ final class Draft {
   }
 
   /** The charge for each instruction also keeps a bundle within the limit on their number. */
-  boolean canAppend(RetryToken token, Bytes instruction, int maxBytes) {
+  boolean canAppend(RetryToken token, long tokenTerm, Bytes instruction, int maxBytes) {
     return firstToken.advanceSequence(instructions.size()).equals(token)
+        && tokenTerm == term
         && chargedBytes + getCharge(instruction) <= maxBytes;
   }
 }

@@ -3,11 +3,11 @@ package org.zinnia.tierlog.client;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -18,10 +18,33 @@ import org.zinnia.tierlog.protocol.proof.RunProof;
 /** A signed bundle, and the receipts that its instructions wait for. */
 final class PendingBundle implements SubmitFailover.QueuedBundle {
 
-  private final BundleHeader header;
-  private final Bundle bundle;
+  /** What a bundle reports to, and asks of, the code that assigned its identifiers. */
+  interface Owner {
+    /** For a caller that assigns identifiers itself. */
+    Owner CALLER = new Owner() {};
+
+    /** Runs before the future of the instruction at {@code sequence} fails. */
+    default void onConflict(long sequence) {}
+
+    /** Runs once, when all instructions have a result. */
+    default void onResolved(boolean hasConflict) {}
+
+    /** Returns whether no conflict of the bundle's retry tokens can have been reported. */
+    default boolean canSignInLaterTerm() {
+      return false;
+    }
+  }
+
+  private final ClusterAccess cluster;
   private final List<CompletableFuture<Receipt>> receipts;
-  private final Consumer<PendingBundle> onResolved;
+  private final Owner owner;
+  private BundleHeader header;
+  private Bundle bundle;
+
+  /** Unlike the header's term, it is also defined before protocol version 4. */
+  private long term;
+
+  private boolean isSignedAgain;
 
   /** Tracked here, since a caller may complete or cancel its own future. */
   private final BitSet unresolved = new BitSet();
@@ -29,23 +52,27 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   private boolean hasConflict;
   private FreshnessLease.@Nullable Reading firstSendTime;
 
-  /** Hashes and signs the instructions. {@code onResolved} runs once all of them have a result. */
+  /** Hashes and signs the instructions, for {@code term}. */
   PendingBundle(
-      Credentials credentials,
+      ClusterAccess cluster,
       RetryToken firstToken,
+      long term,
       List<Bytes> instructions,
       List<CompletableFuture<Receipt>> receipts,
-      Consumer<PendingBundle> onResolved) {
+      Owner owner) {
     InstructionId firstId = firstToken.id();
     this.header =
         Bundle.createHeader(
             new StreamId(firstId.member(), firstId.stream()),
+            getHeaderTerm(cluster, term),
             firstId.sequence(),
             firstToken.writerId(),
             instructions);
-    this.bundle = credentials.signBundle(header, instructions);
+    this.bundle = cluster.getCredentials().signBundle(header, instructions);
     this.receipts = receipts;
-    this.onResolved = onResolved;
+    this.cluster = cluster;
+    this.term = term;
+    this.owner = owner;
     unresolved.set(0, instructions.size());
   }
 
@@ -77,12 +104,52 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     return unresolved.isEmpty();
   }
 
-  boolean isRevokedIn(long term) {
-    return header.isRevokedIn(term);
+  /**
+   * Returns whether the client has proof of a term or a protocol version that rejects the bundle.
+   */
+  boolean isRevoked() {
+    return header.isRevokedIn(cluster.getLatestTerm())
+        || header.term() != getHeaderTerm(cluster, term);
   }
 
-  boolean hasConflict() {
-    return hasConflict;
+  /** Returns whether a replica's result may be that of an earlier signature. */
+  boolean isSignedAgain() {
+    return isSignedAgain;
+  }
+
+  /**
+   * Signs a revoked bundle again, or fails its unresolved instructions if that is unsafe. Its
+   * identifiers, writer id and bytes stay, so a copy that is already ordered yields the receipts.
+   */
+  void signAgainOrFail() {
+    long latestTerm = cluster.getLatestTerm();
+    BundleHeader nextHeader =
+        new BundleHeader(
+            header.stream(),
+            getHeaderTerm(cluster, latestTerm),
+            header.firstSequence(),
+            header.writerId(),
+            header.instructionCount(),
+            header.root());
+    // A conflict is final within its term, so only a change of term can revive its loser.
+    if (nextHeader.isRevokedIn(latestTerm) || (latestTerm != term && !owner.canSignInLaterTerm())) {
+      unresolved.clear();
+      owner.onResolved(hasConflict);
+      fail(new RevokedException(latestTerm));
+      return;
+    }
+    List<Bytes> instructions =
+        IntStream.range(0, bundle.getInstructionCount()).mapToObj(bundle::getInstruction).toList();
+    header = nextHeader;
+    bundle = cluster.getCredentials().signBundle(header, instructions);
+    term = latestTerm;
+    isSignedAgain = true;
+  }
+
+  private static long getHeaderTerm(ClusterAccess cluster, long term) {
+    return cluster.getConfiguration().version() >= ProtocolVersion.BUNDLE_REVOCATION
+        ? term
+        : BundleHeader.NO_TERM;
   }
 
   int getUnresolvedCount() {
@@ -105,6 +172,10 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
    * receipt.
    */
   void resolveOwnRun(RunProof proof, Receipt.Evidence evidence) {
+    if (isSignedAgain && !proof.run().bundle().equals(header)) {
+      // The run may be of the earlier signature, which a look-up resolves.
+      return;
+    }
     OrderedRun ordered = new OrderedRun(bundle, header, proof, evidence);
     forEachUnresolved(
         ordered.getRun(), sequence -> completeReceipt(ordered.createReceipt(sequence), false));
@@ -147,10 +218,13 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     if (!unresolved.get(position)) {
       return;
     }
-    hasConflict |= isConflict;
+    if (isConflict) {
+      hasConflict = true;
+      owner.onConflict(receipt.getId().sequence());
+    }
     unresolved.clear(position);
     if (unresolved.isEmpty()) {
-      onResolved.accept(this);
+      owner.onResolved(hasConflict);
     }
     if (isConflict) {
       // A submission that was closed unsent leaves an empty instruction under its own token.

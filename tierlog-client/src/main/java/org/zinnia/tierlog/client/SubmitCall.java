@@ -14,7 +14,6 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.api.SubmitResult;
-import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -84,7 +83,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
             : cluster
                 .verifySaved(replica, response.getSavedCheckpoint(), 0)
                 .thenApply(Optional::of);
-    if (response.getResultsList().stream().anyMatch(this::claimsLaterTerm)) {
+    if (response.getResultsList().stream().anyMatch(this::needsBoundaries)) {
       evidence = evidence.thenCombine(cluster.fetchBoundaries(replica), (verified, _) -> verified);
     }
     cluster.handleResult(
@@ -136,23 +135,25 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
       case INVALID, RESULT_NOT_SET -> {
         // The client has checked its key against the genesis and has encoded the bundle itself.
         InvalidProofException.checkProof(
-            bundle.isRevokedIn(cluster.getLatestTerm()),
+            bundle.isRevoked() || bundle.isSignedAgain(),
             "the replica rejected a valid bundle: %s",
             result.getInvalid());
-        failover.onResolved(requestId);
-        bundle.fail(
-            new TierlogException(
-                "a recovery plan has revoked the bundle, which may have been ordered before it"));
+        if (bundle.isRevoked() && !bundle.isResolved()) {
+          bundle.signAgainOrFail();
+        }
+        if (bundle.isResolved()) {
+          failover.onResolved(requestId);
+        } else {
+          failover.onRefused(this, requestId, 0);
+        }
       }
     }
   }
 
-  /** Returns whether only a recovery plan that the client has not seen can justify the result. */
-  private boolean claimsLaterTerm(SubmitResult result) {
+  /** Returns whether only an epoch that the client has not seen can justify the result. */
+  private boolean needsBoundaries(SubmitResult result) {
     PendingBundle bundle = result.hasInvalid() ? failover.findBundle(result.getRequestId()) : null;
-    return bundle != null
-        && bundle.isRevokedIn(Term.MAX_NUMBER)
-        && !bundle.isRevokedIn(cluster.getLatestTerm());
+    return bundle != null && !bundle.isRevoked();
   }
 
   private void fail(Throwable error) {

@@ -109,7 +109,7 @@ public final class TierlogClient implements AutoCloseable {
   /**
    * Like {@link #submit}, but sends nothing until the caller has recorded the retry token. With
    * {@link #retryAll} after a restart, the instruction is ordered exactly once wherever a crash
-   * comes.
+   * comes. After a recovery plan, its future may fail with {@link RevokedException}.
    *
    * @throws BufferFullException if too many instructions have no receipt yet
    */
@@ -132,8 +132,8 @@ public final class TierlogClient implements AutoCloseable {
   /**
    * Repeats the submission that {@code token} names, through another replica than {@link #submit}
    * uses. If the log already holds it, the receipt has the original index. The future fails with
-   * {@link ConflictException} if the log holds other bytes or another writer's instruction, and
-   * with {@link BufferFullException}.
+   * {@link ConflictException} if the log holds other bytes or another writer's instruction, with
+   * {@link RevokedException} after a recovery plan, and with {@link BufferFullException}.
    *
    * @throws IllegalArgumentException if the identifier is not of this client's streams, or is above
    *     its stream's next sequence
@@ -145,11 +145,25 @@ public final class TierlogClient implements AutoCloseable {
   /**
    * Signs exactly one bundle, for a caller that assigns identifiers itself, on streams that {@link
    * #submit} does not use. The caller must leave no gap, keep within the size of a bundle and bound
-   * what is in flight. Each future completes as that of {@link #submit} does. On a gateway's
-   * streams it also fails once a recovery plan has started a term above the token's writer id.
+   * what is in flight. Each future completes as that of {@link #submit} does. A recovery plan fails
+   * it with {@link RevokedException}.
+   *
+   * <p>On a gateway's payment streams, the token's writer id must be the current writer generation.
+   * Replicas refuse any other, and the client resends until {@link #cancelBundles}.
    */
   public List<CompletableFuture<Receipt>> submitBundle(
       RetryToken firstToken, List<Bytes> instructions) {
+    return submitBundle(firstToken, instructions, cluster.getLatestTerm());
+  }
+
+  /**
+   * Like {@link #submitBundle(RetryToken, List)}, for a bundle that relies on earlier reads.
+   *
+   * @param term the {@link ReceiptVerifier#getLatestTerm term} before those reads
+   */
+  public List<CompletableFuture<Receipt>> submitBundle(
+      RetryToken firstToken, List<Bytes> instructions, long term) {
+    Checks.checkRange("term", term, 0, cluster.getLatestTerm());
     int member = cluster.getCredentials().member();
     Checks.checkRange("member of the identifier", firstToken.id().member(), member, member);
     List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
@@ -160,7 +174,7 @@ public final class TierlogClient implements AutoCloseable {
                 () -> {
                   submitters.sendCallersBundle(
                       new PendingBundle(
-                          cluster.getCredentials(), firstToken, copies, receipts, _ -> {}));
+                          cluster, firstToken, term, copies, receipts, PendingBundle.Owner.CALLER));
                   return CompletableFuture.completedFuture(true);
                 })
             .exceptionally(

@@ -32,6 +32,11 @@ abstract class ClientTestBase {
     useCluster(new FakeCluster(SHORT_RESEND_TIMEOUT_MS));
   }
 
+  void restartWithVersion(int protocolVersion) throws Exception {
+    stopCluster();
+    useCluster(FakeCluster.createWithVersion(protocolVersion));
+  }
+
   ClientBuilder newClient() {
     return context.newClient(0, FakeCluster.getKeys(0).client());
   }

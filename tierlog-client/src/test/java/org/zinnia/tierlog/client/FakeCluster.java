@@ -41,6 +41,7 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.BlstScheme;
@@ -85,6 +86,11 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   private FakeCluster(Parameters parameters) throws IOException, GeneralSecurityException {
+    this(parameters, ProtocolVersion.LATEST);
+  }
+
+  private FakeCluster(Parameters parameters, int protocolVersion)
+      throws IOException, GeneralSecurityException {
     List<MutableHandlerRegistry> registries = new ArrayList<>();
     List<Member> members = new ArrayList<>();
     for (int id = 0; id < MEMBER_COUNT; id++) {
@@ -92,7 +98,7 @@ public final class FakeCluster implements AutoCloseable {
       servers.add(startServer(getKeys(id), registries.getLast()));
       members.add(createMember(id, servers.getLast().getPort()));
     }
-    genesis = new Genesis("test", createHash("seed"), 2, parameters, members);
+    genesis = new Genesis("test", createHash("seed"), 2, parameters, members, protocolVersion);
     Epoch epoch = Epoch.createFirst(genesis, CRYPTO);
     log = new FakeLog(epoch);
     for (int id = 0; id < MEMBER_COUNT; id++) {
@@ -109,6 +115,12 @@ public final class FakeCluster implements AutoCloseable {
   public static FakeCluster createWithLongTimeouts() throws IOException, GeneralSecurityException {
     return new FakeCluster(
         new Parameters(1000, 1000, 1000, 20_000, 20_000, 60_000, 500, 8 << 20, 3_600_000, ""));
+  }
+
+  static FakeCluster createWithVersion(int protocolVersion)
+      throws IOException, GeneralSecurityException {
+    return new FakeCluster(
+        new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""), protocolVersion);
   }
 
   /** Makes every replica report a healthy status, and refuse all other calls. */
@@ -173,6 +185,24 @@ public final class FakeCluster implements AutoCloseable {
             List.of(),
             current.committeeCount(),
             current.parameters());
+    commitProposal(proposal);
+  }
+
+  void activateNextVersion() {
+    Configuration current = log.getLatest().epoch.getConfiguration();
+    commitProposal(
+        new GovernanceProposal(
+            current.number() + 1,
+            1_000_000,
+            List.of(),
+            List.of(),
+            current.committeeCount(),
+            current.parameters(),
+            current.version() + 1));
+  }
+
+  private void commitProposal(GovernanceProposal proposal) {
+    Epoch epoch = log.getLatest().epoch;
     Map<Integer, Bytes> signatures = new HashMap<>();
     for (int id = 0; id < MEMBER_COUNT; id++) {
       signatures.put(id, getKeys(id).vote().sign(proposal.createMessage(epoch.getClusterId())));
@@ -236,6 +266,7 @@ public final class FakeCluster implements AutoCloseable {
     BundleHeader header =
         Bundle.createHeader(
             new StreamId(firstId.member(), firstId.stream()),
+            BundleHeader.getRequiredTerm(log.getLatest().epoch),
             firstId.sequence(),
             firstToken.writerId(),
             instructions);

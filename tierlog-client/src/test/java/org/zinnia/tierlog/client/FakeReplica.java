@@ -151,7 +151,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
           result.setRefused(SubmitResult.Refused.newBuilder().setRetryAfterMs(retryAfterMs));
           responses.onNext(SubmitResponse.newBuilder().addResults(result.build()).build());
         } else if (behavior == Behavior.FALSE_INVALID
-            || bundle.computeHeader().isRevokedIn(log.getLatest().epoch.getTerm().number())) {
+            || bundle.computeHeader().findTermFault(log.getLatest().epoch) != null) {
           responses.onNext(
               SubmitResponse.newBuilder().addResults(result.setInvalid("revoked")).build());
         } else if (behavior == Behavior.FALSE_SUPERSEDED) {

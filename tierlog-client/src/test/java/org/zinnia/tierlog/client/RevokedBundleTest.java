@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
-/** Bug 170: a gateway's bundle from before a recovery plan stayed valid. */
+/** Bugs 170 and 332: a bundle from before a recovery plan stayed valid. */
 class RevokedBundleTest extends ClientTestBase {
   private static final long TERM = 7;
 
@@ -25,7 +29,9 @@ class RevokedBundleTest extends ClientTestBase {
     "255, 0, true",
     "512, 0, true"
   })
-  void aPlanRevokesOnlyTheEarlierBundlesOfGateways(int stream, long writerId, boolean isValid) {
+  void underVersion3APlanRevokesOnlyTheEarlierBundlesOfGateways(
+      int stream, long writerId, boolean isValid) throws Exception {
+    restartWithVersion(3);
     RetryToken token = new RetryToken(new InstructionId(0, stream, 0), writerId);
     VerifiedBundle bundle =
         VerifiedBundle.verify(cluster.createBundle(token, "a"), cluster.getLog().getLatest().epoch);
@@ -57,8 +63,120 @@ class RevokedBundleTest extends ClientTestBase {
     assertThat(saveInTerm(client, 0).getIndex()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 255, 256, 511, 512, 1023})
+  void aPlanRevokesEarlierBundlesOnEveryStream(int stream) {
+    VerifiedBundle bundle =
+        VerifiedBundle.verify(
+            cluster.createBundle(FakeCluster.createToken("0:" + stream + ":0"), "a"),
+            cluster.getLog().getLatest().epoch);
+
+    cluster.startTerm(TERM);
+
+    Epoch resumed = cluster.getLog().getLatest().epoch;
+    assertThat(bundle.isAuthorized(resumed)).isFalse();
+    assertThat(bundle.getSummary().findFault(resumed)).contains("revoked");
+  }
+
+  @Test
+  void aPlainSubmissionIsSignedAgainForTheNewTerm() throws Exception {
+    TierlogClient client = connectFifoClient();
+    cluster.startTerm(TERM);
+
+    assertThat(saveText(client, "a").getIndex()).isZero();
+    assertThat(getOwnReplica().arrivals)
+        .extracting(arrival -> arrival.header().term())
+        .containsExactly(0L, TERM);
+  }
+
+  @Test
+  void aRecordedTokenIsSignedForTheNewTermOnlyByALaterRetry() throws Exception {
+    TierlogClient client = connectFifoClient();
+    Bytes instruction = Bytes.encodeUtf8("a");
+    PreparedSubmission prepared = client.prepare(instruction);
+    cluster.startTerm(TERM);
+    client.refreshFloor().get();
+
+    assertThatThrownBy(prepared.send()::get).hasCauseInstanceOf(RevokedException.class);
+    assertThat(cluster.getLog().getLogSize()).isZero();
+    assertThat(client.retry(prepared.getRetryToken(), instruction).get().getIndex()).isZero();
+  }
+
+  @Test
+  void aRetryFromBeforeThePlanIsNotSignedAgain() {
+    TierlogClient client = connectFifoClient();
+    cluster.setRefusingBundles(true);
+    CompletableFuture<Receipt> retry =
+        client.retry(FakeCluster.createToken("0:0:0"), Bytes.encodeUtf8("a"));
+    cluster.startTerm(TERM);
+    cluster.setRefusingBundles(false);
+
+    assertThatThrownBy(retry::get).hasCauseInstanceOf(RevokedException.class);
+    assertThat(cluster.getLog().getLogSize()).isZero();
+  }
+
+  @Test
+  void aSubmissionWhoseRetryHasLostAConflictIsNotSignedAgain() {
+    TierlogClient client = connectFifoClient();
+    FakeLog backup = cluster.copyLog();
+    getOwnReplica().remainingRefusals.set(Integer.MAX_VALUE);
+    Bytes instruction = Bytes.encodeUtf8("loser");
+    Submission original = client.submit(instruction);
+    cluster.commitBundle("0:0:0", "winner");
+    assertThatThrownBy(client.retry(original.retryToken(), instruction)::get)
+        .hasCauseInstanceOf(ConflictException.class);
+
+    cluster.resumeLog(backup, TERM, 0);
+    getOwnReplica().remainingRefusals.set(0);
+
+    assertThatThrownBy(original.receipt()::get).hasCauseInstanceOf(RevokedException.class);
+    assertThat(cluster.getLog().getLogSize()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBundleInFlightAtTheActivationOfVersion4IsOrderedOnce(boolean isOrderedBefore)
+      throws Exception {
+    restartWithVersion(3);
+    TierlogClient client = connectFifoClient();
+    PreparedSubmission prepared = client.prepare(Bytes.encodeUtf8("a"));
+    Bundle oldBundle = cluster.createBundle(prepared.getRetryToken(), "a");
+    if (isOrderedBefore) {
+      cluster.getLog().commitBlock(List.of(oldBundle));
+    }
+    cluster.activateNextVersion();
+
+    Receipt receipt = prepared.send().get();
+
+    assertThat(receipt.getRetryToken()).isEqualTo(prepared.getRetryToken());
+    assertThat(cluster.getLog().getLogSize()).isOne();
+    assertThat(getOwnReplica().arrivals)
+        .extracting(arrival -> arrival.header().term())
+        .containsExactly(BundleHeader.NO_TERM, 0L);
+    assertThatThrownBy(() -> VerifiedBundle.verify(oldBundle, cluster.getLog().getLatest().epoch))
+        .hasMessageContaining("format of protocol version 4");
+  }
+
+  @Test
+  void aSubmissionSurvivesAPlanThatDiscardsTheActivation() throws Exception {
+    restartWithVersion(3);
+    FakeLog backup = cluster.copyLog();
+    cluster.activateNextVersion();
+    TierlogClient client = connectFifoClient();
+
+    cluster.resumeLog(backup, TERM, 0);
+
+    assertThat(saveText(client, "a").getIndex()).isZero();
+  }
+
+  @Test
+  void aClientCannotAssignIdentifiersOnAGatewaysStreams() {
+    assertThatThrownBy(() -> newClient().setStreams(255, 2))
+        .hasMessageContaining("reserved for gateways");
+  }
+
   private static Receipt saveInTerm(TierlogClient client, long term) throws Exception {
-    RetryToken token = new RetryToken(new InstructionId(0, 256, 0), term);
-    return client.submitBundle(token, List.of(Bytes.encodeUtf8("a"))).getFirst().get();
+    RetryToken token = new RetryToken(new InstructionId(0, 256, 0), 0);
+    return client.submitBundle(token, List.of(Bytes.encodeUtf8("a")), term).getFirst().get();
   }
 }

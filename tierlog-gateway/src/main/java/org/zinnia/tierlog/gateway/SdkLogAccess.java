@@ -18,6 +18,7 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
@@ -37,6 +38,7 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   private final long startNs = System.nanoTime();
   private final long startTimeMs = System.currentTimeMillis();
   private volatile boolean isClosed;
+  private volatile long generation;
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
@@ -49,12 +51,15 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   public CompletableFuture<List<LogEntry>> submitBundle(
       InstructionId firstId, List<Bytes> instructions, long logTerm) {
     List<CompletableFuture<Receipt>> receipts =
-        client.submitBundle(new RetryToken(firstId, logTerm), instructions).stream()
+        client.submitBundle(new RetryToken(firstId, generation), instructions, logTerm).stream()
             .map(receipt -> receipt.exceptionally(SdkLogAccess::getWinner))
             .toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> {
+              if (firstId.stream() == StreamId.GENERATION_STREAM) {
+                generation = firstId.sequence() + instructions.size();
+              }
               observeTime(receipts.getLast().join().getCheckpoint().timestampMs());
               return receipts.stream().map(receipt -> receipt.join().getEntry()).toList();
             });

@@ -102,7 +102,7 @@ public final class LedgerCluster {
 
   public Bundle signBundle(
       StreamId stream, long firstSequence, List<Bytes> instructions, Signer key) {
-    BundleHeader header = Bundle.createHeader(stream, firstSequence, instructions);
+    BundleHeader header = Bundle.createHeader(epoch, stream, firstSequence, instructions);
     return Bundle.assemble(
         header, 0, key.sign(header.createMessage(epoch.getClusterId())), instructions);
   }

@@ -87,7 +87,8 @@ public final class TestCluster {
   /** Signs a bundle of one instruction on stream 0 of {@code member}. */
   public Bundle signBundle(int member, long sequence, Bytes instruction) throws IOException {
     List<Bytes> instructions = List.of(instruction);
-    BundleHeader header = Bundle.createHeader(new StreamId(member, 0), sequence, instructions);
+    BundleHeader header =
+        Bundle.createHeader(epoch, new StreamId(member, 0), sequence, instructions);
     Bytes signature =
         CRYPTO
             .ed25519()

@@ -360,7 +360,7 @@ final class ModelReplica {
     }
     Bytes signature = Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES]);
     return Bundle.assemble(
-        Bundle.createHeader(stream, firstSequence, instructions), 0, signature, instructions);
+        Bundle.createHeader(stream, 0, firstSequence, 0, instructions), 0, signature, instructions);
   }
 
   private static QuorumCertificate createCertificate(EngineId engine, ProposalRef proposal) {

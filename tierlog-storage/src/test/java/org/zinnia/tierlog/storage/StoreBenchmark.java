@@ -149,7 +149,7 @@ final class StoreBenchmark {
     List<StoredRun> runs = new ArrayList<>();
     for (int i = 0; i < runsPerBlock; i++) {
       BundleHeader header =
-          new BundleHeader(new StreamId(i % 600, i / 600), height - 1, 0, 1, Hash.ZERO);
+          new BundleHeader(new StreamId(i % 600, i / 600), 0, height - 1, 0, 1, Hash.ZERO);
       runs.add(new StoredRun(new Run(header, 0, (height - 1) * runsPerBlock + i), 0, 0, 0));
     }
     Checkpoint checkpoint =

@@ -25,6 +25,11 @@ public final class StreamCounters {
     return bundle.getEndSequence() <= getNextSequence(bundle.stream());
   }
 
+  /** Returns false if the bundle is of another writer generation than the committed log. */
+  public boolean matchesGeneration(BundleHeader bundle) {
+    return bundle.matchesGeneration(this::getNextSequence);
+  }
+
   public void advance(Map<StreamId, Long> changes) {
     nextSequences.putAll(changes);
   }

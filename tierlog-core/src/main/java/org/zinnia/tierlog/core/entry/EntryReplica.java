@@ -93,6 +93,12 @@ public final class EntryReplica {
     }
 
     StreamId id = header.stream();
+    if (!counters.matchesGeneration(header)) {
+      return new Admission.Refused(
+          "the bundle is of writer generation %d, expected %d"
+              .formatted(header.writerId(), counters.getNextSequence(id.getGenerationStream())),
+          timing.roundTripMs());
+    }
     PendingStream stream =
         Objects.requireNonNullElseGet(streams.get(id), () -> router.createStream(id));
     boolean followsGap = stream.followsGap(header);
@@ -122,7 +128,8 @@ public final class EntryReplica {
   }
 
   /**
-   * Drops ordered bundles. {@code isCurrent} is false for a block that is only part of catching up.
+   * Drops ordered and revoked bundles. {@code isCurrent} is false for a block that is only part of
+   * catching up.
    */
   public void onCommitted(CommittedBlock block, boolean isCurrent) {
     progress.onCommitted(isCurrent, timing.proposalTimeoutMs());
@@ -130,6 +137,7 @@ public final class EntryReplica {
       return;
     }
 
+    removeStreams(stream -> !counters.matchesGeneration(stream.getFirstBundle().getHeader()));
     for (StoredRun stored : block.runs()) {
       StreamId id = stored.run().bundle().stream();
       PendingStream stream = streams.get(id);
@@ -163,7 +171,9 @@ public final class EntryReplica {
     for (HeldBatch batch : cursor.takeNewBatches()) {
       for (HeldBatch.Slot slot : batch.bundles()) {
         PendingStream stream = streams.get(slot.header().stream());
-        if (stream != null && stream.getLane() == lane.getIndex()) {
+        if (stream != null
+            && stream.getLane() == lane.getIndex()
+            && counters.matchesGeneration(slot.header())) {
           stream.onBatched(slot.header(), clock.getNowMs());
           router.sendUnsent(stream);
         }

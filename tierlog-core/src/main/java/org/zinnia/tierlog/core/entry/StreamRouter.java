@@ -104,7 +104,8 @@ final class StreamRouter {
 
   /** Sends a lane's new leader what the lane has not committed. */
   void onLeaderChange(StreamId id, PendingStream stream, Lane lane) {
-    long committedSequence = lane.getChain().findEndSequence(id, lane.getStatus().committed());
+    long committedSequence =
+        lane.getChain().findEndSequence(id, lane.getStatus().committed(), counters);
     stream.onLeaderChange(
         Math.max(committedSequence, counters.getNextSequence(id)), clock.getNowMs());
     sendUnsent(stream);
@@ -155,7 +156,7 @@ final class StreamRouter {
       // The batch may have arrived before the bundle did. The leader's word alone counts for
       // nothing.
       long heldSequence =
-          lane.getChain().findEndSequence(refusal.stream(), lane.getChain().getNewest());
+          lane.getChain().findEndSequence(refusal.stream(), lane.getChain().getNewest(), counters);
       stream.acknowledge(Math.min(refusal.sequence(), heldSequence), nowMs);
     } else {
       long sequence = Math.max(refusal.sequence(), counters.getNextSequence(refusal.stream()));

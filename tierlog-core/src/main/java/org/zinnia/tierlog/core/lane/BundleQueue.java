@@ -27,7 +27,8 @@ final class BundleQueue {
   private static final Comparator<BundleHeader> SEQUENCE_ORDER =
       Comparator.comparingLong(BundleHeader::firstSequence)
           .thenComparingInt(BundleHeader::instructionCount)
-          .thenComparing(BundleHeader::root);
+          .thenComparing(BundleHeader::root)
+          .thenComparingLong(BundleHeader::writerId);
 
   /** A member keeps this much of its unused share, so that its random bursts do not wait. */
   private static final long BURST_COST = 128 << 10;

@@ -75,7 +75,8 @@ final class BundleWatch {
   /** Starts to watch a bundle, if it continues its stream and so can be ordered. */
   void addBundle(VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
-    if (header.firstSequence() <= counters.getNextSequence(header.stream())) {
+    if (header.firstSequence() <= counters.getNextSequence(header.stream())
+        && counters.matchesGeneration(header)) {
       watches.computeIfAbsent(header.stream().member(), _ -> new Watch(bundle));
     }
   }
@@ -102,7 +103,12 @@ final class BundleWatch {
     if (watches.isEmpty()) {
       return false;
     }
-    watches.values().removeIf(watch -> counters.isOrdered(watch.bundle.getHeader()));
+    watches
+        .values()
+        .removeIf(
+            watch ->
+                counters.isOrdered(watch.bundle.getHeader())
+                    || !counters.matchesGeneration(watch.bundle.getHeader()));
     boolean isCongested = isWindowFull.getAsBoolean();
     if (!isCongested) {
       forwardSmallestBundle(leader);

@@ -68,7 +68,9 @@ final class DemandWatch {
   void addBundle(VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
     long sequence = counters.getNextSequence(header.stream());
-    if (header.firstSequence() <= sequence && sequence < header.getEndSequence()) {
+    if (header.firstSequence() <= sequence
+        && sequence < header.getEndSequence()
+        && counters.matchesGeneration(header)) {
       omissionsByMember.putIfAbsent(
           header.stream().member(), new Omission(bundle, header.stream(), sequence));
     }
@@ -99,7 +101,10 @@ final class DemandWatch {
   boolean pollDemands(int leader, boolean hasUploadQueue) {
     omissionsByMember
         .values()
-        .removeIf(omission -> counters.getNextSequence(omission.stream()) > omission.sequence());
+        .removeIf(
+            omission ->
+                counters.getNextSequence(omission.stream()) > omission.sequence()
+                    || !counters.matchesGeneration(omission.bundle().getHeader()));
     Omission oldest =
         omissionsByMember.isEmpty() ? null : omissionsByMember.firstEntry().getValue();
     if (!Objects.equals(oldest, watched) || leader != watchedLeader) {

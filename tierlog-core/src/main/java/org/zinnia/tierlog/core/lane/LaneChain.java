@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
+import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.flow.Cost;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -90,14 +91,14 @@ public final class LaneChain implements Chain {
   }
 
   /**
-   * Returns the sequence that follows the stream's bundles up to {@code tip}, or 0 if there are
-   * none.
+   * Returns the sequence that follows the stream's bundles of the current writer generation up to
+   * {@code tip}, or 0 if there are none.
    */
-  public long findEndSequence(StreamId stream, ProposalRef tip) {
+  public long findEndSequence(StreamId stream, ProposalRef tip, StreamCounters counters) {
     return getPath(0, tip).stream()
         .flatMap(batch -> batch.bundles().stream())
         .map(HeldBatch.Slot::header)
-        .filter(header -> header.stream().equals(stream))
+        .filter(header -> header.stream().equals(stream) && counters.matchesGeneration(header))
         .mapToLong(BundleHeader::getEndSequence)
         .max()
         .orElse(0);

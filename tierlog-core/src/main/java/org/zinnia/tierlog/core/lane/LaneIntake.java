@@ -35,10 +35,10 @@ final class LaneIntake {
   private final BundleQueue queue = new BundleQueue();
 
   /**
-   * For each stream, the end of what this leader has admitted without a gap from the committed log.
-   * All of that is ordered if the view lasts, so a resent copy would only use up the window.
+   * For each stream, the last bundle that this leader has admitted without a gap from the committed
+   * log. All of that is ordered if the view lasts, so a resent copy would only use up the window.
    */
-  private final Map<StreamId, Long> admittedSequences = new HashMap<>();
+  private final Map<StreamId, BundleHeader> admittedBundles = new HashMap<>();
 
   /** By committee member: its demand that waits for the rate limit, the oldest first. */
   private final Map<Integer, VerifiedBundle> waitingDemands = new LinkedHashMap<>();
@@ -51,10 +51,10 @@ final class LaneIntake {
   private long lastEmptyMs;
 
   /**
-   * For each stream, the end of what the current view inherits from earlier ones without a gap.
-   * Null until the view's first batch.
+   * For each stream, the last bundle that the current view inherits from earlier ones without a
+   * gap. Null until the view's first batch.
    */
-  private @Nullable Map<StreamId, Long> inheritedSequences;
+  private @Nullable Map<StreamId, BundleHeader> inheritedBundles;
 
   LaneIntake(
       StepClock clock,
@@ -75,8 +75,8 @@ final class LaneIntake {
   void setView(View currentView, int currentLeader) {
     if (!currentView.equals(view)) {
       view = currentView;
-      admittedSequences.clear();
-      inheritedSequences = null;
+      admittedBundles.clear();
+      inheritedBundles = null;
     }
     if (leader != currentLeader) {
       leader = currentLeader;
@@ -101,7 +101,7 @@ final class LaneIntake {
   }
 
   void onProbe(int sender, PeerMessage.StreamProbe probe) {
-    long nextSequence = getNextSequence(probe.stream(), admittedSequences);
+    long nextSequence = getNextSequence(probe.stream(), admittedBundles);
     if (leader == outbox.getSelf() && nextSequence < probe.sequence()) {
       outbox.send(
           sender, new PeerMessage.BundleRefusal(engine, probe.stream(), nextSequence, false));
@@ -121,22 +121,24 @@ final class LaneIntake {
    * Before a view's first batch, which follows {@code parent}, notes what earlier views have taken.
    */
   void inheritSequences(LaneChain chain, ProposalRef parent) {
-    if (inheritedSequences == null) {
-      inheritedSequences = findEndSequences(chain.getPath(0, parent));
-      inheritedSequences.forEach((stream, end) -> admittedSequences.merge(stream, end, Math::max));
+    if (inheritedBundles == null) {
+      inheritedBundles = findLastBundles(chain.getPath(0, parent));
+      inheritedBundles.values().forEach(header -> extendStream(admittedBundles, header));
     }
   }
 
   /**
-   * Takes a batch. It omits what an earlier view's batch has, and what another lane has ordered
+   * Takes a batch. It omits what an earlier view's batch has, and what has been ordered or revoked
    * meanwhile.
    */
   BatchBody takeBatch(long maxCost) {
-    Map<StreamId, Long> inherited = Objects.requireNonNull(inheritedSequences);
+    Map<StreamId, BundleHeader> inherited = Objects.requireNonNull(inheritedBundles);
     List<VerifiedBundle> bundles =
         queue.take(
             maxCost,
-            header -> header.getEndSequence() <= getNextSequence(header.stream(), inherited));
+            header ->
+                header.getEndSequence() <= getNextSequence(header.stream(), inherited)
+                    || !counters.matchesGeneration(header));
     admitDemands();
     return BatchBody.concatenate(bundles);
   }
@@ -151,10 +153,11 @@ final class LaneIntake {
   /** Returns false if the demand has to wait. */
   private boolean tryAdmitDemand(int sender, VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
-    long nextSequence = getNextSequence(header.stream(), admittedSequences);
+    long nextSequence = getNextSequence(header.stream(), admittedBundles);
     if (nextSequence > counters.getNextSequence(header.stream())
         || header.getEndSequence() <= nextSequence
-        || header.firstSequence() > nextSequence) {
+        || header.firstSequence() > nextSequence
+        || !counters.matchesGeneration(header)) {
       return true;
     }
     BundleHeader previous = admittedDemands.get(sender);
@@ -163,25 +166,36 @@ final class LaneIntake {
       return false;
     }
     admittedDemands.put(sender, header);
-    admittedSequences.put(header.stream(), header.getEndSequence());
+    admittedBundles.put(header.stream(), header);
     return true;
   }
 
-  private Map<StreamId, Long> findEndSequences(List<HeldBatch> batches) {
-    Map<StreamId, Long> endSequences = new HashMap<>();
+  private Map<StreamId, BundleHeader> findLastBundles(List<HeldBatch> batches) {
+    Map<StreamId, BundleHeader> lastBundles = new HashMap<>();
     for (HeldBatch batch : batches) {
       for (HeldBatch.Slot slot : batch.bundles()) {
         BundleHeader header = slot.header();
-        if (header.firstSequence() <= getNextSequence(header.stream(), endSequences)) {
-          endSequences.merge(header.stream(), header.getEndSequence(), Math::max);
+        if (header.firstSequence() <= getNextSequence(header.stream(), lastBundles)) {
+          extendStream(lastBundles, header);
         }
       }
     }
-    return endSequences;
+    return lastBundles;
   }
 
-  private long getNextSequence(StreamId stream, Map<StreamId, Long> unorderedSequences) {
-    return Math.max(counters.getNextSequence(stream), unorderedSequences.getOrDefault(stream, 0L));
+  private void extendStream(Map<StreamId, BundleHeader> lastBundles, BundleHeader header) {
+    if (counters.matchesGeneration(header)
+        && header.getEndSequence() > getNextSequence(header.stream(), lastBundles)) {
+      lastBundles.put(header.stream(), header);
+    }
+  }
+
+  /** Ignores a revoked bundle, whose sequences the next writer generation uses again. */
+  private long getNextSequence(StreamId stream, Map<StreamId, BundleHeader> lastBundles) {
+    BundleHeader last = lastBundles.get(stream);
+    return Math.max(
+        counters.getNextSequence(stream),
+        last != null && counters.matchesGeneration(last) ? last.getEndSequence() : 0);
   }
 
   /**
@@ -191,14 +205,15 @@ final class LaneIntake {
   private void admitBundle(int sender, VerifiedBundle bundle) {
     BundleHeader header = bundle.getHeader();
     StreamId stream = header.stream();
-    long nextSequence = getNextSequence(stream, admittedSequences);
+    long nextSequence = getNextSequence(stream, admittedBundles);
     boolean isDuplicate = header.getEndSequence() <= nextSequence;
     lastEmptyMs = queue.isEmpty() ? clock.getNowMs() : lastEmptyMs;
 
     if (!isDuplicate
+        && counters.matchesGeneration(header)
         && header.firstSequence() <= nextSequence
         && offerBundle(bundle, parameters.laneWindowBytes())) {
-      admittedSequences.put(stream, header.getEndSequence());
+      admittedBundles.put(stream, header);
     } else {
       outbox.send(sender, new PeerMessage.BundleRefusal(engine, stream, nextSequence, isDuplicate));
     }

@@ -26,7 +26,11 @@ final class StreamWatch {
   private final Map<Integer, Omission> omissionsByMember = new HashMap<>();
   private int watchedLeader = -1;
 
-  private record Omission(StreamId stream, long sequence, int forwardCount, long forwardedMs) {}
+  private record Omission(BundleHeader bundle, long sequence, int forwardCount, long forwardedMs) {
+    StreamId getStream() {
+      return bundle.stream();
+    }
+  }
 
   StreamWatch(StepClock clock, int timeoutMs, StreamCounters counters) {
     this.clock = clock;
@@ -40,10 +44,11 @@ final class StreamWatch {
     long nowMs = clock.getNowMs();
     omissionsByMember.merge(
         stream.member(),
-        new Omission(stream, counters.getNextSequence(stream), 1, nowMs),
+        new Omission(header, counters.getNextSequence(stream), 1, nowMs),
         (previous, _) ->
-            previous.stream().equals(stream) && nowMs - previous.forwardedMs() >= timeoutMs
-                ? new Omission(stream, previous.sequence(), previous.forwardCount() + 1, nowMs)
+            previous.getStream().equals(stream) && nowMs - previous.forwardedMs() >= timeoutMs
+                ? new Omission(
+                    previous.bundle(), previous.sequence(), previous.forwardCount() + 1, nowMs)
                 : previous);
   }
 
@@ -64,12 +69,13 @@ final class StreamWatch {
         .values()
         .removeIf(
             omission ->
-                counters.getNextSequence(omission.stream()) > omission.sequence()
+                counters.getNextSequence(omission.getStream()) > omission.sequence()
+                    || !counters.matchesGeneration(omission.bundle())
                     || clock.getNowMs() - omission.forwardedMs()
                         > (long) EXPIRY_TIMEOUTS * timeoutMs
-                    || mayDelayMember.test(omission.stream().member())
+                    || mayDelayMember.test(omission.getStream().member())
                     || (isOverdue(omission)
-                        && awaitsOrder(omission.stream(), omission.sequence(), lane)));
+                        && awaitsOrder(omission.getStream(), omission.sequence(), lane)));
     return omissionsByMember.values().stream().anyMatch(StreamWatch::isOverdue);
   }
 

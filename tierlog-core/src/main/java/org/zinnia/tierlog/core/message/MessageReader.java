@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.InvalidBundleException;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -88,7 +89,10 @@ public final class MessageReader {
     try {
       return new InboundMessage(message, verifyBundles(message, epoch));
     } catch (InvalidBundleException e) {
-      if (!isKnown) {
+      // After a recovery plan, a correct sender's epoch with this number may be of another term.
+      if (!isKnown
+          || (message instanceof PeerMessage.BundleForward forward
+              && forward.bundle().getTerm() != BundleHeader.getRequiredTerm(epoch))) {
         return InboundMessage.createUnverified(message);
       }
       if (message instanceof PeerMessage.BatchDelivery delivery) {

@@ -18,8 +18,8 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * Turns a cut into log indexes. A stream's instructions are accepted strictly in sequence:
- * duplicates are trimmed, and a bundle after a gap is dropped. It works on bundle headers, and
- * never touches a payload.
+ * duplicates are trimmed, and a bundle after a gap is dropped, as is one of an earlier term or of
+ * another writer generation. It works on bundle headers, and never touches a payload.
  */
 public final class Sequencer {
   private final ToLongFunction<StreamId> parentSequences;
@@ -81,11 +81,14 @@ public final class Sequencer {
   }
 
   private void addBatch(HeldBatch batch) {
+    long term = batch.proposal().getView().getTerm();
     for (HeldBatch.Slot slot : batch.bundles()) {
       BundleHeader bundle = slot.header();
-      Long changed = nextSequences.get(bundle.stream());
-      long nextSequence = changed == null ? parentSequences.applyAsLong(bundle.stream()) : changed;
-      if (bundle.firstSequence() <= nextSequence && nextSequence < bundle.getEndSequence()) {
+      long nextSequence = getNextSequence(bundle.stream());
+      if (bundle.firstSequence() <= nextSequence
+          && nextSequence < bundle.getEndSequence()
+          && !bundle.isRevokedIn(term)
+          && bundle.matchesGeneration(this::getNextSequence)) {
         Run run = new Run(bundle, (int) (nextSequence - bundle.firstSequence()), logSize);
         runs.add(new StoredRun(run, batches.size(), slot.offset(), slot.length()));
         nextSequences.put(bundle.stream(), bundle.getEndSequence());
@@ -93,5 +96,10 @@ public final class Sequencer {
       }
     }
     batches.add(batch.stored());
+  }
+
+  private long getNextSequence(StreamId stream) {
+    Long changed = nextSequences.get(stream);
+    return changed == null ? parentSequences.applyAsLong(stream) : changed;
   }
 }

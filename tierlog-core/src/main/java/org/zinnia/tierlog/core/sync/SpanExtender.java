@@ -42,7 +42,6 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
@@ -376,9 +375,9 @@ final class SpanExtender {
             .flatMap(Deque::stream)
             .flatMap(batch -> batch.bundles().stream())
             .map(HeldBatch.Slot::header)
-            .filter(bundle -> counters.getNextSequence(bundle.stream()) == 0)
-            .collect(
-                Collectors.toMap(BundleHeader::stream, BundleHeader::firstSequence, Math::min));
+            .flatMap(bundle -> listImpliedCounters(bundle, bundle.firstSequence()))
+            .filter(counter -> counters.getNextSequence(counter.getKey()) == 0)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min));
     return stream -> lowestSequences.getOrDefault(stream, counters.getNextSequence(stream));
   }
 
@@ -388,9 +387,18 @@ final class SpanExtender {
         Stream.ofNullable(storedRuns)
             .flatMap(List::stream)
             .map(StoredRun::run)
-            .collect(
-                Collectors.toMap(run -> run.bundle().stream(), Run::getFirstSequence, Math::min));
+            .flatMap(run -> listImpliedCounters(run.bundle(), run.getFirstSequence()))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min));
     return stream -> firstSequences.getOrDefault(stream, -1L);
+  }
+
+  /** Lists the next sequences under which {@code bundle} is ordered from {@code firstSequence}. */
+  private static Stream<Map.Entry<StreamId, Long>> listImpliedCounters(
+      BundleHeader bundle, long firstSequence) {
+    Map.Entry<StreamId, Long> counter = Map.entry(bundle.stream(), firstSequence);
+    return bundle.hasGeneration()
+        ? Stream.of(counter, Map.entry(bundle.stream().getGenerationStream(), bundle.writerId()))
+        : Stream.of(counter);
   }
 
   private void appendBlock(CommittedBlock block) {

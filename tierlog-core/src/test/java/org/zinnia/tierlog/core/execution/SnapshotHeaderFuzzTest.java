@@ -21,7 +21,7 @@ class SnapshotHeaderFuzzTest {
   @Test
   void aMutatedHeaderIsRejectedOrKeepsItsCountersAndMatchesItsSummary() {
     ExecutedCounters counters = new ExecutedCounters(4);
-    counters.recordRun(new Run(new BundleHeader(new StreamId(2, 3), 0, 0, 5, Hash.ZERO), 0, 0));
+    counters.recordRun(new Run(new BundleHeader(new StreamId(2, 3), 0, 0, 0, 5, Hash.ZERO), 0, 0));
     ExecutedCounters.Snapshot streams = counters.createSnapshot();
     MerkleAccumulator outcomes = MerkleAccumulator.EMPTY.appendLeaf(SigningCluster.createHash(1));
     StateSummary summary =

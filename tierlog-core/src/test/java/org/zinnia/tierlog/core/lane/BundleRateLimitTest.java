@@ -23,7 +23,7 @@ class BundleRateLimitTest {
   private static final int MEMBER = 1;
   private static final HeldBatch.Slot BUNDLE =
       new HeldBatch.Slot(
-          Bundle.createHeader(new StreamId(MEMBER, 0), 0, List.of(Bytes.EMPTY)), 0, 128);
+          Bundle.createHeader(new StreamId(MEMBER, 0), 0, 0, 0, List.of(Bytes.EMPTY)), 0, 128);
 
   private final StepClock clock = new StepClock(0, 0);
   private boolean isCatchingUp;

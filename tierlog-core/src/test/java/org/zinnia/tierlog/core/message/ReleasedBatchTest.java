@@ -43,7 +43,7 @@ class ReleasedBatchTest {
                 protocolVersion),
             cluster.getEpoch().getCrypto());
     List<Bytes> instructions = List.of(Bytes.EMPTY);
-    BundleHeader header = Bundle.createHeader(new StreamId(0, 0), 0, instructions);
+    BundleHeader header = Bundle.createHeader(epoch, new StreamId(0, 0), 0, instructions);
     Bytes signature = cluster.getEd25519Signer(0).sign(header.createMessage(epoch.getClusterId()));
     VerifiedBundle bundle =
         VerifiedBundle.verify(Bundle.assemble(header, 0, signature, instructions), epoch);

@@ -143,7 +143,7 @@ class TransferLimitsTest {
     OutcomeLeaf received = answer.leaves().getFirst();
     if (answer.nextOutcomesIndex() == 0) {
       BundleHeader bundle =
-          Bundle.createHeader(new StreamId(0, 0), 0, List.of(Bytes.encodeUtf8("x")));
+          Bundle.createHeader(new StreamId(0, 0), 0, 0, 0, List.of(Bytes.encodeUtf8("x")));
       List<StoredRun> runs =
           Stream.of(0, instructionCount - 1)
               .map(index -> new StoredRun(new Run(bundle, 0, index), 0, 0, 0))

@@ -28,7 +28,7 @@ final class ModelLog {
     boolean isRevokedIn(long term) {
       StreamId stream = new StreamId(MEMBER, firstId.stream());
       return term > 0
-          && Bundle.createHeader(stream, firstId.sequence(), logTerm, instructions)
+          && Bundle.createHeader(stream, -1, firstId.sequence(), logTerm, instructions)
               .isRevokedIn(term);
     }
   }

@@ -53,7 +53,8 @@ final class BatchFactory {
             .mapToObj(
                 key -> payloads.createPayload(new TraceRow(0, member, options.payloadBytes(), key)))
             .toList();
-    BundleHeader header = Bundle.createHeader(new StreamId(member, lane), firstSequence, transfers);
+    BundleHeader header =
+        Bundle.createHeader(epoch, new StreamId(member, lane), firstSequence, transfers);
     Bytes signature = clientSigners.get(member).sign(header.createMessage(epoch.getClusterId()));
     return VerifiedBundle.verify(Bundle.assemble(header, 0, signature, transfers), epoch);
   }

@@ -52,7 +52,7 @@ final class InvalidBatchCertifier extends Forker {
       return new Variant(original.getPayload(), body);
     }
     StreamId stream = new StreamId(0, Limits.MAX_STREAMS_PER_MEMBER - 1);
-    BundleHeader header = Bundle.createHeader(stream, 0, INSTRUCTIONS);
+    BundleHeader header = Bundle.createHeader(context.getEpoch(), stream, 0, INSTRUCTIONS);
     Bytes signature = Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES]);
     return Variant.createBatch(List.of(Bundle.assemble(header, 0, signature, INSTRUCTIONS)));
   }

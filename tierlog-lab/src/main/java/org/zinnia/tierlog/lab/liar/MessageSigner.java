@@ -91,7 +91,8 @@ final class MessageSigner {
     int stream = random.nextInt(Liar.FIRST_OWN_STREAM, Limits.MAX_STREAMS_PER_MEMBER);
     long sequence = random.nextInt(4) + (random.nextBoolean() ? 0 : UNREACHABLE_SEQUENCE);
     BundleHeader header =
-        Bundle.createHeader(new StreamId(context.getSelf(), stream), sequence, instructions);
+        Bundle.createHeader(
+            context.getEpoch(), new StreamId(context.getSelf(), stream), sequence, instructions);
     Bytes signature = clientSigner.sign(header.createMessage(context.getEpoch().getClusterId()));
     return Bundle.assemble(header, 0, signature, instructions);
   }

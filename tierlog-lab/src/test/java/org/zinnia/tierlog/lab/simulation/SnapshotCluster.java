@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
@@ -35,6 +36,10 @@ final class SnapshotCluster {
   private final List<Invariant> invariants;
 
   SnapshotCluster(ClusterSpec spec, long seed) {
+    this(spec, seed, _ -> true);
+  }
+
+  SnapshotCluster(ClusterSpec spec, long seed, Predicate<Invariant> isChecked) {
     ClusterSpec filtered = spec;
     for (ClusterSpec.MachineSpec machine : spec.machines()) {
       if (machine.hooks().equals(ServerHooks.NONE)) {
@@ -45,7 +50,7 @@ final class SnapshotCluster {
       }
     }
     cluster = new Cluster(filtered, seed);
-    invariants = Invariant.createSafetyInvariants(cluster);
+    invariants = Invariant.createSafetyInvariants(cluster).stream().filter(isChecked).toList();
     invariants.forEach(cluster::addObserver);
     cluster.getMachines().forEach(Machine::startProcess);
     cluster.addClient(BUSY_STREAM, 60, 200);

@@ -23,6 +23,9 @@ public final class ProtocolVersion {
   /** The first version under which every recovery plan starts a {@link Term}. */
   public static final int PLAN_TERMS = 3;
 
+  /** The first version in which every bundle names its term, and a gateway's its generation. */
+  public static final int BUNDLE_REVOCATION = 4;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 4;
 

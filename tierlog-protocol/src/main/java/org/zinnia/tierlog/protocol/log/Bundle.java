@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.log;
 import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -15,7 +16,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
  * A parsed bundle, whose signature has not been checked. It is a view of its encoding:
  *
  * <pre>
- * member (4) | stream (4) | first sequence (8) | writer id (8) | key index (1) | signature (64) |
+ * {@link BundlePrefix} (8) | first sequence (8) | writer id (8) | key index (1) | signature (64) |
  * instruction count (4) | for each instruction: length (4), bytes
  * </pre>
  *
@@ -27,6 +28,7 @@ public final class Bundle implements Encodable {
 
   private final Bytes encoding;
   private final StreamId stream;
+  private final long term;
   private final long firstSequence;
   private final long writerId;
   private final int keyIndex;
@@ -37,7 +39,9 @@ public final class Bundle implements Encodable {
 
   private Bundle(Decoder decoder) {
     int start = decoder.getOffset();
-    stream = StreamId.decode(decoder);
+    BundlePrefix prefix = BundlePrefix.decode(decoder);
+    stream = prefix.stream();
+    term = prefix.term();
     firstSequence = decoder.readLong();
     writerId = decoder.readLong();
     keyIndex = decoder.readByte();
@@ -60,21 +64,22 @@ public final class Bundle implements Encodable {
     return new Bundle(decoder);
   }
 
-  /** Computes a header with writer id 0, for a stream that never has a second writer. */
+  /** Computes a header for {@code epoch} with writer id 0, for a stream that has one writer. */
   public static BundleHeader createHeader(
-      StreamId stream, long firstSequence, List<Bytes> instructions) {
-    return createHeader(stream, firstSequence, 0, instructions);
+      Epoch epoch, StreamId stream, long firstSequence, List<Bytes> instructions) {
+    return createHeader(
+        stream, BundleHeader.getRequiredTerm(epoch), firstSequence, 0, instructions);
   }
 
   /** Computes the header that {@link #assemble} needs a signature of. */
   public static BundleHeader createHeader(
-      StreamId stream, long firstSequence, long writerId, List<Bytes> instructions) {
+      StreamId stream, long term, long firstSequence, long writerId, List<Bytes> instructions) {
     MerkleHasher hasher = new MerkleHasher();
     for (Bytes instruction : instructions) {
       hasher.addLeaf(LeafKind.INSTRUCTION, instruction, 0, instruction.getLength());
     }
     return new BundleHeader(
-        stream, firstSequence, writerId, instructions.size(), hasher.computeRoot());
+        stream, term, firstSequence, writerId, instructions.size(), hasher.computeRoot());
   }
 
   /** Encodes a bundle that was signed with the member's client key number {@code keyIndex}. */
@@ -85,7 +90,9 @@ public final class Bundle implements Encodable {
       size += Integer.BYTES + instruction.getLength();
     }
     Encoder encoder = new Encoder(size);
-    encoder.write(header.stream()).writeLong(header.firstSequence());
+    encoder
+        .write(new BundlePrefix(header.stream(), header.term()))
+        .writeLong(header.firstSequence());
     encoder.writeLong(header.writerId()).writeByte(keyIndex);
     encoder.writeFixedBytes(signature).writeList(instructions, Encoder::writeBytes);
     return Decoder.decodeAll(encoder.toBytes(), Bundle::decode);
@@ -93,6 +100,17 @@ public final class Bundle implements Encodable {
 
   public StreamId getStream() {
     return stream;
+  }
+
+  /**
+   * Returns whether the bundle's term or format can only be that of a successor of {@code epoch}.
+   */
+  public boolean isAheadOf(Epoch epoch) {
+    return term > BundleHeader.getRequiredTerm(epoch) && term >= epoch.getTerm().number();
+  }
+
+  public long getTerm() {
+    return term;
   }
 
   public long getFirstSequence() {
@@ -132,7 +150,7 @@ public final class Bundle implements Encodable {
           LeafKind.INSTRUCTION, encoding, getInstructionOffset(i), getInstructionLength(i));
     }
     return new BundleHeader(
-        stream, firstSequence, writerId, getInstructionCount(), hasher.computeRoot());
+        stream, term, firstSequence, writerId, getInstructionCount(), hasher.computeRoot());
   }
 
   @Override

@@ -1,7 +1,12 @@
 package org.zinnia.tierlog.protocol.log;
 
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -13,25 +18,39 @@ import org.zinnia.tierlog.protocol.merkle.LeafKind;
 /**
  * What a client signs: consecutive instructions of one stream. Sequences count from 0.
  *
- * @param writerId tells apart writers that assign the same identifiers to equal bytes. Replicas
- *     interpret it only in {@link #isRevokedIn}.
+ * @param term the only term in which the bundle is valid, or {@link #NO_TERM}
+ * @param writerId tells apart writers that assign the same identifiers to equal bytes. If the
+ *     bundle {@link #hasGeneration}, it is the writer's generation.
  * @param root the Merkle root of the instructions, as {@link LeafKind#INSTRUCTION} leaves
  */
 public record BundleHeader(
-    StreamId stream, long firstSequence, long writerId, int instructionCount, Hash root)
+    StreamId stream, long term, long firstSequence, long writerId, int instructionCount, Hash root)
     implements Encodable {
+  /** The term of a bundle in the format of protocol versions 1 to 3. */
+  public static final long NO_TERM = -1;
+
   public BundleHeader {
+    Checks.checkRange("term", term, NO_TERM, Term.MAX_NUMBER);
     Checks.checkRange("firstSequence", firstSequence, 0, Limits.MAX_COUNTER);
     Checks.checkRange("instructionCount", instructionCount, 1, Limits.MAX_BUNDLE_INSTRUCTIONS);
   }
 
   public static BundleHeader decode(Decoder decoder) {
+    BundlePrefix prefix = BundlePrefix.decode(decoder);
     return new BundleHeader(
-        StreamId.decode(decoder),
+        prefix.stream(),
+        prefix.term(),
         decoder.readLong(),
         decoder.readLong(),
         decoder.readInt(),
         Hash.decode(decoder));
+  }
+
+  /** Returns the {@link #term} of the bundles that are valid in {@code epoch}. */
+  public static long getRequiredTerm(Epoch epoch) {
+    return epoch.getConfiguration().version() >= ProtocolVersion.BUNDLE_REVOCATION
+        ? epoch.getTerm().number()
+        : NO_TERM;
   }
 
   /** Returns the sequence that follows the bundle's last instruction. */
@@ -39,13 +58,41 @@ public record BundleHeader(
     return firstSequence + instructionCount;
   }
 
-  /**
-   * Returns whether the recovery plan that started {@code term} has revoked the bundle. A gateway's
-   * writer id is the term of the log in which it found the bundle's keys unpaid. A plan can drop
-   * the records that bound its sequences, so no successor could fence it.
-   */
-  public boolean isRevokedIn(long term) {
-    return StreamId.isGatewayStream(stream.stream()) && writerId >= 0 && writerId < term;
+  /** Returns whether the recovery plan that started {@code currentTerm} has revoked the bundle. */
+  public boolean isRevokedIn(long currentTerm) {
+    if (term != NO_TERM) {
+      return term < currentTerm;
+    }
+    // Before protocol version 4, only gateways signed a term, as their writer id.
+    return StreamId.isGatewayStream(stream.stream()) && writerId >= 0 && writerId < currentTerm;
+  }
+
+  /** Returns why the bundle's format or term is invalid in {@code epoch}, or null if neither is. */
+  public @Nullable String findTermFault(Epoch epoch) {
+    long requiredTerm = getRequiredTerm(epoch);
+    if (isRevokedIn(epoch.getTerm().number())) {
+      return "the recovery plan of term %d has revoked the bundle"
+          .formatted(epoch.getTerm().number());
+    }
+    if (term == requiredTerm) {
+      return null;
+    }
+    return term == NO_TERM || requiredTerm == NO_TERM
+        ? "the bundle is not in the format of protocol version "
+            + epoch.getConfiguration().version()
+        : "the bundle is of term %d, expected %d".formatted(term, requiredTerm);
+  }
+
+  /** Returns whether the member's {@link StreamId#GENERATION_STREAM} can revoke the bundle. */
+  public boolean hasGeneration() {
+    return term != NO_TERM
+        && StreamId.isGatewayStream(stream.stream())
+        && stream.stream() != StreamId.GENERATION_STREAM;
+  }
+
+  /** Returns false if the bundle is of an earlier or a later generation than the log's. */
+  public boolean matchesGeneration(ToLongFunction<StreamId> nextSequences) {
+    return !hasGeneration() || writerId == nextSequences.applyAsLong(stream.getGenerationStream());
   }
 
   public Bytes createMessage(Hash clusterId) {
@@ -55,7 +102,7 @@ public record BundleHeader(
   @Override
   public void encode(Encoder encoder) {
     encoder
-        .write(stream)
+        .write(new BundlePrefix(stream, term))
         .writeLong(firstSequence)
         .writeLong(writerId)
         .writeInt(instructionCount)

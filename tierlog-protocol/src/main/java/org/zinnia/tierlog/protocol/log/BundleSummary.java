@@ -54,9 +54,9 @@ public record BundleSummary(BundleHeader header, int keyIndex, Bytes signature)
     if (key == null) {
       return "member " + member + " has no client key with index " + keyIndex;
     }
-    if (header.isRevokedIn(epoch.getTerm().number())) {
-      return "a recovery plan has revoked the bundle: its gateway signed it in term %d, expected %d"
-          .formatted(header.writerId(), epoch.getTerm().number());
+    String termFault = header.findTermFault(epoch);
+    if (termFault != null) {
+      return termFault;
     }
     return epoch
             .getCrypto()

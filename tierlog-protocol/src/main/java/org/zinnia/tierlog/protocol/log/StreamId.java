@@ -12,6 +12,12 @@ public record StreamId(int member, int stream) implements Encodable, Comparable<
   public static final int FIRST_GATEWAY_STREAM = 256;
   public static final int LAST_GATEWAY_STREAM = 511;
 
+  /**
+   * Each record of this stream starts a writer generation on the member's other gateway streams, so
+   * its next sequence is their current generation.
+   */
+  public static final int GENERATION_STREAM = LAST_GATEWAY_STREAM;
+
   public StreamId {
     Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     Checks.checkRange("stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
@@ -19,6 +25,11 @@ public record StreamId(int member, int stream) implements Encodable, Comparable<
 
   public static boolean isGatewayStream(int stream) {
     return stream >= FIRST_GATEWAY_STREAM && stream <= LAST_GATEWAY_STREAM;
+  }
+
+  /** Returns the {@link #GENERATION_STREAM} of this stream's member. */
+  public StreamId getGenerationStream() {
+    return new StreamId(member, GENERATION_STREAM);
   }
 
   public static StreamId decode(Decoder decoder) {

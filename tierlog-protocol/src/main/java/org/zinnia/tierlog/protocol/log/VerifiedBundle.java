@@ -39,7 +39,7 @@ public final class VerifiedBundle {
    */
   public boolean isAuthorized(Epoch epoch) {
     return clientKey.equals(findClientKey(summary, epoch))
-        && !getHeader().isRevokedIn(epoch.getTerm().number());
+        && getHeader().findTermFault(epoch) == null;
   }
 
   private static @Nullable Bytes findClientKey(BundleSummary summary, Epoch epoch) {

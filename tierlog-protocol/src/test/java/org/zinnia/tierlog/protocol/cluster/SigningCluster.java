@@ -152,7 +152,7 @@ public final class SigningCluster {
   /** Returns a bundle that is unauthorised unless {@code signer} is the stream's member. */
   public Bundle signBundle(
       int signer, StreamId stream, long firstSequence, List<Bytes> instructions) {
-    BundleHeader header = Bundle.createHeader(stream, firstSequence, instructions);
+    BundleHeader header = Bundle.createHeader(epoch, stream, firstSequence, instructions);
     Bytes signature = getEd25519Signer(signer).sign(header.createMessage(epoch.getClusterId()));
     return Bundle.assemble(header, 0, signature, instructions);
   }

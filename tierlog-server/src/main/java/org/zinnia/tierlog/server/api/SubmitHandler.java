@@ -14,6 +14,7 @@ import org.zinnia.tierlog.core.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.api.SubmitResult;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -96,21 +97,35 @@ final class SubmitHandler {
     try {
       submitBundle(call, request.getRequestId(), verifyBundle(call, request.getBundle()));
     } catch (StatusException e) {
-      call.sendRejection(
-          SubmitResult.newBuilder()
-              .setRequestId(request.getRequestId())
-              .setInvalid(e.getStatus().getDescription())
-              .build());
+      call.sendRejection(createRejection(request.getRequestId(), e.getStatus()));
     }
     call.onRequestConsumed();
+  }
+
+  private SubmitResult createRejection(long requestId, Status status) {
+    SubmitResult.Builder result = SubmitResult.newBuilder().setRequestId(requestId);
+    if (status.getCode() == Status.Code.UNAVAILABLE) {
+      result
+          .getRefusedBuilder()
+          .setCause(status.getDescription())
+          .setRetryAfterMs(getRetryAfterMs());
+    } else {
+      result.setInvalid(status.getDescription());
+    }
+    return result.build();
   }
 
   private VerifiedBundle verifyBundle(SubmitCall call, ByteString encoding) throws StatusException {
     VerifiedBundle bundle;
     try {
-      bundle =
-          VerifiedBundle.verify(
-              WireBytes.decodeField(encoding, Bundle::decode), epochs.getLatestEpoch());
+      Bundle decoded = WireBytes.decodeField(encoding, Bundle::decode);
+      Epoch epoch = epochs.getLatestEpoch();
+      if (decoded.isAheadOf(epoch)) {
+        throw Status.UNAVAILABLE
+            .withDescription("the replica has not reached the bundle's term or protocol version")
+            .asException();
+      }
+      bundle = VerifiedBundle.verify(decoded, epoch);
     } catch (DecodeException e) {
       throw createInvalid("malformed bundle: " + e.getMessage());
     } catch (InvalidBundleException e) {

@@ -78,7 +78,7 @@ public final class LoadClient {
     }
 
     VerifiedBundle getBundle() {
-      if (bundle == null) {
+      if (bundle == null || bundle.getHeader().findTermFault(cluster.getLatestEpoch()) != null) {
         bundle =
             SimulatedKeys.createBundle(
                 cluster.getLatestEpoch(),

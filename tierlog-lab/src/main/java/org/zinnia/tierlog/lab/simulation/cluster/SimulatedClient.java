@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -210,7 +211,7 @@ public final class SimulatedClient {
       ServerHooks hooks = entry.getHooks();
       int count =
           Math.min(getCreatedCount() - sentCount, 1 + random.nextInt(MAX_BUNDLE_INSTRUCTIONS));
-      VerifiedBundle bundle = createBundle(sentCount, count);
+      VerifiedBundle bundle = createBundle(process, sentCount, count);
       sentCount += count;
       process.callReplica(
           replica -> {
@@ -225,12 +226,19 @@ public final class SimulatedClient {
     }
   }
 
-  private VerifiedBundle createBundle(int firstSequence, int count) {
+  private VerifiedBundle createBundle(ReplicaProcess process, int firstSequence, int count) {
     List<Bytes> instructions =
         IntStream.range(firstSequence, firstSequence + count)
             .mapToObj(this::getInstruction)
             .toList();
+    // The cluster's chain may be that of a discarded log. The SDK learns a term from its replica
+    // too.
+    Epoch entryEpoch = process.getEpochs().getLatestEpoch();
+    Epoch epoch = cluster.getLatestEpoch();
     return SimulatedKeys.createBundle(
-        cluster.getLatestEpoch(), stream, firstSequence, instructions);
+        entryEpoch.getTerm().number() > epoch.getTerm().number() ? entryEpoch : epoch,
+        stream,
+        firstSequence,
+        instructions);
   }
 }

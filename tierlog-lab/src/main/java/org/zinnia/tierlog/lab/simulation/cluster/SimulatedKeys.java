@@ -85,7 +85,7 @@ public final class SimulatedKeys {
     Signer signer = findClientSigner(stream.member(), epoch.getConfiguration());
     int keyIndex =
         epoch.getConfiguration().findClientKeyIndex(stream.member(), signer.getPublicKey());
-    BundleHeader header = Bundle.createHeader(stream, firstSequence, instructions);
+    BundleHeader header = Bundle.createHeader(epoch, stream, firstSequence, instructions);
     Bytes signature = signer.sign(header.createMessage(epoch.getClusterId()));
     return VerifiedBundle.verify(Bundle.assemble(header, keyIndex, signature, instructions), epoch);
   }

@@ -177,8 +177,8 @@ public final class SimulatedNetwork {
     try {
       frame =
           cache == null
-              ? BatchCache.Frame.create(message, reader)
-              : cache.createFrame(message, reader);
+              ? BatchCache.Frame.create(message, selectReader(from))
+              : cache.createFrame(message, selectReader(from));
     } catch (DecodeException e) {
       if (from.isHonest()) {
         throw e;
@@ -255,5 +255,14 @@ public final class SimulatedNetwork {
 
   private static int getConnection(int link, TrafficClass trafficClass) {
     return link * CLASSES.size() + CLASSES.indexOf(trafficClass);
+  }
+
+  /** The cluster's chain may be that of a discarded log, in which a later term's bundles fail. */
+  private MessageReader selectReader(Machine sender) {
+    ReplicaProcess process = sender.getProcess();
+    return process != null
+            && process.getEpochs().getLatestTerm() > cluster.getEpochs().getLatestTerm()
+        ? new MessageReader(process.getEpochs())
+        : reader;
   }
 }
