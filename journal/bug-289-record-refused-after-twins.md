@@ -1,4 +1,6 @@
-# Bug 289: a record stays refused after a member has run as twins (open)
+# Bug 289: a record stays refused after a member has run as twins
+
+**Fixed.** The check before a record now counts the member that the record changes, so no single member is needed; see [learners](learners.md). Why the twins stayed behind was not traced, since a liar may stay silent anyway. The rest of this page is older.
 
 **Found by** the simulator, on commit `546a142c`: seeds 512384, 512832 and 514364, of 5,000 with `--governance`. Each starts with four or five members, one of which runs as twins.
 The log commits, but a record is not in effect after 30 s.

@@ -1,5 +1,7 @@
 # Bug 55: liars that were not overcome
 
+**Fixed** under protocol version 4. A fifth member joins as a [learner](learners.md), so its record needs three confirmations of four. The rest of this page is older.
+
 **Found by** the project's own simulator campaign. Two of its three parts are fixed, with limits.
 
 ## A lane leader served three instructions a second (seed 16258)

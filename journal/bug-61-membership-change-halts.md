@@ -1,5 +1,7 @@
 # Bug 61: adding a member could stop the log
 
+**Fixed** under protocol version 4: a new member is a [learner](learners.md) until it has caught up. A crash after its promotion is an ordinary fault, and the limit below stands. The rest of this page is older.
+
 **Found in** the project's own docs. **Fixed in part.**
 
 **How it showed.** Going from four members to five raises the quorum from three to four. If a member failed after the readiness check, or a faulty entry replica skipped the check,

@@ -14,6 +14,9 @@ import {
   parseHex,
 } from "./encoding.js";
 
+const FIRST_VERSION_WITH_LEARNERS = 4;
+const CHANGE_KINDS = { record: 1, promotion: 2 };
+
 const INT32_PARAMETERS = [
   "round_trip_ms",
   "lane_interval_ms",
@@ -60,8 +63,11 @@ export interface Epoch {
   number: bigint;
   seed: Buffer;
   committeeCount: number;
-  /** The current members, in ascending order of id. */
+  protocolVersion: number;
+  /** The voters, in ascending order of id. */
   members: Map<number, Member>;
+  /** The members that count toward no quorum until a boundary promotes them. */
+  learners: Map<number, Member>;
 }
 
 function encodeAddress(address: string): Buffer {
@@ -106,8 +112,15 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
     voteKey: parseHex(member.vote_key),
     replyKey: parseHex(member.reply_key),
   }));
-  const committeeCount = Number(genesis.committee_count);
-  return { clusterId, number: 0n, seed, committeeCount, members: new Map(members.entries()) };
+  return {
+    clusterId,
+    number: 0n,
+    seed,
+    committeeCount: Number(genesis.committee_count),
+    protocolVersion: Number(version),
+    members: new Map(members.entries()),
+    learners: new Map(),
+  };
 }
 
 const readAddress = (decoder: Decoder) => [decoder.readBytes(), decoder.readInt32()];
@@ -126,34 +139,66 @@ const readMember = (decoder: Decoder) => ({
   openingBalance: decoder.readInt64(),
 });
 
-export const readNextEpoch = (decoder: Decoder) => ({
-  seed: decoder.readHash(),
-  doubleSigners: decoder.readList(decoder.readInt32),
-  record: decoder.readOptional(() => ({
-    protocolVersion: decoder.readExtension(decoder.readInt32),
-    configurationNumber: decoder.readInt64(),
-    expiresAtMs: decoder.readInt64(),
-    changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),
-    removedMembers: decoder.readList(decoder.readInt32),
-    committeeCount: decoder.readInt32(),
-    parameters: [INT32_PARAMETERS.map(decoder.readInt32), decoder.readInt64(), decoder.readBytes()],
-    signers: decoder.readBytes(),
-    signature: decoder.readFixed(96),
-  })),
+const readRecord = (decoder: Decoder) => ({
+  protocolVersion: decoder.readExtension(decoder.readInt32),
+  configurationNumber: decoder.readInt64(),
+  expiresAtMs: decoder.readInt64(),
+  changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),
+  removedMembers: decoder.readList(decoder.readInt32),
+  committeeCount: decoder.readInt32(),
+  parameters: [INT32_PARAMETERS.map(decoder.readInt32), decoder.readInt64(), decoder.readBytes()],
+  signers: decoder.readBytes(),
+  signature: decoder.readFixed(96),
 });
 
-/** `next` must come from a verified boundary, whose quorum has checked the governance record. */
+const readPromotion = (decoder: Decoder) => ({
+  member: decoder.readInt32(),
+  logTimeMs: decoder.readInt64(),
+  nonce: decoder.readFixed(16),
+  signature: decoder.readFixed(64),
+});
+
+export function readNextEpoch(decoder: Decoder) {
+  const seed = decoder.readHash();
+  const doubleSigners = decoder.readList(decoder.readInt32);
+  const kind = decoder.readByte();
+  check(kind <= CHANGE_KINDS.promotion, `a configuration change has the unknown kind ${kind}`);
+  return {
+    seed,
+    doubleSigners,
+    record: kind === CHANGE_KINDS.record ? readRecord(decoder) : undefined,
+    promotion: kind === CHANGE_KINDS.promotion ? readPromotion(decoder) : undefined,
+  };
+}
+
+/** `next` must come from a verified boundary, whose quorum has checked its change. */
 export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEpoch>): Epoch {
-  const members = new Map([...epoch.members, ...(next.record?.changedMembers ?? [])]);
+  const protocolVersion = next.record?.protocolVersion ?? epoch.protocolVersion;
+  const members = new Map(epoch.members);
+  const learners = new Map(epoch.learners);
+  for (const [id, member] of next.record?.changedMembers ?? []) {
+    const isVoter = members.has(id) || protocolVersion < FIRST_VERSION_WITH_LEARNERS;
+    (isVoter ? members : learners).set(id, member);
+  }
   for (const id of next.record?.removedMembers ?? []) {
     members.delete(id);
+    learners.delete(id);
+  }
+  if (next.promotion !== undefined) {
+    const id = next.promotion.member;
+    const learner = learners.get(id);
+    check(learner !== undefined, `member ${id} is promoted, but is not a learner`);
+    members.set(id, learner);
+    learners.delete(id);
   }
   return {
     clusterId: epoch.clusterId,
     number: epoch.number + 1n,
     seed: next.seed,
     committeeCount: next.record?.committeeCount ?? epoch.committeeCount,
+    protocolVersion,
     members: new Map([...members].sort(([first], [second]) => first - second)),
+    learners,
   };
 }
 

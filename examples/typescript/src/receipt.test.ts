@@ -29,6 +29,15 @@ test("accepts a receipt from after a change of the membership", () => {
   assert.equal(verifyReceipt(genesis, receipt).index, receipt.index);
 });
 
+test("accepts receipts from before and after the promotion of a learner", () => {
+  const labGenesis = readTestData("promotion/genesis.json") as Genesis;
+  for (const [name, boundaryCount] of Object.entries({ learner: 1, voter: 2 })) {
+    const saved = readReceipt(resolveTestData(`promotion/${name}.json`));
+    assert.equal(saved.epoch_boundaries.length, boundaryCount);
+    assert.equal(verifyReceipt(labGenesis, saved).index, saved.index);
+  }
+});
+
 test("accepts a receipt of release 0.1.0", () => {
   const released = readReceipt(resolveTestData("released/receipt.json"));
   const releasedGenesis = readTestData("released/genesis.json") as Genesis;

@@ -32,7 +32,8 @@ record ClusterStatus(
     int quorum,
     int spareCount,
     List<Lane> lanes,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    List<Learner> learners) {
   /** The same limit as that of a replica's readiness check. */
   private static final long MAX_LAG_MS = HealthChecks.MAX_COMMIT_AGE_MS;
 
@@ -78,6 +79,11 @@ record ClusterStatus(
       @Nullable Long executionLagBlocks,
       @Nullable Long missingBlockCount) {}
 
+  /**
+   * A member that counts toward no quorum yet. {@code state} is syncing, learner or unreachable.
+   */
+  record Learner(int member, String name, String state, @Nullable Long height) {}
+
   /** Summarises {@code answers}, which are keyed by member. */
   static ClusterStatus create(Epoch epoch, Map<Integer, Answer> answers) {
     ValidatorSet validators = epoch.getValidators();
@@ -113,7 +119,20 @@ record ClusterStatus(
         IntStream.range(0, epoch.getLaneCount())
             .mapToObj(lane -> describeLane(epoch, lane, answers, replicas))
             .toList(),
-        replicas);
+        replicas,
+        epoch.getConfiguration().listActiveMembers().stream()
+            .filter(epoch.getConfiguration()::isLearner)
+            .map(member -> describeLearner(epoch, member, answers.get(member)))
+            .toList());
+  }
+
+  private static Learner describeLearner(Epoch epoch, int member, @Nullable Answer answer) {
+    String name = epoch.getMember(member).name();
+    if (answer == null) {
+      return new Learner(member, name, "unreachable", null);
+    }
+    String state = answer.response().getLifecycle().equals("syncing") ? "syncing" : "learner";
+    return new Learner(member, name, state, answer.checkpoint().height());
   }
 
   private static long getClockOffsetMs(Answer answer) {

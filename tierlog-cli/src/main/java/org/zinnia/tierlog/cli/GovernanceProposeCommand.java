@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -90,8 +91,15 @@ final class GovernanceProposeCommand implements Callable<Integer> {
     EpochChain epochs = EpochOptions.createChain(cluster.readGenesis());
     Epoch epoch = epochOptions.fetchLatestEpoch(epochs);
     Configuration current = epoch.getConfiguration();
-    int memberCount =
-        current.listActiveMembers().size() + addedFiles.size() - removedMembers.size();
+    int nextVersion = Objects.requireNonNullElse(protocolVersion, current.version());
+    int voterCount =
+        (int) current.listVoters().stream().filter(id -> !removedMembers.contains(id)).count()
+            + (nextVersion < ProtocolVersion.LEARNERS ? addedFiles.size() : 0);
+    Checks.checkArgument(
+        addedFiles.isEmpty() || voterCount >= Limits.MIN_MEMBERS,
+        "the proposal leaves %d voters, expected at least %d: add the new member first, and remove the other once the new one votes",
+        voterCount,
+        Limits.MIN_MEMBERS);
     // Proposals expire by the log's time. A jump of that time starts an epoch.
     long nowMs = Math.max(System.currentTimeMillis(), epoch.getStartCheckpoint().timestampMs());
     GovernanceProposal proposal =
@@ -102,7 +110,7 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             removedMembers.stream().sorted().toList(),
             Objects.requireNonNullElse(
                 committeeCount,
-                Math.min(current.committeeCount(), memberCount / Limits.MIN_MEMBERS)),
+                Math.min(current.committeeCount(), voterCount / Limits.MIN_MEMBERS)),
             ParameterNames.replaceValues(current.parameters(), parameters),
             protocolVersion);
     ProposalFile content =

@@ -28,8 +28,8 @@ import picocli.CommandLine.Parameters;
         "Print the current configuration, verified from the genesis, or what a proposal would change.")
 final class GovernanceShowCommand implements Callable<Integer> {
   /**
-   * One member id. {@code state} is {@code active}, {@code barred} from leading, or {@code
-   * removed}.
+   * One member id. {@code state} is {@code learner}, {@code active}, {@code barred} from leading,
+   * or {@code removed}.
    */
   record MemberRow(
       int member,
@@ -88,10 +88,15 @@ final class GovernanceShowCommand implements Callable<Integer> {
   private static MemberRow createRow(Epoch epoch, int id) {
     Configuration configuration = epoch.getConfiguration();
     Member member = configuration.getMember(id);
-    String state = epoch.getBarredMembers().contains(id) ? "barred" : "active";
+    String state =
+        switch (configuration.memberships().get(id).role()) {
+          case LEARNER -> "learner";
+          case VOTER -> epoch.getBarredMembers().contains(id) ? "barred" : "active";
+          case REMOVED -> "removed";
+        };
     return new MemberRow(
         id,
-        configuration.isActive(id) ? state : "removed",
+        state,
         member.name(),
         member.peerAddress().toString(),
         member.clientAddress().toString(),

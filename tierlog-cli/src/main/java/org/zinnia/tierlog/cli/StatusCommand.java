@@ -49,14 +49,15 @@ final class StatusCommand implements Callable<Integer> {
       BoundaryFetcher.fetchLatest(epochs);
       Epoch askedEpoch = epochs.getLatestEpoch();
       Map<Integer, ClusterStatus.Answer> answers =
-          fetchAnswers(client, askedEpoch.getValidators().getMembers(), clientOptions.timeoutS);
+          fetchAnswers(
+              client, askedEpoch.getConfiguration().listActiveMembers(), clientOptions.timeoutS);
       if (answers.values().stream()
           .anyMatch(answer -> answer.response().getEpoch() > askedEpoch.getNumber())) {
         BoundaryFetcher.fetchLatest(epochs);
       }
       status = ClusterStatus.create(epochs.getLatestEpoch(), answers);
     }
-    output.printResult(status, () -> formatStatus(status));
+    output.printResult(status, () -> formatStatus(status) + formatLearners(status.learners()));
     return status.spareCount() >= 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
@@ -154,6 +155,14 @@ final class StatusCommand implements Callable<Integer> {
                     .anyMatch(row -> !row.state().equals(ClusterStatus.ACTIVE))
             ? replicas.formatText()
             : "");
+  }
+
+  private static String formatLearners(List<ClusterStatus.Learner> learners) {
+    Table table = new Table("learner", "name", "state", "height");
+    learners.forEach(
+        learner ->
+            table.addRow(learner.member(), learner.name(), learner.state(), learner.height()));
+    return learners.isEmpty() ? "" : "\n" + table.formatText();
   }
 
   private static String formatValue(String format, @Nullable Number value) {

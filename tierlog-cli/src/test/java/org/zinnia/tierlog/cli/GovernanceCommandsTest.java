@@ -258,7 +258,7 @@ class GovernanceCommandsTest {
   }
 
   @Test
-  void aMemberIsNotAddedWhileThatWouldLeaveTheLogWithoutAQuorum() throws Exception {
+  void aMemberIsAddedWhileAnotherIsDownAndCountsOnceItHasCaughtUp() throws Exception {
     cluster.waitUntilActive(0);
     cluster.generateKeys(4);
     Path proposal = cluster.propose("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
@@ -267,12 +267,24 @@ class GovernanceCommandsTest {
     TierlogClient client = connect(context, 0);
     pay(client, 0, 1).join();
 
-    assertThat(cluster.submit(0, proposal, signatures + " --timeout-s 3").err())
-        .contains("without a quorum: members [3] are not active");
+    cluster.submit(0, proposal, signatures).assertSuccess();
 
     assertThat(pay(client, 0, 1).join().getIndex()).isOne();
-    cluster.startReplica(3);
-    cluster.submit(0, proposal, signatures).assertSuccess();
+    assertThat(fetchMemberState(4)).isEqualTo("learner");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    assertThat(fetchMemberState(4)).isEqualTo("active");
+    Receipt receipt = pay(client, 0, 1).join();
+    assertThat(receipt.getIndex()).isEqualTo(2);
+    verifyOffline(receipt);
+  }
+
+  private String fetchMemberState(int member) {
+    return cluster
+        .runGovernance("show", "--json")
+        .parseJson()
+        .at("/members/" + member + "/state")
+        .stringValue();
   }
 
   /** Bug 61. */
@@ -314,7 +326,7 @@ class GovernanceCommandsTest {
             () -> cluster.submit(others.getFirst(), proposal, signatures));
     assertThat(
             Polling.waitUntil(
-                Duration.ofSeconds(60), () -> cluster.getServer(leader).getStatus().epoch() == 2))
+                Duration.ofSeconds(60), () -> cluster.getServer(leader).getStatus().epoch() == 3))
         .isTrue();
     cluster.stopReplica(leader);
     cluster.stopReplica(others.getLast());

@@ -98,7 +98,7 @@ public final class BoundaryFetcher {
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
       List<Address> addresses = shuffleAddresses(configuration, ignoredMembers);
       long answerCount = addresses.stream().filter(answered::contains).count();
-      int memberCount = configuration.listActiveMembers().size();
+      int memberCount = configuration.listVoters().size();
       long missingCount = Quorums.getQuorum(memberCount) - answerCount;
       addresses.removeAll(asked);
       if (missingCount <= 0 || addresses.isEmpty()) {
@@ -135,7 +135,7 @@ public final class BoundaryFetcher {
   /** Draws several members other than {@code self}, since a third may be down, lag or lie. */
   public static List<Integer> drawPeers(
       Configuration configuration, int self, RandomGenerator random) {
-    List<Integer> peers = new ArrayList<>(configuration.listActiveMembers());
+    List<Integer> peers = new ArrayList<>(configuration.listVoters());
     peers.removeIf(member -> member == self);
     Collections.shuffle(peers, random);
     return peers.stream().limit(DRAWN_PEER_COUNT).toList();
@@ -148,7 +148,7 @@ public final class BoundaryFetcher {
   public static long countBoundaryHolders(EpochChain epochs) {
     Epoch latest = epochs.getLatestEpoch();
     Epoch ended = epochs.getEpoch(latest.getNumber() - 1);
-    return latest.getConfiguration().listActiveMembers().stream()
+    return latest.getConfiguration().listVoters().stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_CALLS, id -> hasBoundary(latest.getMember(id), ended)))
@@ -188,7 +188,7 @@ public final class BoundaryFetcher {
   private static List<Address> shuffleAddresses(
       Configuration configuration, Set<Integer> ignoredMembers) {
     List<Address> addresses =
-        configuration.listActiveMembers().stream()
+        configuration.listVoters().stream()
             .filter(id -> !ignoredMembers.contains(id))
             .map(id -> configuration.getMember(id).clientAddress())
             .collect(Collectors.toCollection(ArrayList::new));

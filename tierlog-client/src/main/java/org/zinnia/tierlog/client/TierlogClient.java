@@ -371,7 +371,7 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Like {@link #setReadReplica}, for a random replica other than the one in use. */
   public void changeReadReplica() {
-    List<Integer> members = cluster.getConfiguration().listActiveMembers();
+    List<Integer> members = cluster.getConfiguration().listVoters();
     int offset = ThreadLocalRandom.current().nextInt(1, members.size());
     ReplicaRoute route = reader.getRoute();
     cluster

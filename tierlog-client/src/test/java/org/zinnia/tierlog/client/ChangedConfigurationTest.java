@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
@@ -14,15 +15,21 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 
 /** Bug 52: governance has changed what the genesis says, before the client starts. */
 class ChangedConfigurationTest extends ClientTestBase {
   @Test
   void theDefaultStreamsIncludeThoseOfEveryEarlierRun() {
     Parameters parameters = cluster.getGenesis().parameters();
-    orderRecord(IntStream.range(8, 12).mapToObj(this::createMember).toList(), 3, parameters);
+    orderRecord(IntStream.range(8, 12).mapToObj(this::createMember).toList(), 2, parameters);
+    Bytes signature = Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES]);
+    IntStream.range(8, 12)
+        .forEach(id -> cluster.getLog().endEpoch(new Promotion(id, 0, new Nonce(1, 2), signature)));
+    orderRecord(List.of(), 3, parameters);
     orderRecord(List.of(), 2, parameters);
     cluster.setRefusingBundles(true);
     TierlogClient client = newClient().connect().join();

@@ -16,8 +16,8 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -160,10 +160,10 @@ public final class FakeLog {
     endEpoch(null);
   }
 
-  synchronized void endEpoch(GovernanceRecord record) {
+  synchronized void endEpoch(ConfigurationChange change) {
     Term term = epoch.getTerm().createNext(getLatest().proposal.getView(), view);
     Hash seed = term.createSeed(FakeCluster.createHash("seed " + epoch.getNumber()));
-    commitCheckpoint(new NextEpoch(seed, List.of(), record), List.of());
+    commitCheckpoint(new NextEpoch(seed, List.of(), change), List.of());
     commitCheckpoint(null, List.of());
   }
 

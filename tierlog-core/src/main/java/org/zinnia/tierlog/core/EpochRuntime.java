@@ -207,7 +207,7 @@ final class EpochRuntime {
     }
 
     dissemination.poll();
-    if (!topLayer.isCatchingUp() && !isRecentlyDeposed()) {
+    if (topLayer.isVoter() && !topLayer.isCatchingUp() && !isRecentlyDeposed()) {
       dissemination.pollGossip();
     }
   }

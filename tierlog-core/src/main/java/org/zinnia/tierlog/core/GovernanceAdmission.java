@@ -13,13 +13,15 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /**
- * Passes a client's governance record to tier 2 only if the replicas that are up can carry the log
- * through the change. Members sign days ahead, so their signatures do not show that.
+ * Passes a client's governance record to tier 2 only if a quorum of the next configuration is up
+ * and can run its protocol version. Members sign days ahead, so their signatures do not show that.
+ * A new member is a learner and raises no quorum, so one member that stays silent blocks no record.
  */
 final class GovernanceAdmission {
-  /** {@code unreadyMembers} are the continuing members that have not confirmed yet. */
+  /** {@code unreadyMembers} are the remaining voters that have not confirmed yet. */
   private record Check(
       PeerMessage.GovernanceReport report,
       int protocolVersion,
@@ -52,18 +54,16 @@ final class GovernanceAdmission {
     }
     Configuration current = epoch.getConfiguration();
     Configuration next = current.applyProposal(record.proposal());
-    List<Integer> continuingMembers = current.listContinuingMembers(next);
+    List<Integer> remainingVoters = current.listVoters().stream().filter(next::isVoter).toList();
     check =
         new Check(
             new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), record),
             next.version(),
-            new TreeSet<>(continuingMembers),
-            continuingMembers.size() - current.getTransitionQuorum(next),
+            new TreeSet<>(remainingVoters),
+            remainingVoters.size() - Quorums.getQuorum(next.listVoters().size()),
             resultListener);
     deadline.restart(epoch.getParameters().blockTimeoutMs());
-    context
-        .outbox()
-        .multicast(continuingMembers, new PeerMessage.ReadinessQuery(epoch.getNumber()));
+    context.outbox().multicast(remainingVoters, new PeerMessage.ReadinessQuery(epoch.getNumber()));
   }
 
   /** The caller has checked that this replica votes in the query's epoch. */

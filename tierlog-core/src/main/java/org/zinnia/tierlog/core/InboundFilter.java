@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.flow.TokenBucket;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -85,6 +86,26 @@ public final class InboundFilter {
   /** Reports a batch with an unauthorised bundle, which no correct replica sends. */
   synchronized void onInvalidDelivery(int sender, long nowMs) {
     chargeWaste(sender, MAX_WASTED_COST, nowMs);
+  }
+
+  /**
+   * Returns whether a replica in {@code epoch} takes {@code message} from a learner. A learner is
+   * not among the f faulty members, so it may only ask: no answer of its own may count toward a
+   * threshold. A message of a later epoch is judged there, since the sender may have been promoted.
+   */
+  static boolean isAllowedFromLearner(PeerMessage message, long epoch) {
+    return switch (message) {
+      case PeerMessage.BlockRequest _,
+          PeerMessage.BatchRequest _,
+          PeerMessage.PromotionRequest _,
+          PeerMessage.ClockQuery _,
+          PeerMessage.TermQuery _,
+          PeerMessage.DiskQuery _,
+          PeerMessage.Sync(SyncMessage.Request _) ->
+          true;
+      case PeerMessage.Scoped scoped -> scoped.engine().epoch() > epoch;
+      default -> false;
+    };
   }
 
   private void chargeWaste(int sender, long cost, long nowMs) {

@@ -96,6 +96,7 @@ public final class Replica {
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
+  private final PromotionRequester promotionRequester;
   private final Deadline nextEpochProbe;
   private StreamCounters counters;
   private EpochRuntime runtime;
@@ -181,6 +182,7 @@ public final class Replica {
     this.ownLogCheck = new OwnLogCheck(context, discardedLogFilter);
     this.termExchange = new TermExchange(context, discardedLogFilter);
     this.governance = new GovernanceAdmission(context);
+    this.promotionRequester = new PromotionRequester(clock, keys, outbox, random);
     this.nextEpochProbe = context.createDeadline();
 
     resumeFromStore();
@@ -462,6 +464,9 @@ public final class Replica {
       }
       replyCollector.poll();
       nonceRequester.poll(runtime.getEpoch(), runtime.getTopLayer());
+      if (isReadyForPromotion()) {
+        promotionRequester.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
+      }
       pollSync();
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
     context.syncQueue().flush();
@@ -500,7 +505,7 @@ public final class Replica {
         epoch.getNumber(),
         epoch.getSeed(),
         ownLane,
-        engine.isActive() && !isHalted(),
+        getLifecycle(),
         runtime.isValidatorActive() || lanes.get(ownLane).isSuspended(),
         context.diskMonitor().findSyncFault(),
         context.diskMonitor().isDiskSlow(),
@@ -564,15 +569,46 @@ public final class Replica {
     return getEpoch().getConfiguration().version() <= ProtocolVersion.LATEST;
   }
 
-  private boolean isVotingIn(long epoch) {
+  private ReplicaLifecycle getLifecycle() {
     TopLayer topLayer = runtime.getTopLayer();
-    return epoch == getEpoch().getNumber()
-        && topLayer.getEngine().isActive()
-        && !topLayer.isCatchingUp()
-        && !context.diskMonitor().isDiskHung()
+    if (isHalted()) {
+      return ReplicaLifecycle.HALTED;
+    }
+    if (topLayer.isVoter()) {
+      return topLayer.getEngine().isActive() ? ReplicaLifecycle.VOTER : ReplicaLifecycle.SYNCING;
+    }
+    boolean isFollowing =
+        caughtUpAtMs != Long.MIN_VALUE
+            && !topLayer.isCatchingUp()
+            && getEpoch().getNumber() == context.getLatestEpoch().getNumber()
+            && getEpoch().getConfiguration().isLearner(context.getSelf());
+    return isFollowing ? ReplicaLifecycle.LEARNER : ReplicaLifecycle.SYNCING;
+  }
+
+  /**
+   * Returns whether a quorum that needed this replica would not wait for its disk, execution or
+   * clock.
+   */
+  private boolean isHostHealthy() {
+    return !context.diskMonitor().isDiskHung()
+        && !context.diskMonitor().isDiskSlow()
         && context.diskMonitor().findExecutionFault() == null
-        && context.clockMonitor().findFault(context.getLatestEpoch()) == null
-        && !isHalted();
+        && context.clockMonitor().findFault(context.getLatestEpoch()) == null;
+  }
+
+  private boolean isVotingIn(long epoch) {
+    return epoch == getEpoch().getNumber()
+        && getLifecycle() == ReplicaLifecycle.VOTER
+        && !runtime.getTopLayer().isCatchingUp()
+        && isHostHealthy();
+  }
+
+  private boolean isReadyForPromotion() {
+    return getLifecycle() == ReplicaLifecycle.LEARNER
+        && executedStates.getExecutedHeight()
+            >= runtime.getTopLayer().getCheckpoint().executedHeight()
+        && context.diskMonitor().hasTimedSync()
+        && isHostHealthy();
   }
 
   /**
@@ -590,6 +626,10 @@ public final class Replica {
     TopLayer topLayer = runtime.getTopLayer();
     history.setBusy(runtime.isLeading() || runtime.getFlowControl().isOverloaded());
     history.poll();
+    if (!topLayer.isVoter() && topLayer.isCatchingUp()) {
+      // No leader tells a learner how far the log is ahead.
+      snapshotFetcher.onLaterEpoch();
+    }
     if (termExchange.isTermConfirmed()) {
       snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
     }
@@ -682,7 +722,9 @@ public final class Replica {
             null,
             previous.getLogAccumulator(),
             List.of(),
-            previous.getEngine().getRecoveryStage());
+            promotionRequester.isOwnPromotion(boundary.checkpoint())
+                ? RecoveryStage.NONCE_COMMITTED
+                : previous.getEngine().getRecoveryStage());
     EpochRuntime nextRuntime = new EpochRuntime(context, start, counters, executedStates);
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
@@ -708,6 +750,11 @@ public final class Replica {
   }
 
   private void dispatch(Envelope envelope) {
+    Epoch latest = context.getLatestEpoch();
+    if (latest.getConfiguration().isLearner(envelope.sender())
+        && !InboundFilter.isAllowedFromLearner(envelope.message(), latest.getNumber())) {
+      return;
+    }
     if (isRestoringTip
         && !(envelope.message() instanceof PeerMessage.Sync
             || envelope.message() instanceof PeerMessage.DiskCheck)) {
@@ -726,7 +773,7 @@ public final class Replica {
       case PeerMessage.ClockReply reply -> context.clockMonitor().onReply(sender, reply);
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
       case PeerMessage.ReadinessQuery query -> {
-        if (isVotingIn(query.epoch()) && !context.diskMonitor().isDiskSlow()) {
+        if (isVotingIn(query.epoch())) {
           governance.answerQuery(sender, query);
         }
       }

@@ -14,7 +14,6 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 /**
  * A replica's own view of the cluster, for operators.
  *
- * @param isActive whether it has recovered in tier 2, so that it votes and may serve clients
  * @param isLaneActive whether it has recovered in its committee's lane, or that lane is suspended
  * @param diskFault what hangs, if its data disk keeps it from voting and from serving clients
  * @param isDiskSlow whether its syncs take so long that no other replica should be stopped
@@ -32,7 +31,7 @@ public record ReplicaStatus(
     long epoch,
     Hash epochSeed,
     int lane,
-    boolean isActive,
+    ReplicaLifecycle lifecycle,
     boolean isLaneActive,
     @Nullable String diskFault,
     boolean isDiskSlow,
@@ -52,9 +51,16 @@ public record ReplicaStatus(
     long executedHeight,
     long missingBlockCount,
     List<Integer> possibleSources) {
+  /**
+   * Returns whether the replica has recovered in tier 2, so that it votes and may serve clients.
+   */
+  public boolean isActive() {
+    return lifecycle == ReplicaLifecycle.VOTER;
+  }
+
   /** Returns whether the replica counts towards the quorum of tier 2. */
   public boolean isVoting() {
-    return isActive && findFault().isEmpty();
+    return isActive() && findFault().isEmpty();
   }
 
   /** Returns a fault of the host that keeps the replica from voting. */

@@ -16,10 +16,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.execution.StateMachine.Snapshot;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -45,8 +49,13 @@ class SettlementLedgerTest {
   private static Configuration replaceMember() {
     Configuration first = createConfiguration(130, 100);
     MemberChange added = new MemberChange(4, createConfiguration(500, 7).getMember(0));
-    return first.applyProposal(
-        new GovernanceProposal(1, 0, List.of(added), List.of(1), 1, first.parameters()));
+    NextEpoch promotion =
+        new NextEpoch(Hash.ZERO, List.of(), new Promotion(4, 0, new Nonce(1, 2), Bytes.EMPTY));
+    return first
+        .applyProposal(
+            new GovernanceProposal(1, 0, List.of(added), List.of(), 1, first.parameters()))
+        .applyCheckpoint(new Checkpoint(1, 2, 0, 0, Hash.ZERO, 0, Hash.ZERO, promotion))
+        .applyProposal(new GovernanceProposal(2, 0, List.of(), List.of(1), 1, first.parameters()));
   }
 
   /** Executes the instruction from the middle of a buffer, as in a bundle. */

@@ -80,10 +80,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     return new ReplicaServer(config, readFirstEpoch(config), hooks);
   }
 
-  /**
-   * Like {@link #start}, but waits for the record that adds the member. A new member can thus run
-   * before it counts, and the log never waits for its operator.
-   */
+  /** Like {@link #start}, but waits for the record that adds the member. */
   public static ReplicaServer startOnceListed(ReplicaConfig config, ServerHooks hooks)
       throws IOException, InterruptedException {
     Epoch firstEpoch = readFirstEpoch(config);

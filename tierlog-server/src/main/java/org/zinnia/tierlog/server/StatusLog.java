@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server;
 import java.lang.System.Logger;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.ReplicaLifecycle;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 
@@ -18,7 +19,9 @@ final class StatusLog {
     if (after.epoch() != before.epoch()) {
       logEvent(
           "epoch",
-          "entered epoch " + after.epoch() + " in the committee of lane " + lane,
+          "entered epoch "
+              + after.epoch()
+              + (after.isActive() ? " in the committee of lane " + lane : ""),
           Map.of("epoch", after.epoch(), "lane", lane));
     }
     if (!after.topLayerView().equals(before.topLayerView())) {
@@ -63,6 +66,13 @@ final class StatusLog {
           Map.of("height", height, "missing_blocks", missingCount));
     } else if (missingCount == 0 && before.missingBlockCount() > 0) {
       logEvent("backfill_complete", "backfill is complete", Map.of());
+    }
+    if (after.lifecycle() == ReplicaLifecycle.LEARNER
+        && before.lifecycle() != ReplicaLifecycle.LEARNER) {
+      logEvent(
+          "learner",
+          "following the log as a learner at height " + height,
+          Map.of("height", height));
     }
     if (after.isActive() != before.isActive()) {
       logEvent(

@@ -58,8 +58,8 @@ public final class ExecutionState {
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);
+    configuration = configuration.applyCheckpoint(checkpoint);
     if (checkpoint.getGovernanceRecord() != null) {
-      configuration = configuration.applyCheckpoint(checkpoint);
       streams = streams.extendTo(configuration.memberships().size());
       machine.applyConfiguration(configuration);
     }

@@ -146,6 +146,7 @@ public final class MessageReader {
       case PeerMessage.BlockRequest _,
           PeerMessage.EvidenceReport _,
           PeerMessage.GovernanceReport _,
+          PeerMessage.PromotionRequest _,
           PeerMessage.Status _,
           PeerMessage.LaneTips _,
           PeerMessage.GroupBroadcast _,

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -189,6 +190,9 @@ public sealed interface PeerMessage extends Encodable {
       return TrafficClass.BULK;
     }
   }
+
+  /** From a learner to all voters, and from them to tier 2's leader. */
+  record PromotionRequest(EngineId engine, Promotion promotion) implements Scoped {}
 
   /**
    * A lane's leader tells every replica that bundles are waiting in its queue. Nothing proves it.

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -62,6 +63,7 @@ public final class PeerMessageCodec {
   private static final int RELAY_ROSTER = 21;
   private static final int LANE_TIPS = 22;
   private static final int RELAY_REPORT = 23;
+  private static final int PROMOTION_REQUEST = 40;
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
   private static final int STREAM_PROBE = 26;
@@ -96,6 +98,8 @@ public final class PeerMessageCodec {
       case PeerMessage.EvidenceReport m -> out.writeByte(EVIDENCE_REPORT).write(m.evidence());
       case PeerMessage.GovernanceReport m ->
           out.writeByte(GOVERNANCE_REPORT).write(m.engine()).write(m.record());
+      case PeerMessage.PromotionRequest m ->
+          out.writeByte(PROMOTION_REQUEST).write(m.engine()).write(m.promotion());
       case PeerMessage.ReadinessQuery m -> out.writeByte(READINESS_QUERY).writeLong(m.epoch());
       case PeerMessage.ReadinessReply m ->
           out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
@@ -191,6 +195,8 @@ public final class PeerMessageCodec {
       case EVIDENCE_REPORT -> new PeerMessage.EvidenceReport(LaneEvidence.decode(in));
       case GOVERNANCE_REPORT ->
           new PeerMessage.GovernanceReport(EngineId.decode(in), GovernanceRecord.decode(in));
+      case PROMOTION_REQUEST ->
+          new PeerMessage.PromotionRequest(EngineId.decode(in), Promotion.decode(in));
       case READINESS_QUERY -> new PeerMessage.ReadinessQuery(in.readLong());
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
       case CLOCK_QUERY -> new PeerMessage.ClockQuery(in.readLong());

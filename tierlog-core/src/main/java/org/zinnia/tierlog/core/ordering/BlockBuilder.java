@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -45,6 +46,7 @@ final class BlockBuilder {
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
   private final GovernancePool governancePool;
+  private final PromotionPool promotionPool;
   private final ExecutedStates executedStates;
   private final Deadline nextEmptyBlock;
 
@@ -64,6 +66,7 @@ final class BlockBuilder {
       StatusTable statuses,
       EvidencePool evidencePool,
       GovernancePool governancePool,
+      PromotionPool promotionPool,
       ExecutedStates executedStates) {
     this.clock = clock;
     this.keys = keys;
@@ -75,6 +78,7 @@ final class BlockBuilder {
     this.statuses = statuses;
     this.evidencePool = evidencePool;
     this.governancePool = governancePool;
+    this.promotionPool = promotionPool;
     this.executedStates = executedStates;
     this.nextEmptyBlock = new Deadline(clock);
   }
@@ -174,8 +178,9 @@ final class BlockBuilder {
     Checkpoint previous = parent.checkpoint();
     long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
     GovernanceRecord record = governancePool.findRecord(timestampMs);
+    ConfigurationChange change = record != null ? record : promotionPool.findPromotion(timestampMs);
     Bytes seedSignature =
-        rules.isBoundary(previous, view, timestampMs, record)
+        rules.isBoundary(previous, view, timestampMs, change)
             ? keys.selectKeys(epoch.getConfiguration())
                 .voteSigner()
                 .sign(epoch.getValidators().createMessage(rules.getSeedStatement()))
@@ -191,7 +196,7 @@ final class BlockBuilder {
             state.getKey(),
             state.getValue(),
             seedSignature,
-            record),
+            change),
         seedSignature,
         evidence);
   }

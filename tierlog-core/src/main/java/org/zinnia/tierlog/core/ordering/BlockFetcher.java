@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  * replica's complaints cannot replace such a leader, so it polls a peer for as long as that helps.
  */
 final class BlockFetcher {
+  private final RandomGenerator random;
   private final Epoch epoch;
   private final Engine engine;
   private final BlockChain chain;
@@ -42,6 +43,7 @@ final class BlockFetcher {
       Engine engine,
       BlockChain chain,
       BlockInbox inbox) {
+    this.random = random;
     this.epoch = epoch;
     this.engine = engine;
     this.chain = chain;
@@ -91,10 +93,25 @@ final class BlockFetcher {
     fetcher.onAnswerEnd(sender, isComplete);
   }
 
+  /**
+   * Polls for a replica to which no leader sends anything. Each request goes to a random voter, so
+   * that none can keep it behind by short answers.
+   */
+  void pollAsLearner() {
+    updateTarget();
+    boolean isDue =
+        target != null
+            || (inbox.getCommitLag() <= TopLayer.CATCH_UP_BLOCKS && nextPoll.hasExpired());
+    if (isDue && fetcher.pollReady()) {
+      nextPoll.restart(epoch.getTiming().roundTripMs());
+      List<Integer> voters = epoch.getValidators().getMembers();
+      fetcher.sendRequest(
+          List.of(voters.get(random.nextInt(voters.size()))), engine.getLeader(), createRequest());
+    }
+  }
+
   void poll(boolean isLeaderSilent) {
-    QuorumCertificate commit = inbox.getLowestCommit();
-    ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
-    target = missing == null ? null : inbox.findGap(missing);
+    updateTarget();
     boolean isDue =
         target != null || (isLeaderSilent && !pollingEnd.hasExpired() && nextPoll.hasExpired());
     if (isDue && fetcher.pollReady()) {
@@ -106,6 +123,12 @@ final class BlockFetcher {
           engine.getLeader(),
           createRequest());
     }
+  }
+
+  private void updateTarget() {
+    QuorumCertificate commit = inbox.getLowestCommit();
+    ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
+    target = missing == null ? null : inbox.findGap(missing);
   }
 
   private long getKnownHeight() {

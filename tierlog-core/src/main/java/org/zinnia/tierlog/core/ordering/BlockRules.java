@@ -13,8 +13,8 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -103,10 +103,12 @@ final class BlockRules {
         && timestampMs / durationMs > parent.timestampMs() / durationMs;
   }
 
-  /** A governance record or a view of a new term ends the epoch at once, whatever the schedule. */
+  /**
+   * A configuration change or a view of a new term ends the epoch at once, whatever the schedule.
+   */
   boolean isBoundary(
-      Checkpoint parent, View view, long timestampMs, @Nullable GovernanceRecord record) {
-    return record != null || startsTerm(view) || isBoundaryDue(parent, timestampMs);
+      Checkpoint parent, View view, long timestampMs, @Nullable ConfigurationChange change) {
+    return change != null || startsTerm(view) || isBoundaryDue(parent, timestampMs);
   }
 
   /** A term's first block orders no batch, because its epoch still accepts revoked bundles. */
@@ -138,7 +140,7 @@ final class BlockRules {
       long executedHeight,
       Hash stateDigest,
       @Nullable Bytes seedSignature,
-      @Nullable GovernanceRecord record) {
+      @Nullable ConfigurationChange change) {
     return new Checkpoint(
         epoch.getNumber(),
         parent.ref().height() + 1,
@@ -150,15 +152,15 @@ final class BlockRules {
         seedSignature == null
             ? null
             : createNextEpoch(
-                epoch.getTerm().createNext(parent.view(), view), log.cut(), seedSignature, record));
+                epoch.getTerm().createNext(parent.view(), view), log.cut(), seedSignature, change));
   }
 
   private static NextEpoch createNextEpoch(
-      Term term, List<LaneTip> cut, Bytes seedSignature, @Nullable GovernanceRecord record) {
+      Term term, List<LaneTip> cut, Bytes seedSignature, @Nullable ConfigurationChange change) {
     return new NextEpoch(
         term.createSeed(Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature))),
         cut.stream().flatMap(tip -> tip.doubleSigners().stream()).sorted().toList(),
-        record);
+        change);
   }
 
   /**
@@ -189,15 +191,15 @@ final class BlockRules {
     if (ordersBatches && isExecutionLagging(proposal.getHeight(), checkpoint.executedHeight())) {
       return "it orders batches while execution lags";
     }
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    if (isBoundary(previous, proposal.getView(), checkpoint.timestampMs(), record)
+    ConfigurationChange change = checkpoint.getConfigurationChange();
+    if (isBoundary(previous, proposal.getView(), checkpoint.timestampMs(), change)
         ? !isSeedSigned(proposal)
         : block.seedSignature() != null) {
       return "its seed signature is missing, invalid or not due";
     }
-    String recordFault = record == null ? null : record.findFault(epoch, checkpoint.timestampMs());
-    if (recordFault != null) {
-      return "its governance record is invalid: " + recordFault;
+    String changeFault = change == null ? null : change.findFault(epoch, checkpoint.timestampMs());
+    if (changeFault != null) {
+      return "its governance record or promotion is invalid: " + changeFault;
     }
     LaneEvidence evidence = block.evidence();
     if (evidence != null
@@ -276,6 +278,6 @@ final class BlockRules {
             checkpoint.executedHeight(),
             stateDigest,
             block.seedSignature(),
-            checkpoint.getGovernanceRecord()));
+            checkpoint.getConfigurationChange()));
   }
 }

@@ -51,6 +51,7 @@ public final class TopLayer extends TierHost {
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
   private final GovernancePool governancePool;
+  private final PromotionPool promotionPool;
   private final BlockBuilder builder;
   private final StatusReporter reporter;
   private final StatusProbe probe;
@@ -85,6 +86,7 @@ public final class TopLayer extends TierHost {
     this.statuses = new StatusTable(epoch, context.getSelf());
     this.evidencePool = new EvidencePool(context.misbehavior(), epoch, lanes);
     this.governancePool = new GovernancePool(context, epoch);
+    this.promotionPool = new PromotionPool(context.misbehavior(), epoch);
     this.builder =
         new BlockBuilder(
             context.clock(),
@@ -97,6 +99,7 @@ public final class TopLayer extends TierHost {
             statuses,
             evidencePool,
             governancePool,
+            promotionPool,
             executedStates);
     this.reporter = new StatusReporter(context.clock(), epoch, lanes, executedStates);
     this.probe = new StatusProbe(context.clock(), context.outbox(), epoch, lanes, statuses);
@@ -186,6 +189,9 @@ public final class TopLayer extends TierHost {
   }
 
   public void onMessage(int sender, PeerMessage.Scoped message) {
+    if (!isVoter() && !(message instanceof PeerMessage.BlockResponse)) {
+      return;
+    }
     switch (message) {
       case PeerMessage.Agreement(EngineMessage.Propose propose) ->
           acceptProposal(sender, sender, propose);
@@ -198,6 +204,8 @@ public final class TopLayer extends TierHost {
       case PeerMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
       case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
+      case PeerMessage.PromotionRequest request ->
+          promotionPool.onRequest(sender, request.promotion(), getCheckpoint());
       case PeerMessage.Status status -> getLink().onStatus(sender, status);
       case PeerMessage.BlockResponse response -> fetcher.onResponse(sender, response);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
@@ -261,7 +269,17 @@ public final class TopLayer extends TierHost {
     return block;
   }
 
+  /** Returns false for a learner, and for a member that replays an epoch before its admission. */
+  public boolean isVoter() {
+    return epoch.getValidators().contains(context.getSelf());
+  }
+
   public void poll() {
+    if (!isVoter()) {
+      // The engine only verifies the certificates of the pulled blocks.
+      fetcher.pollAsLearner();
+      return;
+    }
     if (inbox.getLowestCommit() == null) {
       processor.validateBlocks(engine.getHighestCertificate().getProposal());
     }
@@ -287,6 +305,7 @@ public final class TopLayer extends TierHost {
     if (!isCatchingUp()) {
       reports.addAll(governancePool.listReports(getCheckpoint()));
       reports.addAll(evidencePool.listReports());
+      reports.addAll(promotionPool.listReports(getCheckpoint()));
     }
     boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
     boolean isStateOverdue =

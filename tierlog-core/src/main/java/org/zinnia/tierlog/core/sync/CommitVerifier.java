@@ -59,6 +59,6 @@ final class CommitVerifier {
         claimsByHeight.computeIfAbsent(block.getHeight(), _ -> new HashMap<>());
     claims.put(sender, block.getRef());
     return Collections.frequency(claims.values(), block.getRef())
-        > Quorums.getFaultTolerance(epoch.getConfiguration().listActiveMembers().size());
+        > Quorums.getFaultTolerance(epoch.getConfiguration().listVoters().size());
   }
 }

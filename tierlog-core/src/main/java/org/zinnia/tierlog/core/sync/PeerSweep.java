@@ -148,7 +148,7 @@ final class PeerSweep {
   }
 
   private List<Integer> listPeers() {
-    return context.getLatestEpoch().getConfiguration().listActiveMembers().stream()
+    return context.getLatestEpoch().getConfiguration().listVoters().stream()
         .filter(member -> member != context.getSelf())
         .toList();
   }

@@ -28,8 +28,8 @@ final class SourceRotation {
   private int timeoutCount;
   private long turnStartMs;
 
-  /** The configuration that {@link #peers} are from; -1 before the first request. */
-  private long configurationNumber = -1;
+  /** The configuration whose voters are {@link #peers}; null before the first request. */
+  private @Nullable Configuration peerConfiguration;
 
   SourceRotation(ReplicaContext context) {
     this.context = context;
@@ -45,10 +45,10 @@ final class SourceRotation {
   /** Returns the source of the next request. */
   int selectSource() {
     Configuration configuration = context.getLatestEpoch().getConfiguration();
-    if (configuration.number() != configurationNumber) {
-      configurationNumber = configuration.number();
+    if (!configuration.equals(peerConfiguration)) {
+      peerConfiguration = configuration;
       peers.clear();
-      peers.addAll(configuration.listActiveMembers());
+      peers.addAll(configuration.listVoters());
       peers.remove(Integer.valueOf(context.getSelf()));
       sourceIndex = 0;
       Collections.shuffle(peers, context.random());

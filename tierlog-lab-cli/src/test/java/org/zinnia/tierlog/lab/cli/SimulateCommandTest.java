@@ -47,10 +47,8 @@ class SimulateCommandTest {
         .isEqualTo(ExitCodes.SUCCESS);
   }
 
+  /** Bug 289. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 289: a record stays refused after a member has run as twins",
-      withExceptions = AssertionError.class)
   void aRecordIsOrderedAfterAMemberHasRunAsTwins() {
     runCommand("simulate --seed 514364 --governance");
 

@@ -56,7 +56,13 @@ final class SimulatedGovernance {
       cluster.getMachines().get(startedMemberCount++).startProcess();
     }
     if (isPending()) {
-      pickValue(cluster.getMachines()).submitGovernance(signedRecords.getLast());
+      GovernanceRecord record = signedRecords.getLast();
+      // A promotion may have raised the quorum, and has changed the signers' indexes.
+      if (record.findFault(epoch, 0) != null) {
+        record = signProposal(epoch, record.proposal(), epoch.getValidators().getQuorum());
+        signedRecords.set(signedRecords.size() - 1, record);
+      }
+      pickValue(cluster.getMachines()).submitGovernance(record);
     } else if (isProposing && random.nextInt(MEAN_STEPS_PER_RECORD) == 0) {
       GovernanceProposal proposal = drawProposal(epoch.getConfiguration());
       cluster.reportMilestone("governance proposes " + describeProposal(proposal));
@@ -103,7 +109,9 @@ final class SimulatedGovernance {
     int kind = random.nextInt(6);
     if (kind == 0 && nextId < spec.machines().size()) {
       changes.add(new MemberChange(nextId, SimulatedKeys.createMember(spec, nextId, number)));
-    } else if (kind <= 2 && !hasClient && current.listActiveMembers().size() > spec.memberCount()) {
+    } else if (kind <= 2
+        && !hasClient
+        && (current.isLearner(member) || current.listVoters().size() > spec.memberCount())) {
       removed.add(member);
     } else if (kind == 3) {
       int owner = pickValue(cluster.getClients()).getStream().member();

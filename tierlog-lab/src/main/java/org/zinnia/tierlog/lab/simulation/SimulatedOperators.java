@@ -43,7 +43,7 @@ final class SimulatedOperators {
    * took a recovery plan.
    */
   boolean recoverTopLayer() {
-    List<Machine> machines = cluster.getHonestMachines();
+    List<Machine> machines = listVoters();
     boolean needsPlan =
         machines.stream().filter(machine -> machine.createRecoveryReport().isDiskTrusted()).count()
             < Quorums.getEndorsementThreshold(machines.size());
@@ -63,7 +63,14 @@ final class SimulatedOperators {
   }
 
   RecoveryCertificate signPlan() {
-    return signPlan(cluster.getHonestMachines());
+    return signPlan(listVoters());
+  }
+
+  private List<Machine> listVoters() {
+    Configuration configuration = cluster.getLatestEpoch().getConfiguration();
+    return cluster.getHonestMachines().stream()
+        .filter(machine -> configuration.isVoter(machine.getMember()))
+        .toList();
   }
 
   RecoveryCertificate signPlan(List<Machine> reporters) {
@@ -98,6 +105,10 @@ final class SimulatedOperators {
 
   /** Submits a record with {@code changes} to every running replica. */
   void changeMembers(List<MemberChange> changes) {
+    changeMembers(changes, List.of());
+  }
+
+  void changeMembers(List<MemberChange> changes, List<Integer> removedMembers) {
     Epoch epoch = cluster.getLatestEpoch();
     Configuration current = epoch.getConfiguration();
     GovernanceProposal proposal =
@@ -105,7 +116,7 @@ final class SimulatedOperators {
             current.number() + 1,
             Limits.MAX_COUNTER,
             changes,
-            List.of(),
+            removedMembers,
             current.committeeCount(),
             current.parameters().withEpochDurationMs(current.parameters().epochDurationMs() + 1));
     GovernanceRecord record =
@@ -114,10 +125,15 @@ final class SimulatedOperators {
     cluster.getMachines().forEach(machine -> machine.submitGovernance(record));
   }
 
-  /** Returns whether all replicas met {@code condition} together before the timeout. */
+  /**
+   * Returns whether all replicas met {@code condition} together before the timeout. A member that
+   * is added meanwhile may not have started its replica yet.
+   */
   boolean waitUntilAll(Predicate<ReplicaStatus> condition) {
     for (int step = 0; step < TIMEOUT_IN_BASE_TIMEOUTS; step++) {
-      if (cluster.getHonestMachines().stream().map(Machine::getStatus).allMatch(condition)) {
+      if (cluster.getHonestMachines().stream()
+          .map(Machine::getStatus)
+          .allMatch(status -> status != null && condition.test(status))) {
         return true;
       }
       cluster.getScheduler().runFor(cluster.getSpec().parameters().blockTimeoutMs());

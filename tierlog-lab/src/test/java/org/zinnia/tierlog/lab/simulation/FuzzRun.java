@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -42,7 +43,7 @@ final class FuzzRun {
   private enum Event {
     RESTARTS,
     EMPTY_DISK,
-    NEW_MEMBER,
+    NEW_MEMBERS,
     DAMAGED_LOGS,
     RECOVERY_PLAN
   }
@@ -78,16 +79,18 @@ final class FuzzRun {
     if (random.nextInt(3) == 0) {
       spec = spec.withEpochDurationMs(8L * spec.parameters().blockTimeoutMs());
     }
-    if (getEvent() == Event.NEW_MEMBER) {
-      spec = spec.withLaterMembers(1);
-    }
+
     Epoch epoch = Epoch.createFirst(SimulatedKeys.createGenesis(spec, seed), SimulatedKeys.CRYPTO);
     // The first leaders of a lane, or of tier 2.
     ValidatorSet validators =
         shape.liarCount() >= epoch.getCommittees().getFirst().getQuorum() || random.nextBoolean()
             ? epoch.getCommittees().getFirst()
             : epoch.getValidators();
-    liars = validators.getCandidates(0).subList(0, shape.liarCount());
+    liars = new ArrayList<>(validators.getCandidates(0).subList(0, shape.liarCount()));
+    if (getEvent() == Event.NEW_MEMBERS) {
+      spec = spec.withLaterMembers(2);
+      liars.add(spec.memberCount() + 1);
+    }
     fuzzer = new MessageFuzzer(Set.copyOf(liars), new SimulatedLiars(List.of(), liars, spec), seed);
     for (int member = 0; member < spec.machines().size(); member++) {
       boolean isHonest = !liars.contains(member);
@@ -127,7 +130,7 @@ final class FuzzRun {
     switch (getEvent()) {
       case RESTARTS -> restartReplicas();
       case EMPTY_DISK -> emptyDisk();
-      case NEW_MEMBER -> addMember();
+      case NEW_MEMBERS -> addMembers();
       case DAMAGED_LOGS -> damageLogs();
       case RECOVERY_PLAN -> resumeByPlan();
     }
@@ -164,7 +167,8 @@ final class FuzzRun {
     runStep();
   }
 
-  private void addMember() {
+  /** The second one lies. Slow syncs keep both learners for a while. */
+  private void addMembers() {
     int id = spec.memberCount();
     Member plain = SimulatedKeys.createMember(spec, id, 1);
     Member other = SimulatedKeys.createMember(spec, id, 2);
@@ -187,11 +191,20 @@ final class FuzzRun {
         () -> {
           boolean isAdded = cluster.getLatestEpoch().getConfiguration().isActive(id);
           if (!isAdded) {
-            new SimulatedOperators(cluster).changeMembers(List.of(new MemberChange(id, member)));
+            new SimulatedOperators(cluster)
+                .changeMembers(
+                    List.of(
+                        new MemberChange(id, member),
+                        new MemberChange(id + 1, SimulatedKeys.createMember(spec, id + 1, 1))));
           }
           return isAdded;
         });
-    cluster.getMachines().get(id).startProcess();
+    List<Machine> learners = Fixtures.getMachines(cluster, id, id + 1);
+    learners.forEach(learner -> learner.setMinSyncMs(STEP_MS));
+    learners.forEach(Machine::startProcess);
+    runStep();
+    runStep();
+    learners.forEach(learner -> learner.setMinSyncMs(0));
   }
 
   /** Each replica loses the same early batch, so that they ask each other for single runs. */

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -63,10 +63,56 @@ class GovernanceSimulationTest {
     }
   }
 
+  /** Bug 344: the operators read the status of a new member's replica before its start. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 61: a new member counts toward the quorum although its replica has never run",
-      withExceptions = AssertionError.class)
+  void aMemberIsAddedWhileTheClusterRecoversFromLostDisks() {
+    Scenario scenario = Scenario.draw(85, new Scenario.Overrides(null, null, null, true, true));
+
+    assertThat(new Simulation(scenario, null).runScenario().failure()).isNull();
+  }
+
+  /** Bug 289: the member that a record changed did not count, so the other three all had to. */
+  @Test
+  void keysAreRotatedWhileOneMemberOfFourIsDown() {
+    ClusterSpec spec = ClusterSpec.create(4, 1, Scenario.CONTINENTAL).withLaterMembers(1);
+    for (int member = 0; member < 3; member++) {
+      Cluster cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants, 0);
+      cluster.getScheduler().runFor(2000);
+      cluster.getMachines().get(3).killProcess();
+      cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+
+      new SimulatedOperators(cluster)
+          .changeMembers(
+              List.of(new MemberChange(member, SimulatedKeys.createMember(spec, member, 1))));
+      cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+
+      assertThat(cluster.getLatestEpoch().getConfiguration().number()).isOne();
+      new ProgressResumes(cluster).measureRecoveryMs();
+    }
+  }
+
+  @Test
+  void membersAreNotRemovedWhileThatWouldLeaveTheLogWithoutAQuorum() {
+    Cluster cluster =
+        Fixtures.startCluster(ClusterSpec.create(7, 1, NetworkProfile.LOCAL), _ -> List.of());
+    cluster.getScheduler().runFor(2000);
+    List<Machine> stopped = Fixtures.getMachines(cluster, 3, 4);
+    stopped.forEach(Machine::killProcess);
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+
+    operators.changeMembers(List.of(), List.of(5, 6));
+    cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+    assertThat(cluster.getLatestEpoch().getConfiguration().number()).isZero();
+
+    stopped.getFirst().startProcess();
+    cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+    operators.changeMembers(List.of(), List.of(5, 6));
+    cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+    assertThat(cluster.getLatestEpoch().getConfiguration().number()).isOne();
+  }
+
+  /** Bug 61. */
+  @Test
   void theLogOutlastsOneCrashAfterAddingAMemberThatNeverStarts() {
     ClusterSpec spec = ClusterSpec.create(4, 1, NetworkProfile.LOCAL).withLaterMembers(1);
     Cluster cluster = Fixtures.startCluster(spec, _ -> List.of());

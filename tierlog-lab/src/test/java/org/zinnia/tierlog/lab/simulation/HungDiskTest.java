@@ -206,8 +206,8 @@ class HungDiskTest {
 
   /** Bug 135. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "1500, 0"})
-  void aFifthMemberIsAddedOnlyIfTheNewQuorumNeedsNoSlowDisk(int syncMs, long configurationNumber) {
+  @ValueSource(ints = {0, 1500})
+  void addingAFifthMemberMakesNoQuorumWaitForASlowDisk(int syncMs) {
     Cluster growing =
         Fixtures.startCluster(
             ClusterSpec.create(4, 1, Scenario.CONTINENTAL).withLaterMembers(1),
@@ -218,6 +218,13 @@ class HungDiskTest {
     growing.getMachines().getFirst().submitGovernance(Fixtures.signFifthMember(growing));
     growing.getScheduler().runFor(DETECTION_TIMEOUT_MS);
 
-    assertThat(growing.getLatestEpoch().getConfiguration().number()).isEqualTo(configurationNumber);
+    assertThat(growing.getLatestEpoch().getConfiguration().number()).isOne();
+    growing.addClient(new StreamId(0, 0), 100, 0);
+    assertThat(new ProgressResumes(growing).waitUntilSaved()).isLessThan(1500);
+
+    growing.getMachines().get(4).startProcess();
+    growing.getScheduler().runFor(2L * DETECTION_TIMEOUT_MS);
+    assertThat(growing.getLatestEpoch().getConfiguration().isVoter(4)).isTrue();
+    assertThat(new ProgressResumes(growing).waitUntilSaved()).isLessThan(1500);
   }
 }

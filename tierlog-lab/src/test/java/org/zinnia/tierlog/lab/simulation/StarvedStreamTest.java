@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
@@ -112,10 +111,8 @@ class StarvedStreamTest {
     assertThat(result.failure()).isNull();
   }
 
+  /** Bug 55. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 55: a fifth member needs all four, so one that does not confirm blocks it",
-      withExceptions = AssertionError.class)
   void aRecordIsOrderedAlthoughOneMemberDoesNotConfirmIt() {
     ServerHooks silence =
         new ServerHooks() {

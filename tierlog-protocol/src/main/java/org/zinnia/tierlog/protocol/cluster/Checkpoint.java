@@ -58,7 +58,11 @@ public record Checkpoint(
 
   /** Returns the record that ends the epoch with this checkpoint, or null if there is none. */
   public @Nullable GovernanceRecord getGovernanceRecord() {
-    return nextEpoch == null ? null : nextEpoch.record();
+    return getConfigurationChange() instanceof GovernanceRecord record ? record : null;
+  }
+
+  public @Nullable ConfigurationChange getConfigurationChange() {
+    return nextEpoch == null ? null : nextEpoch.change();
   }
 
   public Hash computeDigest() {

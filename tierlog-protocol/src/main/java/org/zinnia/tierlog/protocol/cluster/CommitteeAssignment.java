@@ -32,7 +32,7 @@ public final class CommitteeAssignment {
    * member's index in its committee is its slot. Equal slots are therefore mostly in one region.
    */
   public static List<List<Integer>> assignCommittees(Configuration configuration, Hash seed) {
-    List<Integer> ids = configuration.listActiveMembers();
+    List<Integer> ids = configuration.listVoters();
     int committeeCount = configuration.committeeCount();
     // Regions are taken in order of first appearance, so a member cannot choose a committee by
     // naming its region.

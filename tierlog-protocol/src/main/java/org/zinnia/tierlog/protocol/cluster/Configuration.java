@@ -10,9 +10,11 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * What governance can change: the genesis with every record so far applied to it.
+ * What governance can change: the genesis with every {@link ConfigurationChange} so far applied to
+ * it.
  *
- * @param number how many records have been applied
+ * @param number how many governance records have been applied. A promotion does not count, so that
+ *     it voids no signed proposal.
  * @param version the {@link ProtocolVersion} in effect
  * @param memberships indexed by member id. A removed member keeps its entry, so ids are never
  *     reused.
@@ -24,9 +26,10 @@ public record Configuration(
     Parameters parameters,
     List<Membership> memberships) {
   public Configuration {
-    long activeCount = memberships.stream().filter(Membership::isActive).count();
-    Checks.checkRange("member count", activeCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
-    Checks.checkRange("committeeCount", committeeCount, 1, activeCount / Limits.MIN_MEMBERS);
+    long voterCount =
+        memberships.stream().filter(entry -> entry.role() == Membership.Role.VOTER).count();
+    Checks.checkRange("voting member count", voterCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
+    Checks.checkRange("committeeCount", committeeCount, 1, voterCount / Limits.MIN_MEMBERS);
     Checks.checkRange(
         "total accountCount",
         memberships.stream().mapToLong(entry -> entry.member().accountCount()).sum(),
@@ -47,16 +50,27 @@ public record Configuration(
         genesis.protocolVersion(),
         genesis.committeeCount(),
         genesis.parameters(),
-        genesis.members().stream().map(Membership::create).toList());
+        genesis.members().stream()
+            .map(member -> Membership.create(member, Membership.Role.VOTER))
+            .toList());
   }
 
   /**
-   * Returns the configuration that follows {@code checkpoint}: this one, unless that holds a
-   * record.
+   * Returns the configuration that follows {@code checkpoint}: this one, unless that changes it.
    */
   public Configuration applyCheckpoint(Checkpoint checkpoint) {
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    return record == null ? this : applyProposal(record.proposal());
+    return switch (checkpoint.getConfigurationChange()) {
+      case null -> this;
+      case GovernanceRecord record -> applyProposal(record.proposal());
+      case Promotion promotion -> promoteLearner(promotion.member());
+    };
+  }
+
+  private Configuration promoteLearner(int id) {
+    Checks.checkArgument(isLearner(id), "member %d is not a learner", id);
+    List<Membership> next = new ArrayList<>(memberships);
+    next.set(id, next.get(id).promoteToVoter());
+    return new Configuration(number, version, committeeCount, parameters, next);
   }
 
   /**
@@ -79,10 +93,15 @@ public record Configuration(
    */
   public Configuration applyProposal(GovernanceProposal proposal) {
     checkFollowedBy(proposal);
+    Integer nextVersion = proposal.protocolVersion();
+    Membership.Role firstRole =
+        Objects.requireNonNullElse(nextVersion, version) >= ProtocolVersion.LEARNERS
+            ? Membership.Role.LEARNER
+            : Membership.Role.VOTER;
     List<Membership> next = new ArrayList<>(memberships);
     for (MemberChange change : proposal.changedMembers()) {
       if (change.id() == next.size()) {
-        next.add(Membership.create(change.member()));
+        next.add(Membership.create(change.member(), firstRole));
       } else {
         checkActive(change.id());
         Checks.checkArgument(
@@ -96,7 +115,7 @@ public record Configuration(
       checkActive(id);
       next.set(id, next.get(id).deactivate());
     }
-    Integer nextVersion = proposal.protocolVersion();
+
     Checks.checkArgument(
         nextVersion == null || nextVersion == version + 1,
         "the proposal sets protocol version %s, but the next one is %d",
@@ -138,6 +157,21 @@ public record Configuration(
     return id >= 0 && id < memberships.size() && memberships.get(id).isActive();
   }
 
+  /** Rejects an id whose signature counts toward no quorum. */
+  public void checkVoter(int id) {
+    checkActive(id);
+    Checks.checkArgument(
+        isVoter(id), "member %d is a learner, whose signature does not count yet", id);
+  }
+
+  public boolean isVoter(int id) {
+    return isActive(id) && memberships.get(id).role() == Membership.Role.VOTER;
+  }
+
+  public boolean isLearner(int id) {
+    return isActive(id) && memberships.get(id).role() == Membership.Role.LEARNER;
+  }
+
   public boolean isRemoved(int id) {
     return id < memberships.size() && !isActive(id);
   }
@@ -152,7 +186,12 @@ public record Configuration(
     return memberships.stream().map(Membership::member).toList();
   }
 
-  /** Returns the ids of the current members, in ascending order. */
+  /** Returns the ids of the members that count toward quorums, in ascending order. */
+  public List<Integer> listVoters() {
+    return IntStream.range(0, memberships.size()).filter(this::isVoter).boxed().toList();
+  }
+
+  /** Returns the ids of the current members, learners included, in ascending order. */
   public List<Integer> listActiveMembers() {
     return IntStream.range(0, memberships.size()).filter(this::isActive).boxed().toList();
   }
@@ -181,9 +220,9 @@ public record Configuration(
         && member.peerAddress().equals(other.getMember(id).peerAddress());
   }
 
-  /** Returns the members whose replicas run on unchanged in {@code next}. */
+  /** Returns the voters whose replicas run on unchanged in {@code next}. */
   public List<Integer> listContinuingMembers(Configuration next) {
-    return listActiveMembers().stream().filter(id -> hasSameReplica(id, next)).toList();
+    return listVoters().stream().filter(id -> hasSameReplica(id, next)).toList();
   }
 
   /**
@@ -192,7 +231,7 @@ public record Configuration(
    * the next one they need not wait for a joining replica.
    */
   public int getTransitionQuorum(Configuration next) {
-    return Quorums.getQuorum(Math.max(listActiveMembers().size(), next.listActiveMembers().size()));
+    return Quorums.getQuorum(Math.max(listVoters().size(), next.listVoters().size()));
   }
 
   private List<Bytes> getClientKeySlots(int id) {

@@ -103,10 +103,7 @@ public final class Epoch {
       Arrays.setAll(lanesByMember, this::getDefaultLane);
       ValidatorSet validators =
           createValidatorSet(
-              EngineId.TOP_LAYER,
-              configuration.listActiveMembers(),
-              startCheckpoint.height(),
-              List.of());
+              EngineId.TOP_LAYER, configuration.listVoters(), startCheckpoint.height(), List.of());
       List<Integer> topLayerLeaders =
           List.of(validators.getLeader(View.FIRST), validators.getLeader(new View(1, 0)));
       List<ValidatorSet> committees = new ArrayList<>();
@@ -187,7 +184,7 @@ public final class Epoch {
     return configuration.getMember(member);
   }
 
-  /** Returns the validators of tier 2: the whole membership. */
+  /** Returns the validators of tier 2: all voters. */
   public ValidatorSet getValidators() {
     return getAssignment().validators();
   }
@@ -209,8 +206,8 @@ public final class Epoch {
   }
 
   /**
-   * Returns the lane of the committee that {@code member} belongs to. A replica that replays an
-   * epoch in which it was no member gets an arbitrary one.
+   * Returns the lane of the committee that {@code member} belongs to, or an arbitrary one if it is
+   * no voter in this epoch.
    */
   public int getLane(int member) {
     List<Integer> lanes = getAssignment().lanesByMember();

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
@@ -18,17 +17,17 @@ import org.zinnia.tierlog.protocol.crypto.BlsScheme;
  * @param signature the sum of their signatures, indexed like an order certificate's
  */
 public record GovernanceRecord(GovernanceProposal proposal, AggregateSignature signature)
-    implements Encodable {
+    implements ConfigurationChange {
   /**
    * Sums the signatures that members of {@code epoch} have made of {@code proposal}, without
    * verifying them.
    *
-   * @throws IllegalArgumentException if a signer is not a member, or a signature is malformed
+   * @throws IllegalArgumentException if a signer is not a voter, or a signature is malformed
    */
   public static GovernanceRecord assemble(
       Epoch epoch, GovernanceProposal proposal, Map<Integer, Bytes> signaturesByMember) {
     Checks.checkArgument(!signaturesByMember.isEmpty(), "the proposal has no signatures");
-    signaturesByMember.keySet().forEach(epoch.getConfiguration()::checkActive);
+    signaturesByMember.keySet().forEach(epoch.getConfiguration()::checkVoter);
     AggregateSignature sum = epoch.getValidators().aggregate(signaturesByMember);
     if (sum == null) {
       throw new IllegalArgumentException(
@@ -50,7 +49,7 @@ public record GovernanceRecord(GovernanceProposal proposal, AggregateSignature s
     BlsScheme bls = epoch.getCrypto().bls();
     BlsScheme.KeySet keys =
         bls.createKeySet(
-            epoch.getConfiguration().listActiveMembers().stream()
+            epoch.getConfiguration().listVoters().stream()
                 .map(id -> epoch.getMember(id).selectApprovalKey())
                 .toList());
     Bytes message = proposal.createMessage(epoch.getClusterId());
@@ -58,10 +57,7 @@ public record GovernanceRecord(GovernanceProposal proposal, AggregateSignature s
         List.of(new BlsScheme.Claim(keys, signature.signers(), message, signature.signature())));
   }
 
-  /**
-   * Returns why a block of {@code epoch} with the timestamp {@code timestampMs} must not record
-   * this, or null if it may.
-   */
+  @Override
   public @Nullable String findFault(Epoch epoch, long timestampMs) {
     try {
       epoch.getConfiguration().checkFollowedBy(proposal);

@@ -37,7 +37,7 @@ final class LeaderSchedule {
   /** The members that may lead: those that are not barred, or all if every one is. */
   private final List<Integer> eligibleMembers;
 
-  /** Replicas that the epoch's governance record has changed. They are still catching up. */
+  /** Replicas that the epoch's boundary has changed or promoted. They are still catching up. */
   private final List<Integer> changedMembers;
 
   private final List<Integer> rotation;
@@ -58,11 +58,13 @@ final class LeaderSchedule {
     List<Integer> unbarred =
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleMembers = unbarred.isEmpty() ? members : unbarred;
-    GovernanceRecord record = epoch.getStartCheckpoint().getGovernanceRecord();
     this.changedMembers =
-        record == null
-            ? List.of()
-            : record.proposal().changedMembers().stream().map(MemberChange::id).toList();
+        switch (epoch.getStartCheckpoint().getConfigurationChange()) {
+          case null -> List.of();
+          case GovernanceRecord record ->
+              record.proposal().changedMembers().stream().map(MemberChange::id).toList();
+          case Promotion promotion -> List.of(promotion.member());
+        };
     this.rotation = createRotation(busyMembers);
   }
 

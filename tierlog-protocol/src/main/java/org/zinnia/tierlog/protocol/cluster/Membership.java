@@ -11,15 +11,34 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * @param clientKeySlots the member's client keys by key index. A key keeps its index for as long as
  *     it is valid, so bundles in flight survive the revocation of another key. A free slot is
  *     empty.
- * @param isActive false once the member has been removed
  */
-public record Membership(Member member, List<Bytes> clientKeySlots, boolean isActive) {
+public record Membership(Member member, List<Bytes> clientKeySlots, Role role) {
+  /** What the configuration lets a member do. */
+  public enum Role {
+    /**
+     * It has accounts and clients, and its replica follows the log, but it counts toward no quorum.
+     */
+    LEARNER,
+    /** It counts toward the quorums of tier 2, of one committee and of governance. */
+    VOTER,
+    REMOVED
+  }
+
   public Membership {
     clientKeySlots = List.copyOf(clientKeySlots);
   }
 
-  static Membership create(Member member) {
-    return new Membership(member, member.clientKeys(), true);
+  /** Returns false once the member has been removed. */
+  public boolean isActive() {
+    return role != Role.REMOVED;
+  }
+
+  static Membership create(Member member, Role role) {
+    return new Membership(member, member.clientKeys(), role);
+  }
+
+  Membership promoteToVoter() {
+    return new Membership(member, clientKeySlots, Role.VOTER);
   }
 
   /**
@@ -50,10 +69,10 @@ public record Membership(Member member, List<Bytes> clientKeySlots, boolean isAc
         slots.add(key);
       }
     }
-    return new Membership(next, slots, true);
+    return new Membership(next, slots, role);
   }
 
   Membership deactivate() {
-    return new Membership(member, List.of(), false);
+    return new Membership(member, List.of(), Role.REMOVED);
   }
 }

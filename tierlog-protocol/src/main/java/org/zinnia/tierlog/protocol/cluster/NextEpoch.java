@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.cluster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -12,10 +13,15 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * What a boundary checkpoint fixes of the epoch that follows it.
  *
  * @param doubleSigners the members that evidence of the ending epoch names, in ascending order
- * @param record the change of the configuration, or null if the epoch ends on schedule
+ * @param change null if the epoch ends on schedule
  */
-public record NextEpoch(Hash seed, List<Integer> doubleSigners, @Nullable GovernanceRecord record)
+public record NextEpoch(
+    Hash seed, List<Integer> doubleSigners, @Nullable ConfigurationChange change)
     implements Encodable {
+  private static final int NO_CHANGE = 0;
+  private static final int GOVERNANCE_RECORD = 1;
+  private static final int PROMOTION = 2;
+
   public NextEpoch {
     doubleSigners = List.copyOf(doubleSigners);
     // A seed with an invalid term is rejected here, as a decoding error, so getTerm cannot throw.
@@ -35,11 +41,28 @@ public record NextEpoch(Hash seed, List<Integer> doubleSigners, @Nullable Govern
     return new NextEpoch(
         Hash.decode(decoder),
         decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
-        decoder.readOptional(GovernanceRecord::decode));
+        decodeChange(decoder));
+  }
+
+  private static @Nullable ConfigurationChange decodeChange(Decoder decoder) {
+    int kind = decoder.readByte();
+    return switch (kind) {
+      case NO_CHANGE -> null;
+      case GOVERNANCE_RECORD -> GovernanceRecord.decode(decoder);
+      case PROMOTION -> Promotion.decode(decoder);
+      default ->
+          throw new DecodeException(
+              "configuration change has kind " + kind + ", expected 0 to " + PROMOTION);
+    };
   }
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.write(seed).writeList(doubleSigners, Encoder::writeInt).writeOptional(record);
+    encoder.write(seed).writeList(doubleSigners, Encoder::writeInt);
+    switch (change) {
+      case null -> encoder.writeByte(NO_CHANGE);
+      case GovernanceRecord record -> encoder.writeByte(GOVERNANCE_RECORD).write(record);
+      case Promotion promotion -> encoder.writeByte(PROMOTION).write(promotion);
+    }
   }
 }

@@ -33,7 +33,8 @@ public enum Domain {
   RECOVERY_PLAN,
   GATEWAY_TOKEN,
   DISK_CLAIM,
-  GROUP_BROADCAST;
+  GROUP_BROADCAST,
+  PROMOTION;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);
 

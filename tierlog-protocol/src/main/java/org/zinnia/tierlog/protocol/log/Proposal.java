@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.log;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -11,6 +12,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -100,6 +102,14 @@ public final class Proposal implements Encodable {
 
   public List<Nonce> getNonces() {
     return nonces;
+  }
+
+  /** Returns {@link #getNonces}, and the nonce of the {@link Promotion} that a block may hold. */
+  public List<Nonce> listNoncesWithPromotion() {
+    return payload instanceof Block block
+            && block.checkpoint().getConfigurationChange() instanceof Promotion promotion
+        ? Stream.concat(nonces.stream(), Stream.of(promotion.nonce())).toList()
+        : nonces;
   }
 
   public Payload getPayload() {

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -145,10 +147,10 @@ class GovernanceRecordTest {
   void aRemovedMemberNeitherVotesNorGetsItsIdBack() {
     Epoch next = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of(1));
 
-    assertThat(next.getValidators().getMembers()).containsExactly(0, 2, 3, 4, 5, 6, 7);
+    assertThat(next.getValidators().getMembers()).containsExactly(0, 2, 3, 4, 5, 6);
     assertThat(next.getCommittees().getFirst().getMembers())
         .hasSameElementsAs(next.getValidators().getMembers());
-    assertThat(next.getValidators().getCandidates(0).getLast()).isEqualTo(7);
+
     assertThat(next.getConfiguration().findClientKey(1, 0)).isNull();
     assertRejected(
         next,
@@ -158,6 +160,57 @@ class GovernanceRecordTest {
     assertRejected(next, List.of(), List.of(1), "member 1 has been removed");
     assertRejected(
         next, List.of(new MemberChange(8, createMember(1))), List.of(), "repeats a replica key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void beforeVersion4ANewMemberVotesAtOnce(int version) {
+    Epoch first =
+        Epoch.createFirst(
+            new Genesis("test", Hash.ZERO, 1, FIRST.getParameters(), FIRST.getMembers(), version),
+            CRYPTO);
+
+    Epoch next = apply(first, List.of(new MemberChange(7, createMember(7))), List.of(1));
+
+    assertThat(next.getValidators().getMembers()).containsExactly(0, 2, 3, 4, 5, 6, 7);
+    assertThat(next.getValidators().getCandidates(0).getLast()).isEqualTo(7);
+    assertThat(signPromotion(next, 7).findFault(next, 0)).contains("not a learner");
+  }
+
+  @Test
+  void aLearnerCountsTowardNoQuorumUntilItsPromotion() {
+    Epoch admitted = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of());
+    GovernanceProposal proposal = createProposal(admitted, List.of(), List.of(6));
+    assertThat(admitted.getValidators().getQuorum()).isEqualTo(5);
+    assertThat(admitted.getCommittees().getFirst().contains(7)).isFalse();
+    assertThat(admitted.getConfiguration().findClientKey(7, 0)).isNotNull();
+    assertThatThrownBy(() -> sign(admitted, proposal, List.of(0, 1, 2, 3, 7)))
+        .hasMessageContaining("member 7 is a learner");
+
+    Epoch promoted = startNext(admitted, signPromotion(admitted, 7), List.of());
+
+    assertThat(promoted.getValidators().getQuorum()).isEqualTo(6);
+    assertThat(promoted.getCommittees().getFirst().contains(7)).isTrue();
+    assertThat(sign(promoted, proposal, List.of(0, 1, 2, 3, 4, 7)).findFault(promoted, 0)).isNull();
+  }
+
+  @Test
+  void aPromotionIsRecentAndSignedByALearnerInItsEpoch() {
+    Epoch epoch = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of());
+    Promotion promotion = signPromotion(epoch, 7);
+    long lifetimeMs = Promotion.getLifetimeMs(epoch);
+
+    assertThat(promotion.findFault(epoch, lifetimeMs)).isNull();
+    assertThat(promotion.findFault(epoch, lifetimeMs + 1)).contains("behind the log");
+    assertThat(promotion.findFault(startNext(epoch, null, List.of()), 0))
+        .contains("has not signed");
+    assertThat(promotion.findFault(apply(epoch, List.of(), List.of(7)), 0))
+        .contains("not a learner");
+    assertThat(new Promotion(7, 1, promotion.nonce(), promotion.signature()).findFault(epoch, 0))
+        .contains("has not signed");
+    assertThat(signPromotion(epoch, 6).findFault(epoch, 0)).contains("not a learner");
+    CodecAssertions.assertCanonical(
+        new NextEpoch(Hash.ZERO, List.of(), promotion), NextEpoch::decode);
   }
 
   @Test
@@ -301,6 +354,11 @@ class GovernanceRecordTest {
         QUORUM);
   }
 
+  private static Promotion signPromotion(Epoch epoch, int member) {
+    return Promotion.sign(
+        epoch, member, 0, new Nonce(1, 2), CRYPTO.ed25519().createSigner(createKey(member)));
+  }
+
   private static void assertRejected(
       Epoch epoch, List<MemberChange> changes, List<Integer> removed, String cause) {
     assertThatThrownBy(() -> createProposal(epoch, changes, removed).verify(epoch))
@@ -314,7 +372,7 @@ class GovernanceRecordTest {
   }
 
   private static Epoch startNext(
-      Epoch epoch, GovernanceRecord record, List<Integer> doubleSigners) {
+      Epoch epoch, ConfigurationChange change, List<Integer> doubleSigners) {
     return epoch.createNext(
         new Checkpoint(
             epoch.getNumber(),
@@ -324,7 +382,7 @@ class GovernanceRecordTest {
             Hash.ZERO,
             0,
             Hash.ZERO,
-            new NextEpoch(Hash.ZERO, doubleSigners, record)));
+            new NextEpoch(Hash.ZERO, doubleSigners, change)));
   }
 
   private static GovernanceProposal createProposal(
@@ -385,7 +443,7 @@ class GovernanceRecordTest {
         address,
         CRYPTO.bls().createSigner(createKey(keyIndex)).getPublicKey(),
         possessionProof,
-        createKey(keyIndex),
+        CRYPTO.ed25519().createSigner(createKey(keyIndex)).getPublicKey(),
         createKey(-1 - keyIndex),
         List.of(createKey(keyIndex)),
         accountCount,

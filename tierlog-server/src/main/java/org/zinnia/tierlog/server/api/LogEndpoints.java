@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -196,6 +197,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .setEpochSeed(WireBytes.encodeField(status.epochSeed()))
             .setLane(status.lane())
             .setActive(status.isVoting())
+            .setLifecycle(status.lifecycle().name().toLowerCase(Locale.ROOT))
             .setDiskSlow(status.isDiskSlow())
             .setLaneActive(status.isLaneActive())
             .setTopLayerRound(status.topLayerView().getRoundInTerm())

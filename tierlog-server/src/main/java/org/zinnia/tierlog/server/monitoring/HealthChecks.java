@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.monitoring;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.ReplicaLifecycle;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.BootClock;
 
@@ -74,6 +75,13 @@ public final class HealthChecks {
     ReplicaStatus status = replica.getStatus();
     if (status.findFault().isPresent()) {
       return status.findFault();
+    }
+    if (status.lifecycle() == ReplicaLifecycle.LEARNER) {
+      return Optional.of(
+          "a learner at height "
+              + status.checkpoint().height()
+              + ", which awaits its promotion"
+              + checkDiskLatency(status).map(cause -> "; " + cause).orElse(""));
     }
     if (!status.isActive()) {
       return Optional.of(

@@ -28,6 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.zinnia.tierlog.core.ReplicaLifecycle;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.entry.LogCondition;
@@ -236,7 +237,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         0,
         CLUSTER.getEpoch().getSeed(),
         0,
-        isActive,
+        isActive ? ReplicaLifecycle.VOTER : ReplicaLifecycle.SYNCING,
         true,
         null,
         false,

@@ -48,7 +48,7 @@ public final class SimulatedKeys {
     return createReplicaKeys(member, 0, CRYPTO.bls());
   }
 
-  private static ReplicaKeys createReplicaKeys(int member, long generation, BlsScheme bls) {
+  public static ReplicaKeys createReplicaKeys(int member, long generation, BlsScheme bls) {
     return new ReplicaKeys(
         member,
         bls.createSigner(createSecret("vote", member, generation)),

@@ -85,6 +85,8 @@ public final class RecoversBeforeSigning implements Invariant {
           getIncarnation(machine).nonces().put(query.nonce(), query.engine());
       case PeerMessage.Agreement(EngineMessage.NonceRequest request) when !request.forwarded() ->
           getIncarnation(machine).nonces().put(request.nonce(), request.engine());
+      case PeerMessage.PromotionRequest request ->
+          getIncarnation(machine).nonces().put(request.promotion().nonce(), request.engine());
       case PeerMessage.Agreement(EngineMessage.RecoveryAnswer answer) ->
           witnessesByNonce.computeIfAbsent(answer.nonce(), _ -> new HashSet<>()).add(machine);
       default -> {}
@@ -94,7 +96,7 @@ public final class RecoversBeforeSigning implements Invariant {
   @Override
   public void onProposalAppended(Machine machine, Proposal proposal) {
     Incarnation incarnation = getIncarnation(machine);
-    if (proposal.getNonces().stream().anyMatch(incarnation.nonces()::containsKey)) {
+    if (proposal.listNoncesWithPromotion().stream().anyMatch(incarnation.nonces()::containsKey)) {
       incarnation.recoveredEngines().add(proposal.getEngine());
       if (enginesSinceLoss.containsKey(machine)) {
         enginesSinceLoss.get(machine).add(proposal.getEngine());

@@ -1,0 +1,15 @@
+package org.zinnia.tierlog.protocol.cluster;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+
+/**
+ * What a boundary can apply to the {@link Configuration}. The block that holds one ends its epoch.
+ */
+public sealed interface ConfigurationChange extends Encodable permits GovernanceRecord, Promotion {
+  /**
+   * Returns why a block of {@code epoch} with the timestamp {@code timestampMs} must not hold this,
+   * or null if it may.
+   */
+  @Nullable String findFault(Epoch epoch, long timestampMs);
+}
