@@ -1,5 +1,7 @@
 # Bug 12: any log's segment passed the checks
 
+**How it ended.** Fixed as below for a replica's own archive. Adoption is deleted: [the import](archive-import.md) stops at a gap or a foreign segment, and the peers supply the rest.
+
 **Found by** independent model testers. After a restore, an archive held segments of two branches of one log. A replica that returned to its newer directory, or adopted that archive, was ready with unreadable history, and then repaired itself without end. A peer's segment in place of an own one went unnoticed.
 
 **Cause.** Checksums cover a record's position, but not its log. Two branches even share the secret. The archiver set aside only the segment that it had reached.

@@ -1,5 +1,7 @@
 # Bug 241: `audit` passed false records that an adopter uses
 
+**How it ended.** Adoption is deleted. [The import](archive-import.md) uses no snapshot or run of an archive, and `audit` counts the records that it does not verify. `ArchiveImportTest` has the forgeries.
+
 **Found by** a model developer, from a documented limit of adopted archives, and for repeated records by an independent model tester.
 
 **How it showed.** A real replica's commit record was given another run offset and valid checksums, and `audit` passed. A liar appended an altered copy of a batch and

@@ -1,4 +1,6 @@
-# Bug 287: an adopter commits an archive's uncertified last block (open)
+# Bug 287: an adopter commits an archive's uncertified last block
+
+**How it ended.** Adoption is deleted. [The import](archive-import.md) stores a block only under a certificate, and `audit` names the blocks above the last one. See `ArchiveImportTest.ignoresAForgedLastBlockWithoutACertificate`.
 
 **Found by** an independent model tester, in 2 of 2 runs. A liar's archive ended in a forged block without a certificate. `audit` passed up to the block before it, `adopt` took it, and the replica then exited at every start.
 

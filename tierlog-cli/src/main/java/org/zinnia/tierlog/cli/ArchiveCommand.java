@@ -1,78 +1,121 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.core.sync.ArchiveImport;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.server.config.ArchiveConfig;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.config.ConfigValidator;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
-import org.zinnia.tierlog.storage.ArchiveAdoption;
-import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.Archiver;
+import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.LogCursor;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
+import org.zinnia.tierlog.storage.TieredDisk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code tierlog archive}. */
 @Command(
     name = "archive",
     description = "Work with a replica's archive.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = ArchiveCommand.Adopt.class)
+    subcommands = ArchiveCommand.Import.class)
 final class ArchiveCommand {
-  /** {@code tierlog archive adopt}. */
+  /** {@code tierlog archive import}. */
   @Command(
-      name = "adopt",
-      description = "Fill an empty data directory from an archive, instead of from the peers.")
-  static final class Adopt implements Callable<Integer> {
-    record Result(String logId, long height, long missingBlockCount) {}
+      name = "import",
+      description = "Verify an archive's blocks, and copy those that a stopped replica lacks.",
+      sortOptions = false)
+  static final class Import implements Callable<Integer> {
+    private static final int ARCHIVER_STEP_BYTES = 1 << 20;
+
+    /**
+     * The state of the data directory after the import.
+     *
+     * @param missingBlockCount the blocks that it is known to lack
+     */
+    record Result(
+        long importedBlockCount,
+        long height,
+        long missingBlockCount,
+        List<ArchiveImport.Failure> failures) {}
 
     @Mixin ConfigOption configOption = new ConfigOption();
+    @Mixin ArchiveOptions archive = new ArchiveOptions();
+    @Mixin EpochOptions epochOptions = new EpochOptions();
     @Mixin Output output = new Output();
-
-    @Option(
-        names = "--log",
-        paramLabel = "ID",
-        description = "The log to adopt, if the archive holds several.")
-    @Nullable String logId;
 
     @Override
     public Integer call() throws IOException {
       ReplicaConfig config = configOption.readConfig();
-      ArchiveConfig archive = config.archive();
-      if (archive == null) {
-        throw new IllegalArgumentException(
-            configOption.file + " has neither archive_directory nor archive_s3_file");
-      }
       Genesis genesis = GenesisFile.read(config.genesisFile());
       ConfigValidator.validateKeys(config, genesis);
       Hash clusterId = genesis.computeClusterId();
-      String id = archive.location().selectLogId(logId);
-      ArchiveAdoption.adoptArchive(
-          new FileDisk(config.dataDirectory()),
-          archive.location().openArchive(id),
-          id,
-          clusterId,
-          config.member());
-      // Opening builds the indexes, which would otherwise delay the first start.
+      Disk source = archive.openSegments();
+      // Refuses a wrong source before the data directory is created.
+      var _ = new LogCursor(source, clusterId);
+      EpochChain epochs = fetchEpochs(genesis);
+      TieredDisk disk = config.openDisk();
       try (SegmentStore store =
-          SegmentStore.open(config.openDisk(), clusterId, config.member(), StoreOptions.DEFAULT)) {
+          SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT)) {
+        // The history may be far larger than the data directory's volume.
+        Optional<Archiver> archiver =
+            Optional.ofNullable(config.archive())
+                .map(own -> new Archiver(disk, own.localSegmentCount(), ARCHIVER_STEP_BYTES));
+        ArchiveImport importer =
+            new ArchiveImport(
+                config.member(),
+                store,
+                epochs,
+                blockCount -> {
+                  archiver.ifPresent(Import::archiveSealedSegments);
+                  output.printPeriodicProgress(() -> "imported " + blockCount + " blocks");
+                });
+        List<ArchiveImport.Failure> failures =
+            importer.importBlocks(height -> LogCursor.openAtHeight(source, clusterId, height));
         Result result =
             new Result(
-                id,
+                importer.getImportedBlockCount(),
                 store.getCommittedHeight(),
-                store.getMissingBlockCount() + store.getSalvage().getTipLag());
-        output.printResult(
-            result,
-            () ->
-                "adopted log %s up to height %d, with %d blocks to backfill"
-                    .formatted(id, result.height(), result.missingBlockCount()));
+                store.getMissingBlockCount() + store.getSalvage().getTipLag(),
+                failures);
+        output.printResult(result, () -> formatResult(result));
+        return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
       }
-      return ExitCodes.SUCCESS;
+    }
+
+    /** A discarded log has valid certificates, so only the cluster's boundaries expose it. */
+    private EpochChain fetchEpochs(Genesis genesis) throws IOException {
+      EpochChain epochs = EpochOptions.createChain(genesis);
+      epochOptions.bootstrapEpochs(epochs);
+      if (!BoundaryFetcher.fetchFromQuorum(epochs)) {
+        output.printProgress(
+            "no quorum answers: the replica checks at its start whether a recovery plan has discarded this log");
+      }
+      return epochs;
+    }
+
+    private static void archiveSealedSegments(Archiver archiver) {
+      while (archiver.runStep()) {}
+    }
+
+    private static String formatResult(Result result) {
+      StringBuilder text =
+          new StringBuilder(
+              "imported %d blocks; the data directory ends at height %d, and lacks %d blocks"
+                  .formatted(
+                      result.importedBlockCount(), result.height(), result.missingBlockCount()));
+      for (ArchiveImport.Failure failure : result.failures()) {
+        text.append("\nFAILED at block %d: %s".formatted(failure.height(), failure.cause()));
+      }
+      return text.toString();
     }
   }
 }

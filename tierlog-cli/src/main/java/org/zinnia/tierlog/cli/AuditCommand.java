@@ -25,13 +25,9 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
-import org.zinnia.tierlog.server.s3.S3Location;
-import org.zinnia.tierlog.storage.ArchiveDirectory;
-import org.zinnia.tierlog.storage.ArchiveLocation;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.LogCursor;
-import org.zinnia.tierlog.storage.ReadOnlyDisk;
 import org.zinnia.tierlog.storage.TieredDisk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +47,8 @@ final class AuditCommand implements Callable<Integer> {
    *
    * @param firstHeight the first block that this audit has read
    * @param endConfirmed whether the audit has covered all that was committed before it started
+   * @param uncertifiedBlockCount the blocks above {@code height}, which no certificate covers
+   * @param unverifiedRecordCount see {@link LogCursor#getUnverifiedRecordCount}
    */
   record Report(
       boolean passed,
@@ -63,6 +61,8 @@ final class AuditCommand implements Callable<Integer> {
       String logRoot,
       long executedHeight,
       String stateDigest,
+      long uncertifiedBlockCount,
+      long unverifiedRecordCount,
       AuditReport.@Nullable Violation violation,
       List<LogCursor.DamagedRange> damagedRanges) {}
 
@@ -72,26 +72,11 @@ final class AuditCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "DIR",
-      description = "A replica's data directory. The replica may be running.")
+      description =
+          "A replica's data directory, with its --archive if it has one. The replica may be running.")
   @Nullable Path dataDirectory;
 
-  @Option(
-      names = "--archive",
-      paramLabel = "DIR",
-      description = "A replica's archive directory, with --data or alone.")
-  @Nullable Path archiveDirectory;
-
-  @Option(
-      names = "--archive-s3",
-      paramLabel = "FILE",
-      description = "The S3 file of a replica's archive, instead of --archive.")
-  @Nullable Path s3File;
-
-  @Option(
-      names = "--log",
-      paramLabel = "ID",
-      description = "The log to read, if an archive alone holds several.")
-  @Nullable String logId;
+  @Mixin ArchiveOptions archive = new ArchiveOptions();
 
   @Option(
       names = "--replica",
@@ -122,11 +107,9 @@ final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Checks.checkArgument(
-        (replica == null) != (dataDirectory == null && archiveDirectory == null && s3File == null),
+        (replica == null) != (dataDirectory == null && archive.findLocation() == null),
         "expected either --replica, or one or both of --data and --archive");
     Epoch epoch = Epoch.createFirst(cluster.readGenesis(), Crypto.createNative());
-    Checks.checkArgument(
-        archiveDirectory == null || s3File == null, "expected either --archive or --archive-s3");
     Auditor auditor =
         new Auditor(epoch, new SettlementLedger(epoch.getGenesis()), List::parallelStream);
     Optional<AuditStateFile> state =
@@ -155,21 +138,18 @@ final class AuditCommand implements Callable<Integer> {
                 state
                     .filter(_ -> cursor.getNewDamage().isEmpty())
                     .ifPresent(AuditStateFile::saveIfDue));
-    return createReport(report, firstHeight, /* isEndKnown= */ false, cursor.getNewDamage());
+    return createReport(
+        report,
+        firstHeight,
+        /* isEndKnown= */ false,
+        cursor.getUnverifiedRecordCount(),
+        cursor.getNewDamage());
   }
 
   private Disk openDisk() {
-    ArchiveLocation location =
-        s3File != null
-            ? new S3Location(s3File)
-            : archiveDirectory != null ? new ArchiveDirectory(archiveDirectory) : null;
-    if (location == null || dataDirectory != null) {
-      return TieredDisk.open(new FileDisk(Objects.requireNonNull(dataDirectory)), location);
-    }
-    // --archive may name the subdirectory of one log.
-    return archiveDirectory != null && location.listLogIds().isEmpty()
-        ? new FileDisk(archiveDirectory)
-        : new ReadOnlyDisk(location.openArchive(location.selectLogId(logId)));
+    return dataDirectory == null
+        ? archive.openSegments()
+        : TieredDisk.open(new FileDisk(dataDirectory), archive.findLocation());
   }
 
   private Report auditReplica(Auditor auditor, Optional<AuditStateFile> state, int source)
@@ -195,6 +175,7 @@ final class AuditCommand implements Callable<Integer> {
           auditLog(auditor, blocks, () -> state.ifPresent(AuditStateFile::saveIfDue)),
           firstHeight,
           logEnd != null,
+          /* unverifiedRecordCount= */ 0,
           List.of());
     }
   }
@@ -241,6 +222,7 @@ final class AuditCommand implements Callable<Integer> {
       AuditReport audit,
       long firstHeight,
       boolean isEndKnown,
+      long unverifiedRecordCount,
       List<LogCursor.DamagedRange> damagedRanges) {
     Checkpoint verified = audit.verified();
     AuditReport.Violation violation = audit.violation();
@@ -255,6 +237,8 @@ final class AuditCommand implements Callable<Integer> {
         verified.logRoot().toHex(),
         verified.executedHeight(),
         verified.stateDigest().toHex(),
+        audit.uncertifiedBlockCount(),
+        unverifiedRecordCount,
         violation,
         damagedRanges);
   }
@@ -271,6 +255,16 @@ final class AuditCommand implements Callable<Integer> {
     lines.add("log root " + report.logRoot());
     lines.add(
         "state digest %s at height %d".formatted(report.stateDigest(), report.executedHeight()));
+    if (report.uncertifiedBlockCount() > 0) {
+      lines.add(
+          "not verified: blocks %d to %d, which no certificate covers"
+              .formatted(report.height() + 1, report.height() + report.uncertifiedBlockCount()));
+    }
+    if (report.unverifiedRecordCount() > 0) {
+      lines.add(
+          "not verified: %d records of snapshots or repairs, which an import does not use"
+              .formatted(report.unverifiedRecordCount()));
+    }
     for (LogCursor.DamagedRange range : report.damagedRanges()) {
       lines.add(
           "damaged bytes in the record at offset %d of %s, stored at log size %d"

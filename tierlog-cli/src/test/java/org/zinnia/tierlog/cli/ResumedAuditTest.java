@@ -37,6 +37,8 @@ class ResumedAuditTest {
     ObjectNode report = runAudit("--json --data " + config.dataDirectory()).parseJson().asObject();
     assertThat(report.remove("first_height").longValue()).isGreaterThan(1);
     assertThat(report.remove("end_confirmed").booleanValue()).isFalse();
+    assertThat(report.remove("uncertified_block_count").longValue()).isZero();
+    assertThat(report.remove("unverified_record_count").longValue()).isZero();
     assertThat(report).isEqualTo(Json.MAPPER.readTree(directory.resolve("expected/audit-0.json")));
 
     assertThat(runAudit("").out())

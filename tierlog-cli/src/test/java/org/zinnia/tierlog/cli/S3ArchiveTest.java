@@ -37,7 +37,7 @@ import org.zinnia.tierlog.storage.StoreOptions;
 import org.zinnia.tierlog.storage.TieredDisk;
 import tools.jackson.databind.JsonNode;
 
-/** Archives to a real S3 server, and audits and adopts what is there. */
+/** Archives to a real S3 server, and audits and imports what is there. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 @ResourceLock(ReleasedCluster.PORTS)
 class S3ArchiveTest {
@@ -111,7 +111,7 @@ class S3ArchiveTest {
   }
 
   @Test
-  void aMemberAuditsAndAdoptsACopyOfAnotherMembersArchive() throws Exception {
+  void aMemberAuditsAndImportsACopyOfAnotherMembersArchive() throws Exception {
     try (ReleasedCluster cluster = new ReleasedCluster(directory)) {
       ArchiveLocation source = cluster.readConfig(0).archive().location();
       Archive original = source.openArchive(source.selectLogId(null));
@@ -128,13 +128,18 @@ class S3ArchiveTest {
       Files.move(data, directory.resolve("lost"));
       String audit = "audit --archive-s3 " + server.getS3File();
       String resumedAudit = audit + " --state " + directory.resolve("audit.state");
-      String adopt = "archive adopt --json --log " + LOG_ID + " --config " + config;
+      String importCommand =
+          "archive import --json --config %s --archive-s3 %s --log %s"
+              .formatted(config, server.getS3File(), LOG_ID);
 
       JsonNode audited = cluster.runJsonCommand(resumedAudit + " --log " + LOG_ID);
-      JsonNode adopted = runCommand("%s", adopt).parseJson();
+      JsonNode imported = runCommand("%s", importCommand).parseJson();
 
-      assertThat(adopted.get("height")).isEqualTo(audited.get("height"));
-      runCommand("%s", adopt).assertInvalidInput("it is not empty");
+      assertThat(imported.get("height")).isEqualTo(audited.get("height"));
+      assertThat(runCommand("%s", importCommand).parseJson().get("imported_block_count").asInt())
+          .isZero();
+      // The replica has its own copy.
+      copy.listFiles().forEach(copy::deleteFile);
       Hash clusterId = GenesisFile.read(directory.resolve("genesis.json")).computeClusterId();
       try (SegmentStore store =
           SegmentStore.open(cluster.readConfig(3).openDisk(), clusterId, 3, StoreOptions.DEFAULT)) {

@@ -89,7 +89,7 @@ class OperatorGuideTest {
       }
       System.out.printf("%d replicas hold all %d payments%n", banks.size(), paymentCount);
     }
-    archiveAndAdoptHistory(banks.get(1), nextHome);
+    archiveAndImportHistory(banks.get(1), nextHome);
     assertThat(guide.getUnusedHeadings()).isEmpty();
   }
 
@@ -181,7 +181,7 @@ class OperatorGuideTest {
     proposer.runBlock("Wait until ready");
   }
 
-  private void archiveAndAdoptHistory(Bank bank, Path nextHome)
+  private void archiveAndImportHistory(Bank bank, Path nextHome)
       throws IOException, InterruptedException {
     try (SeaweedServer server = new SeaweedServer(Files.createDirectory(directory.resolve("s3")))) {
       Files.copy(
@@ -202,11 +202,10 @@ class OperatorGuideTest {
       bank.stopReplica();
       Files.move(bank.resolveFile("data"), bank.resolveFile("lost-disk"));
 
-      assertThat(bank.runBlock("Adopt an archive"))
-          .containsPattern("verified [1-9][0-9]+ instructions");
+      assertThat(bank.runBlock("Import an archive")).containsPattern("imported [1-9][0-9]+ blocks");
       bank.startReplica();
       bank.runBlock("Wait until ready");
-      assertThat(bank.runBlock("Resume the audit"))
+      assertThat(bank.runBlock("Audit the new copy"))
           .containsPattern("verified [1-9][0-9]+ instructions");
       bank.stopReplica();
     }

@@ -4,15 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.audit.BlockSource;
 import org.zinnia.tierlog.core.audit.OrderedBlock;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CommitReader;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -26,7 +29,7 @@ import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
  * <p>Commit records are in ascending order except after backfill or a repair, so it searches
  * forward, and starts over from the beginning when it reaches the end.
  */
-public final class LogCursor implements BlockSource {
+public final class LogCursor implements BlockSource, CommitReader {
   /**
    * Unreadable bytes.
    *
@@ -48,6 +51,7 @@ public final class LogCursor implements BlockSource {
   private long nextHeight = 1;
   private long highestHeight;
   private long logSize;
+  private long unverifiedRecordCount;
 
   /** Whether every record has been read once. */
   private boolean hasWrapped;
@@ -55,7 +59,8 @@ public final class LogCursor implements BlockSource {
   /**
    * Opens the log as far as it is synced now.
    *
-   * @throws IllegalArgumentException if {@code disk} has no segment
+   * @throws IllegalArgumentException if {@code disk} has no segment, or its first is of another
+   *     cluster
    */
   public LogCursor(Disk disk, Hash clusterId) {
     this.bounds = LogBounds.readBounds(disk);
@@ -78,6 +83,14 @@ public final class LogCursor implements BlockSource {
     this.repeatedRecords =
         new RepeatedRecords(
             reader, batch -> holes.isIntact(batch) && !isKnownDamage.test(batch.position()));
+    readRecord(bounds.segmentStarts().getFirst());
+  }
+
+  /** Opens a cursor whose next block is that at {@code height}. */
+  public static LogCursor openAtHeight(Disk disk, Hash clusterId, long height) {
+    LogCursor cursor = new LogCursor(disk, clusterId);
+    cursor.skipToHeight(height);
+    return cursor;
   }
 
   /** Makes {@code height} the next one, and skips the segments that seem to lie below it. */
@@ -98,9 +111,29 @@ public final class LogCursor implements BlockSource {
     firstPosition = position;
   }
 
-  /** Prefers a record whose batches are intact, since a repair appends the block again. */
   @Override
   public @Nullable OrderedBlock readNextBlock() {
+    CommittedBlock block = readNextCommit();
+    return block == null
+        ? null
+        : new OrderedBlock(block, block.batches().stream().map(this::readEncodedBatch).toList());
+  }
+
+  @Override
+  public BatchRecord readBatch(StoredBatch batch) {
+    SegmentReader.Result result = readRecord(batch.position());
+    if (result != null && result.record() instanceof LogRecord.BatchEntry(BatchRecord intact)) {
+      return intact;
+    }
+    throw new DamagedStoreException(
+        "no intact batch is at offset %d of %s"
+            .formatted(
+                Positions.getOffset(batch.position()), Positions.getFileName(batch.position())));
+  }
+
+  /** Prefers a record whose batches are intact, since a repair appends the block again. */
+  @Override
+  public @Nullable CommittedBlock readNextCommit() {
     CommittedBlock found = null;
     long startPosition = position;
     boolean isSecondLap = false;
@@ -128,7 +161,7 @@ public final class LogCursor implements BlockSource {
       throw new DamagedStoreException("the block is damaged, or has not been backfilled");
     }
     nextHeight++;
-    return new OrderedBlock(found, found.batches().stream().map(this::readBatch).toList());
+    return found;
   }
 
   /** Reads the log once more if any block that was supplied has several records. */
@@ -147,9 +180,9 @@ public final class LogCursor implements BlockSource {
   }
 
   /** Returns a damaged batch too, so that the audit can name the bundle. */
-  private Bytes readBatch(StoredBatch batch) {
+  private Bytes readEncodedBatch(StoredBatch batch) {
     long start = batch.position();
-    SegmentReader.Result result = reader.readRecord(start);
+    SegmentReader.Result result = readRecord(start);
     if (result != null && result.record() instanceof LogRecord.BatchEntry(BatchRecord intact)) {
       return OrderedBlock.encodeBatch(intact);
     }
@@ -165,32 +198,81 @@ public final class LogCursor implements BlockSource {
     return List.copyOf(newDamage);
   }
 
-  /** Returns the greatest value if damage or the end of the log comes first. */
-  private long findFirstCommitHeight(long start) {
-    for (SegmentReader.Result result = reader.readRecord(start);
-        result != null;
-        result = reader.readRecord(result.nextPosition())) {
-      if (result.record() instanceof CommitEntry(CommittedBlock block)) {
-        return block.getHeight();
-      }
-    }
-    return Long.MAX_VALUE;
+  /**
+   * Returns how many of the records read so far state something that an audit does not verify:
+   * snapshots, and what a repair has copied of missing blocks.
+   */
+  public long getUnverifiedRecordCount() {
+    return unverifiedRecordCount;
   }
 
-  /** Returns null for a hole. */
-  private @Nullable LogRecord readNextRecord() {
-    SegmentReader.Result result = reader.readRecord(position);
-    if (result == null) {
-      skipHole();
-      return null;
-    }
-    if (result.record() instanceof SegmentHeader header) {
+  /** Anyone can compute a checksum, so a record that has a valid one may still be malformed. */
+  private SegmentReader.@Nullable Result readRecord(long start) {
+    SegmentReader.Result result = reader.readRecord(start);
+    LogRecord record = result == null ? null : result.record();
+    if (record instanceof SegmentHeader header) {
       Checks.checkArgument(
           header.clusterId().equals(clusterId),
           "the log in %s belongs to %s, expected cluster %s",
           bounds.disk(),
           header,
           clusterId);
+    }
+    if (!hasValidTiers(record)) {
+      throw new DecodeException(
+          "the record at offset %d of %s has a proposal of the wrong tier"
+              .formatted(Positions.getOffset(start), Positions.getFileName(start)));
+    }
+    return result;
+  }
+
+  private static boolean hasValidTiers(@Nullable LogRecord record) {
+    if (record instanceof LogRecord.BatchEntry(BatchRecord batch)) {
+      return !batch.proposal().getEngine().isTopLayer();
+    }
+    return Stream.concat(
+            Stream.ofNullable(RepeatedRecords.findBlock(record)),
+            record instanceof CommitEntry(CommittedBlock block)
+                ? block.descendants().stream()
+                : Stream.empty())
+        .allMatch(proposal -> proposal.getEngine().isTopLayer());
+  }
+
+  private static boolean isUnverified(LogRecord record) {
+    return switch (record) {
+      case LogRecord.SnapshotEntry _,
+          LogRecord.SpanStartEntry _,
+          LogRecord.LeavesEntry _,
+          LogRecord.RunsEntry _,
+          LogRecord.OrphanEntry _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns the greatest value if damage or the end of the log comes first. */
+  private long findFirstCommitHeight(long start) {
+    try {
+      for (SegmentReader.Result result = readRecord(start); result != null; result = readRecord(result.nextPosition())) {
+        if (result.record() instanceof CommitEntry(CommittedBlock block)) {
+          return block.getHeight();
+        }
+      }
+    } catch (DecodeException | IllegalArgumentException _) {
+      // The record is reported if the search for a block reaches it.
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns null for a hole. */
+  private @Nullable LogRecord readNextRecord() {
+    SegmentReader.Result result = readRecord(position);
+    if (result == null) {
+      skipHole();
+      return null;
+    }
+    if (!hasWrapped && isUnverified(result.record())) {
+      unverifiedRecordCount++;
     }
     Proposal block = RepeatedRecords.findBlock(result.record());
     if (block != null && block.getHeight() > highestHeight) {

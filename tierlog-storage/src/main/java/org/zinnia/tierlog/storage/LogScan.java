@@ -14,6 +14,12 @@ import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
  * usable and otherwise from the first record. It does not change the disk.
  */
 final class LogScan {
+  /**
+   * Releases 0.2.0 and 0.3.0 could continue another member's archive. The name of this empty file
+   * ends with the number of the first segment after that.
+   */
+  static final String ADOPTION_FILE_PREFIX = "adopted-below-";
+
   private final Disk disk;
   private final SegmentReader reader;
   private final SegmentHeader owner;
@@ -34,7 +40,7 @@ final class LogScan {
     this.disk = reporter.disk();
     this.reader = new SegmentReader(disk);
     this.owner = owner;
-    firstOwnPosition = ArchiveAdoption.findFirstOwnPosition(disk);
+    firstOwnPosition = findFirstOwnPosition(disk);
     bounds = LogBounds.readBounds(disk);
     readOwnRecord(0);
     readOwnRecord(Positions.getSegmentStart(bounds.syncedPosition()));
@@ -132,6 +138,15 @@ final class LogScan {
     }
     DerivedState restored = checkpoint.decodeState(reporter);
     return restored.isIntact(reader) ? restored : null;
+  }
+
+  private static long findFirstOwnPosition(Disk disk) {
+    return disk.listFiles().stream()
+        .filter(name -> name.startsWith(ADOPTION_FILE_PREFIX))
+        .mapToLong(
+            name -> Positions.parseSegmentStart(name.substring(ADOPTION_FILE_PREFIX.length())))
+        .findAny()
+        .orElse(0);
   }
 
   /** Reads a record, and refuses the header of another replica's segment. */

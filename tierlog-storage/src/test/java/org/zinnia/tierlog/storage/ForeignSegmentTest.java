@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
 import static org.zinnia.tierlog.storage.ModelReplica.openStore;
 
-import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Bug 12: a segment of another log, or of another branch of this one, has a valid name. */
@@ -110,17 +110,24 @@ class ForeignSegmentTest {
   void aDamagedHeaderInAnAdoptedSegmentCostsOnlyItsRecord() {
     archiveSegments(appendSegments(local, model, 4));
     MemoryDisk adopter = new MemoryDisk();
-    Disk withOwnSecret =
-        Reflection.newProxy(
-            Disk.class,
-            (_, method, arguments) ->
-                method.getName().equals("drawSecret") ? 103L : method.invoke(adopter, arguments));
-    ArchiveAdoption.adoptArchive(
-        withOwnSecret,
-        new DiskArchive(archive),
-        "0".repeat(16),
-        ModelReplica.CLUSTER_ID,
-        ModelReplica.MEMBER);
+    // The files that `archive adopt` of release 0.3.0 wrote.
+    long ownStart = Positions.getNextSegmentStart(Positions.listSegmentStarts(archive).getLast());
+    SegmentHeader owner = new SegmentHeader(ModelReplica.CLUSTER_ID, ModelReplica.MEMBER + 1);
+    adopter.createEmptyFile(LogScan.ADOPTION_FILE_PREFIX + Positions.formatSegmentNumber(ownStart));
+    try (SegmentWriter writer =
+        new SegmentWriter(
+            adopter,
+            owner,
+            StoreOptions.DEFAULT,
+            new RecordStamp(103, ownStart, SafetyState.INITIAL.version()))) {
+      writer.enqueueRecord(new LogRecord.SafetyEntry(SafetyState.INITIAL));
+      writer.sync();
+    }
+    adopter.createEmptyFile(TieredDisk.LINK_PREFIX + "0".repeat(16));
+    assertThat(
+            SegmentStore.openReadOnly(openDisk(adopter), owner.clusterId(), owner.member())
+                .getCommittedHeight())
+        .isPositive();
     long position = (1L << 32) + LogBounds.SEGMENT_HEADER_BYTES;
     long nextPosition = new SegmentReader(archive).readRecord(position).nextPosition();
 

@@ -8,10 +8,16 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
  *
  * @param verified the last checkpoint that an order certificate and the audit agree on, including
  *     its state digest
+ * @param uncertifiedBlockCount how many blocks it has read above that. Anyone can have made them
+ *     up.
  * @param byteCount the size of the batches read
  * @param violation null if every block that the source has is valid
  */
-public record AuditReport(Checkpoint verified, long byteCount, @Nullable Violation violation) {
+public record AuditReport(
+    Checkpoint verified,
+    long uncertifiedBlockCount,
+    long byteCount,
+    @Nullable Violation violation) {
   /**
    * The first invalid part of the log.
    *

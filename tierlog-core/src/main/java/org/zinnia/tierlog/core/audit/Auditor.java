@@ -254,6 +254,13 @@ public final class Auditor {
     checkCondition(
         proposal.getBlock().cut().size() == end.epoch().getLaneCount(),
         "the block's cut does not have one tip for each lane");
+    // The certificate is that of the last descendant, if there are any.
+    ProposalRef parent = proposal.getRef();
+    for (Proposal descendant : block.descendants()) {
+      checkCondition(
+          descendant.getParent().equals(parent), "the block is no ancestor of the certified one");
+      parent = descendant.getRef();
+    }
     OrderCertificate certificate = block.getOrderCertificate();
     checkCondition(
         certificate == null ? !block.getCheckpoint().isBoundary() : certificate.verify(end.epoch()),
@@ -380,6 +387,7 @@ public final class Auditor {
   }
 
   private AuditReport createReport(AuditReport.@Nullable Violation violation) {
-    return new AuditReport(verified, byteCount, violation);
+    return new AuditReport(
+        verified, end.getCheckpoint().height() - verified.height(), byteCount, violation);
   }
 }

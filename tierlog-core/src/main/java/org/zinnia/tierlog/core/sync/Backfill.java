@@ -276,7 +276,7 @@ public final class Backfill {
     isExtendingTip = tipLag > 0;
     if (isExtendingTip) {
       long height = store.getCommittedHeight();
-      extender = new SpanExtender(context, verifier, reads, new Span(height, height + tipLag));
+      extender = createExtender(new Span(height, height + tipLag));
       return;
     }
     List<Span> ranges = listMissingRanges(store);
@@ -345,11 +345,22 @@ public final class Backfill {
       extender =
           stalled != null && stalled.getTargetHeight() == range.endHeight()
               ? stalled
-              : new SpanExtender(context, verifier, reads, range);
+              : createExtender(range);
       return true;
     } catch (HistoryUnavailableException _) {
       return false;
     }
+  }
+
+  private SpanExtender createExtender(Span range) {
+    return new SpanExtender(
+        context.getSelf(),
+        context.store(),
+        context.epochs(),
+        verifier,
+        reads,
+        context.listener()::requestExecution,
+        range);
   }
 
   private void onStall(SpanExtender stalled) {

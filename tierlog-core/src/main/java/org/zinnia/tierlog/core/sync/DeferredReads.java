@@ -3,7 +3,6 @@ package org.zinnia.tierlog.core.sync;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -16,7 +15,7 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
  * read thread, and the call throws {@link FastReads.SlowReadException}. The caller repeats its step
  * at a later poll, and then gets the result. Only the protocol thread calls it.
  */
-public final class DeferredReads {
+public final class DeferredReads implements StoreReads {
   private static final int COMPLETION_POLL_MS = 2;
 
   private static final class Read {
@@ -36,9 +35,7 @@ public final class DeferredReads {
     this.clock = clock;
   }
 
-  /**
-   * Returns the result of {@code read}, which {@code key} identifies among the reads of one step.
-   */
+  @Override
   @SuppressWarnings("unchecked") // Equal keys name the same read.
   public <T> T runRead(Supplier<T> read, Object... key) {
     Read submitted = readsByKey.get(List.of(key));
@@ -57,12 +54,7 @@ public final class DeferredReads {
     }
   }
 
-  /** Like {@link #runRead}, for a read that may find nothing. */
-  <T> @Nullable T runSearch(Supplier<@Nullable T> search, Object... key) {
-    return runRead(() -> Optional.ofNullable(search.get()), key).orElse(null);
-  }
-
-  /** Discards the results once a step is complete, since it may have changed the store. */
+  @Override
   public void discardResults() {
     readsByKey.clear();
   }

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.EpochStart;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.lane.HeldBatch;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -44,6 +43,7 @@ import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Appends a range of missing blocks, from the store's {@link Salvage} and from answers that it
@@ -60,12 +60,13 @@ final class SpanExtender {
   /** An empty block gets a certificate if none of this many before it has got one. */
   private static final int MAX_UNCERTIFIED_BLOCKS = 32;
 
-  private final ReplicaContext context;
+  private final int self;
+  private final Runnable onBlockAppended;
   private final ReplicaStore store;
   private final long targetHeight;
 
   private final CommitVerifier verifier;
-  private final DeferredReads reads;
+  private final StoreReads reads;
 
   /** The runs that the store has of the next block; null until they have been searched for. */
   private @Nullable List<StoredRun> storedRuns;
@@ -94,17 +95,24 @@ final class SpanExtender {
   private boolean isSalvageDue = true;
 
   /** Starts on the blocks of {@code range}. */
-  SpanExtender(ReplicaContext context, CommitVerifier verifier, DeferredReads reads, Span range) {
+  SpanExtender(
+      int self,
+      ReplicaStore store,
+      EpochChain epochs,
+      CommitVerifier verifier,
+      StoreReads reads,
+      Runnable onBlockAppended,
+      Span range) {
     this.reads = reads;
-    this.context = context;
+    this.self = self;
+    this.onBlockAppended = onBlockAppended;
     this.verifier = verifier;
-    this.store = context.store();
+    this.store = store;
     this.targetHeight = range.endHeight();
-    context.epochs().addVerifiedBoundaries(store.getBoundaries());
+    epochs.addVerifiedBoundaries(store.getBoundaries());
     LogTip tip = reads.runRead(() -> store.readTip(range.baseHeight()), "tip", range.baseHeight());
     counters = new StreamCounters(tip.nextSequences());
-    end =
-        EpochStart.createAtTip(context.epochs().getEpochAfter(range.baseHeight()), tip, List.of());
+    end = EpochStart.createAtTip(epochs.getEpochAfter(range.baseHeight()), tip, List.of());
   }
 
   /** Returns whether it cannot go on until a {@link PeerSweep} has stored the next block's runs. */
@@ -260,9 +268,7 @@ final class SpanExtender {
       }
       BatchRecord batch = reads.runRead(() -> store.readBatch(stored.position()), "batch", stored);
       holdBatch(
-          context.getSelf(),
-          MessageReader.hashBatch(new OrderedBatch(batch.proposal(), batch.body())),
-          stored);
+          self, MessageReader.hashBatch(new OrderedBatch(batch.proposal(), batch.body())), stored);
       byteCount += batch.body().getLength();
     }
     return byteCount;
@@ -413,6 +419,6 @@ final class SpanExtender {
     batchesByLane.clear();
     storedRuns = null;
     isSalvageDue = true;
-    context.listener().requestExecution();
+    onBlockAppended.run();
   }
 }

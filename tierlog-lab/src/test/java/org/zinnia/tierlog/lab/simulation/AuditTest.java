@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.audit.AuditReport;
 import org.zinnia.tierlog.core.audit.AuditState;
 import org.zinnia.tierlog.core.audit.Auditor;
@@ -34,6 +33,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.ledger.SettlementLedger;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -190,7 +190,7 @@ class AuditTest {
         "differs from its digest");
   }
 
-  /** Bug 241: a replica that adopts an archive uses the runs of its commit records. */
+  /** Bug 241: a replica serves the runs of its commit records. */
   @Test
   void rejectsACommitRecordWithFalseRunsOrBatchNames() {
     long height = log.findHeightByIndex(40).orElseThrow();
@@ -240,26 +240,25 @@ class AuditTest {
         new OrderCertificate(boundary.checkpoint(), Hash.ZERO, boundary.certificate());
     RUN.commitBlocks(8);
 
-    assertThat(auditWithSnapshot(boundary, Map.of(), true)).isNull();
-    assertThat(auditWithSnapshot(forged, Map.of(), true)).contains("contradicts");
-    assertThat(auditWithSnapshot(forged, Map.of(), false)).contains("not been backfilled");
+    assertThat(auditWithSnapshot(boundary, true)).isNull();
+    assertThat(auditWithSnapshot(forged, true)).contains("contradicts");
+    assertThat(auditWithSnapshot(forged, false)).contains("not been backfilled");
   }
 
+  /** Bug 241: a snapshot's counters and ledger may be false, and no import uses them. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 241: the audit does not check a snapshot's counters",
-      withExceptions = AssertionError.class)
-  void rejectsASnapshotRecordWithAFalseCounter() {
-    RUN.commitBlocks(8);
+  void reportsASnapshotRecordAsNotVerified() {
+    LogCursor inOrder = createCursor(DISKS.getFirst());
+    LogCursor backfilled = createCursor(DISKS.getLast());
 
-    assertThat(
-            auditWithSnapshot(
-                log.getBoundaries().getFirst(), Map.of(new StreamId(0, 0), 1L << 40), true))
-        .isNotNull();
+    assertThat(auditLog(inOrder).violation()).isNull();
+    assertThat(auditLog(backfilled).violation()).isNull();
+
+    assertThat(inOrder.getUnverifiedRecordCount()).isZero();
+    assertThat(backfilled.getUnverifiedRecordCount()).isEqualTo(1);
   }
 
-  private static String auditWithSnapshot(
-      OrderCertificate boundary, Map<StreamId, Long> nextSequences, boolean isBackfilled) {
+  private static String auditWithSnapshot(OrderCertificate boundary, boolean isBackfilled) {
     LogStore later = RUN.getMachine(1).getLog();
     long height = log.getCommittedHeight() + 1;
     CommittedBlock block = later.readBlock(height);
@@ -271,7 +270,7 @@ class AuditTest {
                   List.of(boundary),
                   later.readAccumulator(height),
                   later.readAccumulator(height),
-                  nextSequences,
+                  Map.of(),
                   List.of()));
           if (isBackfilled) {
             appendNextBlock(store, true);
@@ -279,14 +278,38 @@ class AuditTest {
         });
   }
 
+  /** Bug 287. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 287: an adopter commits the blocks above the last certified one",
-      withExceptions = AssertionError.class)
-  void verifiesEveryBlockThatAStoreTakesAsCommitted() {
+  void reportsTheBlocksAboveTheLastCertificateAsNotVerified() {
     RUN.commitBlocks(8);
 
-    assertThat(auditAfterAppend(store -> appendNextBlock(store, false))).isNotNull();
+    AuditReport report = auditChangedCopy(store -> appendNextBlock(store, false));
+
+    assertThat(report.verified().height()).isEqualTo(log.getCommittedHeight());
+    assertThat(report.uncertifiedBlockCount()).isEqualTo(1);
+  }
+
+  /** Bug 400: the true block, listed as a descendant, lent its certificate to a made-up one. */
+  @Test
+  void rejectsABlockThatIsNoAncestorOfItsDescendants() {
+    CommittedBlock block = log.readBlock(log.getCommittedHeight());
+    Proposal original = block.proposal();
+    Proposal forged =
+        new Proposal(
+            original.getView(),
+            original.getParent(),
+            original.getJustify(),
+            List.of(Nonce.draw(new SplittableRandom(1))),
+            original.getPayload());
+
+    checkForgery(
+        block.getHeight(),
+        ordered ->
+            new OrderedBlock(
+                new CommittedBlock(
+                    forged, block.certificate(), List.of(original), block.batches(), block.runs()),
+                ordered.batches()),
+        "no ancestor");
   }
 
   private static void appendNextBlock(SegmentStore store, boolean isCertified) {
@@ -320,13 +343,17 @@ class AuditTest {
 
   /** Returns the cause of the violation on a changed copy of the first disk, or null. */
   private static String auditAfterAppend(Consumer<SegmentStore> append) {
+    AuditReport.Violation violation = auditChangedCopy(append).violation();
+    return violation == null ? null : violation.cause();
+  }
+
+  private static AuditReport auditChangedCopy(Consumer<SegmentStore> append) {
     MemoryDisk disk = DISKS.getFirst().copy();
     try (SegmentStore store =
         SegmentStore.open(disk, RUN.cluster.getEpoch(0).getClusterId(), 0, StoreOptions.TINY)) {
       append.accept(store);
     }
-    AuditReport.Violation violation = auditLog(createCursor(disk)).violation();
-    return violation == null ? null : violation.cause();
+    return auditLog(createCursor(disk));
   }
 
   private static UnaryOperator<OrderedBlock> replaceLayout(

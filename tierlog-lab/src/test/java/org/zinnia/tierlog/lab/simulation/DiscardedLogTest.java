@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
@@ -92,6 +93,28 @@ class DiscardedLogTest {
     assertLogIsComplete(getSurvivor());
     Fixtures.getMachines(cluster, 0).forEach(Machine::killProcess);
     waitForInstructions(List.of(getSurvivor()));
+  }
+
+  @ParameterizedTest(name = "boundaryCount={0}")
+  @ValueSource(ints = {0, 1})
+  void anImportStopsAtTheFirstDiscardedBlock(int boundaryCount) {
+    startCluster(createLiarHooks(), false);
+    var _ = discardLog(boundaryCount);
+    assertInstructionsAreOrdered();
+    Machine replaced = getHonestMachines().getFirst();
+    EpochChain epochs = new EpochChain(cluster.getEpoch(0));
+    epochs.addVerifiedBoundaries(replaced.getLog().getBoundaries());
+    replaced.wipeDisk();
+    List<MemoryDisk> disks = new ArrayList<>();
+    replaced.damageDisk(disks::add);
+    getSurvivor().damageDisk(disks::add);
+
+    assertThat(ArchiveImportTest.importArchive(disks.getFirst(), 0, disks.getLast(), epochs))
+        .singleElement()
+        .matches(failure -> failure.height() >= 20 && failure.cause().contains("discarded"));
+
+    replaced.startProcess();
+    assertLogIsComplete(replaced);
   }
 
   /** Bug 185: damage has detached the discarded blocks, and the first of them is archived. */

@@ -1,0 +1,55 @@
+package org.zinnia.tierlog.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.server.s3.S3Location;
+import org.zinnia.tierlog.storage.ArchiveDirectory;
+import org.zinnia.tierlog.storage.ArchiveLocation;
+import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.ReadOnlyDisk;
+import picocli.CommandLine.Option;
+
+/** A mixin for a command that reads an archive. */
+final class ArchiveOptions {
+  @Option(
+      names = "--archive",
+      paramLabel = "DIR",
+      description = "An archive directory, or the subdirectory of one log.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--archive-s3",
+      paramLabel = "FILE",
+      description = "The S3 file of an archive, instead of --archive.")
+  @Nullable Path s3File;
+
+  @Option(
+      names = "--log",
+      paramLabel = "ID",
+      description = "The log to read, if the archive holds several.")
+  @Nullable String logId;
+
+  /** Returns null if no option names an archive. */
+  @Nullable ArchiveLocation findLocation() {
+    Checks.checkArgument(
+        directory == null || s3File == null, "expected either --archive or --archive-s3");
+    if (s3File != null) {
+      return new S3Location(s3File);
+    }
+    return directory == null ? null : new ArchiveDirectory(directory);
+  }
+
+  /** Opens the segments of one archived log, without a data directory. */
+  Disk openSegments() {
+    ArchiveLocation location = findLocation();
+    if (location == null) {
+      throw new IllegalArgumentException("expected either --archive or --archive-s3");
+    }
+    return new ReadOnlyDisk(
+        directory != null && location.listLogIds().isEmpty()
+            ? new FileDisk(directory)
+            : location.openArchive(location.selectLogId(logId)));
+  }
+}

@@ -1,0 +1,352 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.core.sync.ArchiveImport;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.storage.LogCursor;
+import org.zinnia.tierlog.storage.ReadOnlyDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+/** Bugs 12, 241 and 287: a replica imports honest, incomplete and forged archives. */
+class ArchiveImportTest {
+  private static final int IMPORTER = 3;
+
+  private final RepairCluster cluster = new RepairCluster(1, 3000);
+  private final Machine source = cluster.machines.getFirst();
+  private final Machine importer = cluster.machines.get(IMPORTER);
+  private final Epoch firstEpoch = cluster.run.cluster.getEpoch(0);
+  private final MemoryDisk archive = copyLog(source);
+  private final LogStore log = SegmentStore.openReadOnly(archive, firstEpoch.getClusterId(), 0);
+
+  /** A block with instructions. */
+  private final long targetHeight = log.findHeightByIndex(40).orElseThrow();
+
+  @Test
+  void aNewDiskGetsTheHistoryWithoutAnyPeerAndVotesOnlyAfterItsRecovery() {
+    Map<RepairCluster.Item, Object> expected = cluster.readItems(source);
+    assertThat(log.getBoundaries()).isNotEmpty();
+    cluster.restrictSourcesTo(importer);
+    importer.wipeDisk();
+    MemoryDisk disk = stopImporter();
+
+    assertThat(importArchive(disk, archive)).isEmpty();
+
+    try (SegmentStore store = openStore(disk, IMPORTER)) {
+      assertThat(store.getCommittedHeight()).isEqualTo(log.getCommittedHeight());
+      assertThat(store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
+      assertThat(store.getRecoveredState().engineStates()).isEmpty();
+    }
+    importer.startProcess();
+    cluster.checkWholeOnceReady(importer, expected);
+    cluster.run.checkEquivalence(importer, source);
+  }
+
+  @ParameterizedTest(name = "hasNewDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void restoresASegmentThatEveryReplicaHasLost(boolean hasNewDisk) {
+    Map<RepairCluster.Item, Object> expected = cluster.readItems(source);
+    cluster.loseSegmentEverywhere(40);
+    assertThat(cluster.readSurvivingItems()).hasSizeLessThan(expected.size());
+    if (hasNewDisk) {
+      cluster.replaceDisk(importer, source, cluster.readSurvivingItems());
+    }
+    cluster.waitUntilCurrent();
+
+    assertThat(importArchive(stopImporter(), archive)).isEmpty();
+
+    importer.startProcess();
+    cluster.machines.forEach(machine -> cluster.checkWholeOnceReady(machine, expected));
+  }
+
+  @Test
+  void doesNotExtendATrustedDisk() {
+    MemoryDisk disk = stopImporter();
+    long height = readHeight(disk);
+    cluster.run.commitBlocks(8);
+
+    assertThat(importArchive(disk, copyLog(source))).isEmpty();
+
+    assertThat(readHeight(disk)).isEqualTo(height);
+  }
+
+  /** Bug 287. */
+  @Test
+  void ignoresAForgedLastBlockWithoutACertificate() {
+    long lastHeight = log.getCommittedHeight();
+    MemoryDisk forged =
+        forgeArchive(
+            lastHeight,
+            (store, block) ->
+                store.appendCommit(
+                    new CommittedBlock(
+                        addNonce(block.proposal()),
+                        null,
+                        List.of(),
+                        block.batches(),
+                        block.runs())));
+    importer.wipeDisk();
+    MemoryDisk disk = stopImporter();
+
+    assertThat(importArchive(disk, forged)).isEmpty();
+
+    assertThat(readHeight(disk)).isEqualTo(lastHeight - 1);
+    importer.startProcess();
+    cluster.run.checkEquivalence(importer, source);
+  }
+
+  /** Bug 241. */
+  @Test
+  void ignoresFalseRunsAndASnapshotWithAFalseCounterAndLedger() {
+    MemoryDisk forged =
+        forgeArchive(
+            targetHeight,
+            (store, block) -> {
+              appendFalseSnapshot(store, block);
+              List<StoredRun> runs =
+                  block.runs().stream()
+                      .map(
+                          run ->
+                              new StoredRun(
+                                  run.run(), run.batchIndex(), run.offset() + 1, run.length()))
+                      .toList();
+              store.appendCommit(
+                  new CommittedBlock(
+                      block.proposal(),
+                      block.certificate(),
+                      block.descendants(),
+                      block.batches(),
+                      runs));
+            });
+    importer.wipeDisk();
+
+    assertThat(importArchive(stopImporter(), forged)).isEmpty();
+
+    importer.startProcess();
+    cluster.run.checkEquivalence(importer, source);
+    assertThat(importer.getLog().getSpans()).hasSize(1);
+  }
+
+  /** Bug 12: the archive's disk was lost during a backfill. */
+  @Test
+  void stopsAtAGapAndLeavesTheRestToThePeers() {
+    MemoryDisk incomplete = forgeArchive(targetHeight, this::appendFalseSnapshot);
+    importer.wipeDisk();
+
+    checkFailure(stopImporter(), incomplete, "has not been backfilled");
+
+    importer.startProcess();
+    cluster.run.checkEquivalence(importer, source);
+  }
+
+  @Test
+  void stopsAtEachForgeryAndContinuesFromAnHonestArchive() {
+    QuorumCertificate otherCertificate = log.readBlock(log.getCommittedHeight()).certificate();
+    importer.wipeDisk();
+    MemoryDisk disk = stopImporter();
+
+    checkFailure(
+        disk,
+        forgeCommit(
+            block ->
+                new CommittedBlock(
+                    block.proposal(), otherCertificate, List.of(), block.batches(), block.runs())),
+        "does not commit it");
+    checkFailure(
+        disk,
+        forgeCommit(
+            block ->
+                new CommittedBlock(
+                    block.proposal(),
+                    new QuorumCertificate(
+                        block.certificate().statement(), otherCertificate.signature()),
+                    List.of(),
+                    block.batches(),
+                    block.runs())),
+        "does not commit it");
+    checkFailure(
+        disk,
+        forgeCommit(
+            block ->
+                new CommittedBlock(
+                    addNonce(block.proposal()),
+                    block.certificate(),
+                    List.of(block.proposal()),
+                    block.batches(),
+                    block.runs())),
+        "does not commit it");
+    checkFailure(
+        disk,
+        forgeCommit(
+            block ->
+                new CommittedBlock(
+                    addNonce(block.proposal()), null, List.of(), block.batches(), block.runs())),
+        "does not commit it");
+    checkFailure(
+        disk,
+        forgeBatch(batch -> new BatchRecord(batch.proposal(), flipLastByte(batch.body()))),
+        "does not match the digest");
+    checkFailure(
+        disk,
+        forgeBatch(batch -> new BatchRecord(addNonce(batch.proposal()), batch.body())),
+        "its batches are not those");
+    checkFailure(
+        disk,
+        forgeBatch(batch -> new BatchRecord(log.readBlock(1).proposal(), batch.body())),
+        "wrong tier");
+    assertThat(importArchive(disk, archive)).isEmpty();
+
+    assertThat(readHeight(disk)).isEqualTo(log.getCommittedHeight());
+    importer.startProcess();
+    cluster.run.checkEquivalence(importer, source);
+  }
+
+  private void checkFailure(MemoryDisk disk, MemoryDisk forged, String cause) {
+    List<ArchiveImport.Failure> failures = importArchive(disk, forged);
+
+    assertThat(failures).extracting(ArchiveImport.Failure::height).containsExactly(targetHeight);
+    assertThat(failures.getFirst().cause()).contains(cause);
+    assertThat(readHeight(disk)).isEqualTo(targetHeight - 1);
+  }
+
+  private MemoryDisk forgeCommit(UnaryOperator<CommittedBlock> forge) {
+    return forgeArchive(targetHeight, (store, block) -> store.appendCommit(forge.apply(block)));
+  }
+
+  private MemoryDisk forgeBatch(UnaryOperator<BatchRecord> forge) {
+    return forgeArchive(
+        targetHeight,
+        (store, block) -> {
+          int index = block.runs().getFirst().batchIndex();
+          List<StoredBatch> batches = new ArrayList<>(block.batches());
+          StoredBatch stored = batches.get(index);
+          batches.set(
+              index, appendBatch(store, stored, forge.apply(store.readBatch(stored.position()))));
+          store.appendCommit(replaceBatches(block, batches));
+        });
+  }
+
+  /**
+   * Writes the log again with valid checksums. {@code append} stores the block at {@code
+   * forgedHeight}.
+   */
+  private MemoryDisk forgeArchive(
+      long forgedHeight, BiConsumer<SegmentStore, CommittedBlock> append) {
+    MemoryDisk disk = new MemoryDisk();
+    try (SegmentStore store = openStore(disk, 0)) {
+      for (long height = 1; height <= log.getCommittedHeight(); height++) {
+        CommittedBlock block = log.readBlock(height);
+        CommittedBlock copy =
+            replaceBatches(
+                block,
+                block.batches().stream()
+                    .map(stored -> appendBatch(store, stored, log.readBatch(stored.position())))
+                    .toList());
+        if (height == forgedHeight) {
+          append.accept(store, copy);
+        } else {
+          store.appendCommit(copy);
+        }
+      }
+    }
+    return disk;
+  }
+
+  private void appendFalseSnapshot(SegmentStore store, CommittedBlock block) {
+    MerkleAccumulator accumulator = log.readAccumulator(block.getHeight());
+    store.appendSnapshot(
+        new CertifiedSnapshot(
+            block.proposal(),
+            List.of(),
+            accumulator,
+            accumulator,
+            Map.of(SnapshotCluster.BUSY_STREAM, 1L << 40),
+            List.of(Bytes.encodeUtf8("false ledger"))));
+  }
+
+  private static StoredBatch appendBatch(SegmentStore store, StoredBatch name, BatchRecord batch) {
+    return new StoredBatch(
+        name.lane(), name.ref(), store.appendBatch(batch.proposal(), batch.body()));
+  }
+
+  private static CommittedBlock replaceBatches(CommittedBlock block, List<StoredBatch> batches) {
+    return new CommittedBlock(
+        block.proposal(), block.certificate(), block.descendants(), batches, block.runs());
+  }
+
+  private static Proposal addNonce(Proposal proposal) {
+    return new Proposal(
+        proposal.getView(),
+        proposal.getParent(),
+        proposal.getJustify(),
+        List.of(Nonce.draw(new SplittableRandom(1))),
+        proposal.getPayload());
+  }
+
+  private static Bytes flipLastByte(Bytes bytes) {
+    byte[] copy = bytes.toArray();
+    copy[copy.length - 1] ^= 1;
+    return Bytes.wrap(copy);
+  }
+
+  private MemoryDisk copyLog(Machine machine) {
+    RepairCluster.getStore(machine).sync();
+    return cluster.getDisk(machine).copy();
+  }
+
+  private MemoryDisk stopImporter() {
+    List<MemoryDisk> disks = new ArrayList<>();
+    importer.damageDisk(disks::add);
+    return disks.getFirst();
+  }
+
+  private long readHeight(MemoryDisk disk) {
+    try (SegmentStore store = openStore(disk, IMPORTER)) {
+      return store.getCommittedHeight();
+    }
+  }
+
+  private SegmentStore openStore(MemoryDisk disk, int member) {
+    return SegmentStore.open(disk, firstEpoch.getClusterId(), member, StoreOptions.TINY);
+  }
+
+  private List<ArchiveImport.Failure> importArchive(MemoryDisk disk, MemoryDisk segments) {
+    return importArchive(disk, IMPORTER, segments, new EpochChain(firstEpoch));
+  }
+
+  static List<ArchiveImport.Failure> importArchive(
+      MemoryDisk disk, int member, MemoryDisk segments, EpochChain epochs) {
+    Hash clusterId = epochs.getEpoch(0).getClusterId();
+    try (SegmentStore store = SegmentStore.open(disk, clusterId, member, StoreOptions.TINY)) {
+      return new ArchiveImport(member, store, epochs, _ -> {})
+          .importBlocks(
+              height -> LogCursor.openAtHeight(new ReadOnlyDisk(segments), clusterId, height));
+    }
+  }
+}
