@@ -12,12 +12,14 @@ import org.zinnia.tierlog.protocol.SmallFiles;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.toml.TomlMapper;
@@ -30,6 +32,7 @@ record S3Settings(
   private static final List<String> KEYS =
       List.of("endpoint", "region", "bucket", "prefix", "access_key_id", "secret_access_key");
   private static final int MAX_FILE_BYTES = 64 << 10;
+  private static final int MAX_ATTEMPTS = 3;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
@@ -72,12 +75,25 @@ record S3Settings(
     return S3Client.builder()
         .endpointOverride(endpoint)
         .forcePathStyle(true)
+        // The SDK takes each setting that is left out here from the environment.
+        .fipsEnabled(false)
+        .dualstackEnabled(false)
+        .useArnRegion(false)
+        .disableMultiRegionAccessPoints(true)
+        .disableS3ExpressSessionAuth(true)
+        .authSchemeProvider(S3AuthSchemeProvider.defaultProvider())
         .region(Region.of(region))
         .credentialsProvider(StaticCredentialsProvider.create(credentials))
         // The mode AUTO, which the environment could select, asks a metadata service.
         .defaultsMode(DefaultsMode.STANDARD)
         .overrideConfiguration(
-            options -> options.defaultProfileFile(ProfileFile.aggregator().build()))
+            options ->
+                options
+                    .defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(
+                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                            .maxAttempts(MAX_ATTEMPTS)
+                            .build()))
         // Not every server has the optional checksums, and each copy is read back anyway.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
