@@ -1,5 +1,7 @@
 # Bug 48, gateways: gRPC messages exceeded a default client's 4 MiB
 
+**How the SDK's part ended.** Outcomes come in pages; see `ReadTest.readsOutcomesThatExceedOneMessage`.
+
 **Found by** independent model testers. Feeds failed at the same index on every resume, after many fillers or one bulk file.
 `GetPayments` of 100,000 keys and `GetStatement` of 200,000 accounts failed too.
 
@@ -14,7 +16,8 @@ truncate the answer for existing programs, and a refusal would break those that 
 Omitting the keys, which the request's order implies, would fit 100,000 payments, but those programs would then read empty keys. A statement of 2^24 accounts has 256 MiB of balances,
 so no encoding fits it into one message. A default client gets every answer from the streams. `MessagesTest` checks the unary limits, and records the rest as an expected failure.
 
-**Open: the outcomes of a large block.** A proof has one byte for each instruction of its block, and the SDK accepts 8 MiB. On `d0f37cab`, with a declared round trip of 10 s,
-no outcome of a block of 9,011,201 instructions could be read. No fix was tried, and no test shows it.
+**The outcomes of a large block.** A proof has one byte for each instruction of its block, and the SDK accepts 8 MiB. On `d0f37cab`, with a declared round trip of 10 s,
+no outcome of a block of 9,011,201 instructions could be read. `GetOutcomes` now answers in pages of 2 MiB. A Merkle tree over the codes would make each page verifiable alone,
+but would not help for the blocks that are already certified. Pages are verified only once joined, so the SDK first proves the block's size, which bounds what a liar can send.
 
 **Tests.** `GrpcApiTest.streamsFeedsAndStatesBeyondTheLimitOfOneMessage`; `ResponseSplitterTest`. **Cost.** Two more methods.

@@ -28,7 +28,6 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
 import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -277,20 +276,26 @@ final class ReplicaQueries {
   }
 
   CompletableFuture<OutcomeProof> proveOutcome(Attempt attempt, long index) {
+    GetOutcomesRequest request =
+        GetOutcomesRequest.newBuilder().setIndex(index).setMinIndex(attempt.minIndex()).build();
+    OutcomeDownload download =
+        new OutcomeDownload(
+            index,
+            () ->
+                findBlock(attempt, FindBlockRequest.newBuilder().setIndex(index).build())
+                    .thenApply(ProvenBlock::bounds),
+            offset ->
+                callReplica(
+                    attempt,
+                    LogGrpc.getGetOutcomesMethod(),
+                    request.toBuilder().setCodeOffset(offset).build()));
     return callCertified(
-        attempt,
-        LogGrpc.getGetOutcomesMethod(),
-        GetOutcomesRequest.newBuilder().setIndex(index).setMinIndex(attempt.minIndex()).build(),
-        StateResponse::getOrderCertificate,
-        (response, _) -> {
-          OutcomeProof proof =
-              new OutcomeProof(
-                  WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode),
-                  WireBytes.decodeField(response.getStateSummary(), StateSummary::decode),
-                  WireBytes.decodeField(response.getProof(), BlockOutcomesProof::decode));
-          proof.verifyOutcome(index);
-          return proof;
-        });
+            attempt,
+            LogGrpc.getGetOutcomesMethod(),
+            request,
+            StateResponse::getOrderCertificate,
+            (response, _) -> response)
+        .thenCompose(download::completeProof);
   }
 
   /** A proof whose certificates have been verified, and what it shows. */

@@ -46,6 +46,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -58,6 +59,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
+import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
@@ -343,12 +345,14 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     boolean isAltered = behavior == Behavior.ALTERED_STATE;
     answerRead(
         responses,
-        snapshot ->
-            createState(
-                snapshot,
-                Snapshot.proveOutcomes(
-                    snapshot.summary.logSize(),
-                    isAltered ? Outcome.INSUFFICIENT_FUNDS : snapshot.outcome)));
+        snapshot -> {
+          BlockOutcomesProof proof =
+              Snapshot.proveOutcomes(
+                  snapshot.summary.logSize(),
+                  isAltered ? Outcome.INSUFFICIENT_FUNDS : snapshot.outcome);
+          int codeOffset = behavior == Behavior.WRONG_INDEX ? 0 : request.getCodeOffset();
+          return OutcomePages.addPage(createState(snapshot, proof), proof, codeOffset);
+        });
   }
 
   @Override

@@ -4,20 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.client.FakeReplica.Behavior;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 class ReadTest extends ClientTestBase {
   private static final List<String> TEXTS = List.of("a", "b", "c", "d", "e", "f", "g");
@@ -160,6 +165,35 @@ class ReadTest extends ClientTestBase {
     assertThat(first.getOutcome(3).get()).isEqualTo(Outcome.SETTLED);
     assertThat(second.getBalance(account).get())
         .isEqualTo(new Balance(account, TEXTS.size(), TEXTS.size()));
+  }
+
+  /** Bug 48. With {@code WRONG_INDEX}, the replica repeats its first page without end. */
+  @Test
+  void readsOutcomesThatExceedOneMessage() throws Exception {
+    String[] texts = new String[Limits.MAX_BUNDLE_INSTRUCTIONS];
+    Arrays.fill(texts, "");
+    int bundleCount = WireBytes.MAX_MESSAGE_BYTES / texts.length + 1;
+    cluster
+        .getLog()
+        .commitBlock(
+            IntStream.range(0, bundleCount)
+                .parallel()
+                .mapToObj(
+                    number ->
+                        cluster.createBundle(
+                            FakeCluster.createToken("1:0:" + number * texts.length), texts))
+                .toList());
+
+    for (Behavior behavior :
+        List.of(Behavior.CORRECT, Behavior.ALTERED_STATE, Behavior.WRONG_INDEX)) {
+      TierlogClient client = newClient().setStreams(0, 0).connect().get();
+      getOwnReplica().behavior = behavior;
+
+      BlockOutcomes outcomes = client.getBlockOutcomes(3).get();
+
+      assertThat(outcomes.getEndIndex()).isEqualTo((long) bundleCount * texts.length);
+      assertThat(outcomes.getOutcome(outcomes.getEndIndex() - 1)).isEqualTo(Outcome.SETTLED);
+    }
   }
 
   @ParameterizedTest

@@ -253,7 +253,9 @@ public final class LogCursor implements BlockSource, CommitReader {
   /** Returns the greatest value if damage or the end of the log comes first. */
   private long findFirstCommitHeight(long start) {
     try {
-      for (SegmentReader.Result result = readRecord(start); result != null; result = readRecord(result.nextPosition())) {
+      for (SegmentReader.Result result = readRecord(start);
+          result != null;
+          result = readRecord(result.nextPosition())) {
         if (result.record() instanceof CommitEntry(CommittedBlock block)) {
           return block.getHeight();
         }

@@ -43,6 +43,7 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -50,6 +51,7 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
+import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -231,8 +233,10 @@ final class ReadHandlers {
     long index = checkCounter("index", request.getIndex());
     CertifiedState state =
         scope.awaitState(index + 1, checkCounter("min_index", request.getMinIndex()));
-    return encodeState(
-        state, scope.readStore(() -> proofs.proveOutcomes(index, state.summary()).toBytes()));
+    BlockOutcomesProof proof = scope.readStore(() -> proofs.proveOutcomes(index, state.summary()));
+    checkField(
+        "code_offset", request.getCodeOffset(), 0, proof.outcomes().codes().getLength() - 1L);
+    return OutcomePages.addPage(encodeState(state, Bytes.EMPTY), proof, request.getCodeOffset());
   }
 
   FindBlockResponse findBlock(FindBlockRequest request, Scope scope)

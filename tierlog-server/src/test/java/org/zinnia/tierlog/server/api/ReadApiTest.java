@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.protocol.proof.WireBytes.decodeField;
 import static org.zinnia.tierlog.server.api.ApiFixture.CLIENT;
 import static org.zinnia.tierlog.server.api.ApiFixture.CLUSTER;
@@ -261,6 +262,13 @@ class ReadApiTest {
         .isEqualTo(verifySummary(outcomes.get()).outcomeRoot());
     assertThat(outcomesProof.outcomes().getOutcome(5)).isEqualTo(Outcome.MALFORMED);
     assertThat(outcomesProof.outcomes().getOutcome(6)).isEqualTo(Outcome.NOT_PAYER_MEMBER);
+    GetOutcomesRequest.Builder pageRequest = GetOutcomesRequest.newBuilder().setIndex(6);
+    StateResponse page = stub.getOutcomes(pageRequest.setCodeOffset(1).build());
+    assertThat(
+            decodeField(page.getProof(), BlockOutcomesProof::decode).outcomes().codes().getLength())
+        .isEqualTo(outcomesProof.outcomes().codes().getLength() - 1);
+    assertThatThrownBy(() -> stub.getOutcomes(pageRequest.setCodeOffset(7).build()))
+        .hasMessageStartingWith("INVALID_ARGUMENT: code_offset");
     BalancePageProof balanceProof = decodeField(balance.get().getProof(), BalancePageProof::decode);
     assertThat(balanceProof.computeApplicationDigest())
         .isEqualTo(verifySummary(balance.get()).applicationDigest());
