@@ -22,5 +22,8 @@ Compared on paper; only the last was built.
 - **A discarded log has valid certificates.** The command therefore asks the cluster for its boundaries first. If nobody answers it goes on, since
   the cluster may be waiting for this very history, and the replica's own check at its start applies.
 - **An uncertified tail is no error.** A segment that is sealed during a replay ends so.
-- **Only segments are read.** A forged `synced` or `index-checkpoint` file in an archive could have told the audit where the log ends, or that damage was repaired.
+- **An archive's `index-checkpoint` is not read.** A forged one could have told the audit that damage was repaired.
+- **The first version stored only committed blocks, and a cluster that had lost every disk could not resume from it.** The certificate that commits the last block
+  is a vote for its child, and a recovery plan needs a holder of that child. Adoption had it by accident. The import now copies it as an uncommitted block, by its hash.
+  A slow replica may have sealed its segment before the child arrived, hence `--end-height`.
 - A block that the archive lacks ends that range. Passing it needs the proofs of a peer's sweep, which come from indexes that an archive does not have.

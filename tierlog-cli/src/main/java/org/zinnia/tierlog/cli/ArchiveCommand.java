@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.core.sync.ArchiveImport;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -20,6 +22,7 @@ import org.zinnia.tierlog.storage.StoreOptions;
 import org.zinnia.tierlog.storage.TieredDisk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code tierlog archive}. */
 @Command(
@@ -49,11 +52,19 @@ final class ArchiveCommand {
 
     @Mixin ConfigOption configOption = new ConfigOption();
     @Mixin ArchiveOptions archive = new ArchiveOptions();
+
+    @Option(
+        names = "--end-height",
+        paramLabel = "H",
+        description = "Do not extend the log above this block.")
+    long endHeight = Limits.MAX_COUNTER;
+
     @Mixin EpochOptions epochOptions = new EpochOptions();
     @Mixin Output output = new Output();
 
     @Override
     public Integer call() throws IOException {
+      Checks.checkRange("--end-height", endHeight, 1, Limits.MAX_COUNTER);
       ReplicaConfig config = configOption.readConfig();
       Genesis genesis = GenesisFile.read(config.genesisFile());
       ConfigValidator.validateKeys(config, genesis);
@@ -79,7 +90,8 @@ final class ArchiveCommand {
                   output.printPeriodicProgress(() -> "imported " + blockCount + " blocks");
                 });
         List<ArchiveImport.Failure> failures =
-            importer.importBlocks(height -> LogCursor.openAtHeight(source, clusterId, height));
+            importer.importBlocks(
+                height -> LogCursor.openAtHeight(source, clusterId, height), endHeight);
         Result result =
             new Result(
                 importer.getImportedBlockCount(),

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -37,6 +40,10 @@ public final class LogCursor implements BlockSource, CommitReader {
    */
   public record DamagedRange(String fileName, long offset, long logSize) {}
 
+  /** Far more than a replica writes between a batch and the commit of its block. */
+  private static final int NEARBY_RECORD_COUNT = 1 << 14;
+
+  private final SequencedMap<ProposalRef, Long> recentProposalPositions = new LinkedHashMap<>();
   private final LogBounds bounds;
   private final SegmentReader reader;
   private final Hash clusterId;
@@ -129,6 +136,29 @@ public final class LogCursor implements BlockSource, CommitReader {
         "no intact batch is at offset %d of %s"
             .formatted(
                 Positions.getOffset(batch.position()), Positions.getFileName(batch.position())));
+  }
+
+  @Override
+  public @Nullable BatchRecord findNearbyProposal(ProposalRef ref) {
+    for (int count = 0;
+        count < NEARBY_RECORD_COUNT
+            && position < endPosition
+            && !recentProposalPositions.containsKey(ref);
+        count++) {
+      readNextRecord();
+    }
+    Long start = recentProposalPositions.get(ref);
+    SegmentReader.Result result = start == null ? null : readRecord(start);
+    return result == null ? null : findProposal(result.record());
+  }
+
+  private static @Nullable BatchRecord findProposal(LogRecord record) {
+    return switch (record) {
+      case LogRecord.BatchEntry(BatchRecord batch) -> batch;
+      case LogRecord.BlockEntry(Proposal block) -> new BatchRecord(block, Bytes.EMPTY);
+      case CommitEntry(CommittedBlock block) -> new BatchRecord(block.proposal(), Bytes.EMPTY);
+      default -> null;
+    };
   }
 
   /** Prefers a record whose batches are intact, since a repair appends the block again. */
@@ -283,6 +313,13 @@ public final class LogCursor implements BlockSource, CommitReader {
     }
     if (block != null && block.getHeight() >= firstHeight && !hasWrapped) {
       repeatedRecords.addHeight(block.getHeight());
+    }
+    BatchRecord proposal = findProposal(result.record());
+    if (proposal != null) {
+      recentProposalPositions.putLast(proposal.proposal().getRef(), position);
+      if (recentProposalPositions.size() > NEARBY_RECORD_COUNT) {
+        recentProposalPositions.pollFirstEntry();
+      }
     }
     position = result.nextPosition();
     return result.record();

@@ -4,28 +4,28 @@ import java.util.List;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Lets a {@link LogCursor} read an archive that has no data directory. It shows only segments,
- * since other files could misstate where the log ends and which damage has been repaired.
+ * Lets a {@link LogCursor} read an archive that has no data directory. It hides any index
+ * checkpoint, which could falsely state that damage has been repaired.
  */
 public record ReadOnlyDisk(FileSource files) implements Disk {
   @Override
   public List<String> listFiles() {
-    return files.listFiles().stream().filter(Positions::isSegmentName).toList();
+    return files.listFiles().stream().filter(ReadOnlyDisk::isVisible).toList();
   }
 
   @Override
   public boolean hasFile(String name) {
-    return Positions.isSegmentName(name) && files.hasFile(name);
+    return isVisible(name) && files.hasFile(name);
   }
 
   @Override
   public long getSize(String name) {
-    return Positions.isSegmentName(name) ? files.getSize(name) : 0;
+    return isVisible(name) ? files.getSize(name) : 0;
   }
 
   @Override
   public Bytes read(String name, long offset, int length) {
-    return Positions.isSegmentName(name) ? files.read(name, offset, length) : Bytes.EMPTY;
+    return isVisible(name) ? files.read(name, offset, length) : Bytes.EMPTY;
   }
 
   @Override
@@ -61,6 +61,10 @@ public record ReadOnlyDisk(FileSource files) implements Disk {
   @Override
   public long drawSecret() {
     throw createRefusal();
+  }
+
+  private static boolean isVisible(String name) {
+    return Positions.isSegmentName(name) || name.equals(SyncWatermark.FILE_NAME);
   }
 
   private UnsupportedOperationException createRefusal() {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 
 /** Reads the commit records of a log by ascending height. Nothing that it returns is verified. */
 public interface CommitReader {
@@ -17,4 +18,10 @@ public interface CommitReader {
    * @throws DamagedStoreException if its position has no intact batch
    */
   BatchRecord readBatch(StoredBatch batch);
+
+  /**
+   * Searches the records around the last block read for a batch, or for a block, whose body is then
+   * empty. It need not be committed. Returns null if there is none.
+   */
+  @Nullable BatchRecord findNearbyProposal(ProposalRef ref);
 }

@@ -9,7 +9,6 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
@@ -51,10 +50,11 @@ public final class ArchiveImport {
    * Imports each range that the store lacks, up to its first failure. What precedes that is kept.
    *
    * @param archive returns a reader that starts at a height
+   * @param maxHeight the height up to which the log may grow
    */
-  public List<Failure> importBlocks(LongFunction<CommitReader> archive) {
+  public List<Failure> importBlocks(LongFunction<CommitReader> archive, long maxHeight) {
     List<Failure> failures = new ArrayList<>();
-    for (Span range : listRanges()) {
+    for (Span range : listRanges(maxHeight)) {
       SpanExtender extender;
       try {
         extender =
@@ -73,13 +73,14 @@ public final class ArchiveImport {
                 "the data directory lacks the block before it: " + e.getMessage()));
         continue;
       }
-      new RangeImport(
-              member,
-              extender,
-              archive.apply(range.baseHeight() + 1),
-              List.of(storeEpochs, clusterEpochs))
+      CommitReader reader = archive.apply(range.baseHeight() + 1);
+      long previousHeight = store.getCommittedHeight();
+      new RangeImport(member, extender, reader, List.of(storeEpochs, clusterEpochs))
           .importBlocks()
           .ifPresent(cause -> failures.add(new Failure(extender.getHeight() + 1, cause)));
+      if (store.getCommittedHeight() > previousHeight && isDiskUntrusted()) {
+        CertifiedTipImport.importBlocks(store, reader);
+      }
     }
     syncStore();
     return failures;
@@ -93,17 +94,21 @@ public final class ArchiveImport {
    * Only an untrusted disk's log grows. A trusted one must replay new blocks itself, since they may
    * show that it has been superseded.
    */
-  private List<Span> listRanges() {
+  private List<Span> listRanges(long maxHeight) {
     List<Span> ranges = new ArrayList<>(Backfill.listMissingRanges(store));
     long height = store.getCommittedHeight();
     long endHeight =
-        store.getRecoveredState().marker().equals(RecoveryMarker.BOTH)
-            ? Limits.MAX_COUNTER
-            : height + store.getSalvage().getTipLag();
+        isDiskUntrusted()
+            ? maxHeight
+            : Math.min(maxHeight, height + store.getSalvage().getTipLag());
     if (height < endHeight) {
       ranges.add(new Span(height, endHeight));
     }
     return ranges;
+  }
+
+  private boolean isDiskUntrusted() {
+    return store.getRecoveredState().marker().equals(RecoveryMarker.BOTH);
   }
 
   private void onBlockAppended() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,13 +20,19 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.core.sync.ArchiveImport;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.storage.LogCursor;
@@ -83,6 +90,48 @@ class ArchiveImportTest {
 
     importer.startProcess();
     cluster.machines.forEach(machine -> cluster.checkWholeOnceReady(machine, expected));
+  }
+
+  /** The run has no invariants, since the plan gives up the blocks above the archive. */
+  @ParameterizedTest(name = "endHeight={0}")
+  @ValueSource(longs = {26, Limits.MAX_COUNTER})
+  void aClusterThatHasLostEveryDiskResumesFromOneArchiveByAPlan(long endHeight) {
+    Cluster lost =
+        Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 3);
+    lost.addClient(new StreamId(2, 7), 20, 0);
+    Machine first = lost.getMachines().getFirst();
+    waitUntil(lost, machine -> machine.getLog().getCommittedHeight() >= 30);
+    Proposal expected = first.getLog().readBlock(25).proposal();
+    List<MemoryDisk> disks = new ArrayList<>();
+    lost.getMachines().getLast().damageDisk(disks::add);
+    lost.getMachines().forEach(Machine::wipeDisk);
+    first.damageDisk(disks::add);
+    lost.getScheduler().runFor(2000);
+
+    assertThat(
+            importArchive(
+                disks.getLast(), 0, disks.getFirst(), new EpochChain(lost.getEpoch(0)), endHeight))
+        .isEmpty();
+
+    lost.getMachines().forEach(Machine::startProcess);
+    lost.getScheduler().runFor(10_000);
+    RecoveryCertificate plan = new SimulatedOperators(lost).signPlan(lost.getMachines());
+    lost.getMachines().forEach(machine -> machine.submitRecoveryPlan(plan));
+    waitUntil(
+        lost,
+        machine -> machine.getStatus().isActive() && machine.getLog().getMissingBlockCount() == 0);
+    assertThat(lost.getMachines())
+        .allMatch(machine -> machine.getLog().readBlock(25).proposal().equals(expected));
+  }
+
+  private static void waitUntil(Cluster running, Predicate<Machine> condition) {
+    assertThat(
+            running
+                .getScheduler()
+                .runUntil(
+                    () -> running.getMachines().stream().allMatch(condition),
+                    SnapshotCluster.TIMEOUT_MS))
+        .isTrue();
   }
 
   @Test
@@ -337,16 +386,17 @@ class ArchiveImportTest {
   }
 
   private List<ArchiveImport.Failure> importArchive(MemoryDisk disk, MemoryDisk segments) {
-    return importArchive(disk, IMPORTER, segments, new EpochChain(firstEpoch));
+    return importArchive(disk, IMPORTER, segments, new EpochChain(firstEpoch), Limits.MAX_COUNTER);
   }
 
   static List<ArchiveImport.Failure> importArchive(
-      MemoryDisk disk, int member, MemoryDisk segments, EpochChain epochs) {
+      MemoryDisk disk, int member, MemoryDisk segments, EpochChain epochs, long endHeight) {
     Hash clusterId = epochs.getEpoch(0).getClusterId();
     try (SegmentStore store = SegmentStore.open(disk, clusterId, member, StoreOptions.TINY)) {
       return new ArchiveImport(member, store, epochs, _ -> {})
           .importBlocks(
-              height -> LogCursor.openAtHeight(new ReadOnlyDisk(segments), clusterId, height));
+              height -> LogCursor.openAtHeight(new ReadOnlyDisk(segments), clusterId, height),
+              endHeight);
     }
   }
 }

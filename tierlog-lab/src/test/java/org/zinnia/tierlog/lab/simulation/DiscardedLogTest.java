@@ -28,6 +28,7 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -109,7 +110,9 @@ class DiscardedLogTest {
     replaced.damageDisk(disks::add);
     getSurvivor().damageDisk(disks::add);
 
-    assertThat(ArchiveImportTest.importArchive(disks.getFirst(), 0, disks.getLast(), epochs))
+    assertThat(
+            ArchiveImportTest.importArchive(
+                disks.getFirst(), 0, disks.getLast(), epochs, Limits.MAX_COUNTER))
         .singleElement()
         .matches(failure -> failure.height() >= 20 && failure.cause().contains("discarded"));
 
