@@ -53,6 +53,7 @@ paths:
           content:
             application/problem+json:
               schema: { $ref: "#/components/schemas/Problem" }
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/payment-batches:
@@ -108,6 +109,7 @@ paths:
           description: A pacs.002.001.10 with the final status of each transaction.
           content:
             application/xml: {}
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/payment-states:
@@ -115,8 +117,8 @@ paths:
       operationId: getPayments
       summary: Get the indexes and outcomes of many payments
       description: |
-        The keys must also fit into a body of 4 MiB. An unknown key has no payment in any block from
-        the start of the gateway's retention to `as_of`. An older payment's key may be unknown too.
+        The keys must also fit into a body of 4 MiB. A key in `unknown_keys` has no payment in any
+        block up to `as_of`. One in `outcome_unknown_keys` is dated before the cutoff, and may have one.
       requestBody:
         required: true
         content:
@@ -138,12 +140,15 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [payments, unknown_keys, as_of]
+                required: [payments, unknown_keys, outcome_unknown_keys, as_of]
                 properties:
                   payments:
                     type: array
                     items: { $ref: "#/components/schemas/PaymentState" }
                   unknown_keys:
+                    type: array
+                    items: { $ref: "#/components/schemas/IdempotencyKey" }
+                  outcome_unknown_keys:
                     type: array
                     items: { $ref: "#/components/schemas/IdempotencyKey" }
                   as_of: { type: string, format: date-time }
@@ -162,6 +167,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/PaymentState" }
         "404": { $ref: "#/components/responses/UnknownKey" }
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
         default: { $ref: "#/components/responses/Error" }
   /v1/payments/{key}/receipt:
     get:
@@ -180,6 +186,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
         "404": { $ref: "#/components/responses/UnknownKey" }
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
         default: { $ref: "#/components/responses/Error" }
   /v1/accounts/{account}/balance:
     get:
@@ -354,8 +361,15 @@ components:
                 type: array
                 items: { $ref: "#/components/schemas/FeedPayment" }
               next_index: { $ref: "#/components/schemas/NextIndex" }
+    OutcomeUnknown:
+      description: |
+        The key is a UUIDv7 from before the gateway's cutoff. This request has submitted nothing under
+        it, but an earlier one may have. Search the member's payments before you use a new key.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
     UnknownKey:
-      description: The gateway has no payment under the key, or the key has expired.
+      description: The log has no payment under the key.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
@@ -381,7 +395,10 @@ components:
   schemas:
     IdempotencyKey:
       type: string
-      description: Printable ASCII without outer spaces, and not `.` or `..`. Every member can read it in the log.
+      description: |
+        Printable ASCII without outer spaces, and not `.` or `..`. Every member can read it in the log.
+        It can never be used for a second payment. A UUIDv7 is refused once it is older than the
+        gateway's retention, and any other key is kept permanently.
       pattern: '^[ !#-\[\]-~]{1,128}$'
       example: invoice-1042
     Account:
@@ -443,16 +460,20 @@ components:
         expires_at: { $ref: "#/components/schemas/Expiry" }
     SubmitResult:
       type: object
-      description: "`id` and `index` are those of the payment that holds the key."
-      required: [idempotency_key, status, id, index]
+      description: |
+        `id` and `index` are those of the payment that holds the key. They are absent for
+        `outcome_unknown` and `future_key`.
+      required: [idempotency_key, status]
       properties:
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
         status:
           type: string
-          enum: [saved, replayed, conflict]
+          enum: [saved, replayed, conflict, outcome_unknown, future_key]
           description: |
             `saved`: by this request. `replayed`: by an earlier one. `conflict`: an earlier request
-            saved another payment under the key, and this one is not in the log.
+            saved another payment under the key, and this one is not in the log. `outcome_unknown`: the
+            key is dated before the cutoff, and an earlier request may have paid it. `future_key`: the
+            key is new, and dated over five minutes ahead. This request has paid neither.
         id: { $ref: "#/components/schemas/InstructionId" }
         index: { $ref: "#/components/schemas/Index" }
     PaymentState:

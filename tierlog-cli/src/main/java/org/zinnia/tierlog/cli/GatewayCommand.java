@@ -85,7 +85,8 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--retention-h",
       paramLabel = "H",
-      description = "How long keys are remembered at least (default: ${DEFAULT-VALUE}).")
+      description =
+          "Age from which a UUIDv7 key is forgotten and refused (default: ${DEFAULT-VALUE}). Other keys are permanent.")
   int retentionHours = 24;
 
   @Option(

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.gateway;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +24,6 @@ import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 
 /** A running gateway: its key table, its client, its role and its listeners. */
 public final class Gateway implements AutoCloseable {
-  /** Covers a certified timestamp that is ahead of time, and requests that overtake each other. */
-  private static final Duration RETENTION_MARGIN = Duration.ofMinutes(5);
-
   private final Admission admission = new Admission();
 
   /** What {@link #close} must do, last step first. */
@@ -57,8 +53,7 @@ public final class Gateway implements AutoCloseable {
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
               context.getGenesis().computeClusterId(),
-              settings.member(),
-              settings.retention());
+              settings.member());
       closeSteps.push(table::close);
       HttpListener http = new HttpListener(settings.httpAddress(), access, admission);
       closeSteps.push(http::close);
@@ -70,7 +65,7 @@ public final class Gateway implements AutoCloseable {
       closeSteps.push(client::close);
 
       SdkLogAccess log = new SdkLogAccess(client, context);
-      // Recovery skips expired keys by the certified time.
+      // A stale read would make the key table seem ahead of the log.
       log.refreshFloor().join();
       MemberIdentity identity =
           new MemberIdentity(
@@ -89,9 +84,7 @@ public final class Gateway implements AutoCloseable {
                   LogProbe.computeTimeout(
                       identity.getConfiguration().computeEffectiveParameters()));
       closeSteps.push(probe::close);
-      KeyIndex keys =
-          new KeyIndex(
-              log, settings.member(), table, cipher, settings.retention().plus(RETENTION_MARGIN));
+      KeyIndex keys = new KeyIndex(log, settings.member(), table, cipher, settings.retention());
       WriterElection election =
           new WriterElection(
               log,

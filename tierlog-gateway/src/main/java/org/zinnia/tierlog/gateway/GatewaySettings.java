@@ -13,7 +13,7 @@ import org.zinnia.tierlog.protocol.Checks;
  * What a gateway is started with.
  *
  * @param instance the gateway's name in the logs of the member's gateways
- * @param retention how long a key is remembered at least, from its acceptance
+ * @param retention how long a UUIDv7 key is answered, from the time that it states
  * @param requestTimeout how long a request waits for the log
  * @param peerAddress where the member's other gateways reach this one
  * @param tls null for plain text, which only loopback addresses allow

@@ -16,7 +16,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
@@ -35,8 +35,6 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   private final TierlogClient client;
   private final ClientContext context;
-  private final long startNs = System.nanoTime();
-  private final long startTimeMs = System.currentTimeMillis();
   private volatile boolean isClosed;
   private volatile long generation;
   private long certifiedTimeMs;
@@ -85,19 +83,14 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   public CompletableFuture<LogEntry> readEntry(InstructionId id) {
     return readUntilPresent(
         "instruction " + id,
-        () -> client.lookUp(id).thenApply(receipt -> receipt.map(Receipt::getEntry)),
+        () -> client.lookUp(id).thenApply(receipt -> receipt.map(this::observeEntry)),
         1);
   }
 
   @Override
   public CompletableFuture<Optional<LogEntry>> findEntry(InstructionId id) {
     return readIfServed(
-        () -> client.lookUp(id).thenApply(receipt -> receipt.orElseThrow().getEntry()));
-  }
-
-  @Override
-  public CompletableFuture<Optional<BlockBounds>> findBlock(long index) {
-    return readIfServed(() -> client.findBlock(index));
+        () -> client.lookUp(id).thenApply(receipt -> observeEntry(receipt.orElseThrow())));
   }
 
   @Override
@@ -128,14 +121,17 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   }
 
   @Override
-  public boolean hasLogTerms() {
-    return context.getEpochs().getLatestEpoch().getConfiguration().version()
-        >= ProtocolVersion.PLAN_TERMS;
-  }
-
-  @Override
-  public long getFloor() {
-    return client.getFloor();
+  public long getTermEndIndex(long logTerm) {
+    if (logTerm == getLogTerm()) {
+      return Long.MAX_VALUE;
+    }
+    long endIndex = 0;
+    for (Epoch epoch = context.getEpochs().getLatestEpoch();
+        epoch.getTerm().number() > logTerm;
+        epoch = context.getEpochs().getEpoch(epoch.getNumber() - 1)) {
+      endIndex = epoch.getStartCheckpoint().logSize();
+    }
+    return endIndex;
   }
 
   @Override
@@ -145,12 +141,9 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   @Override
   public long getHostTimeMs() {
-    return Math.min(
-        System.currentTimeMillis(),
-        startTimeMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    return System.currentTimeMillis();
   }
 
-  /** A wall clock that is slow would shorten the retention, so it is only a lower bound. */
   @Override
   public synchronized long estimateTimeMs() {
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - certifiedAtNs);
@@ -162,6 +155,11 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   public void close() {
     isClosed = true;
     client.close();
+  }
+
+  private LogEntry observeEntry(Receipt receipt) {
+    observeTime(receipt.getCheckpoint().timestampMs());
+    return receipt.getEntry();
   }
 
   private synchronized void observeTime(long timestampMs) {

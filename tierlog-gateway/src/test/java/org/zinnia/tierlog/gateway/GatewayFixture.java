@@ -27,6 +27,10 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 /** Member 0's gateway on free loopback ports, in front of a cluster whose transfers all settle. */
 final class GatewayFixture implements AutoCloseable {
   private static final Crypto CRYPTO = Crypto.createNative();
+
+  /** Each block advances the time by this much, so every retry follows the retention. */
+  private static final Duration RETENTION = Duration.ofMillis(1);
+
   static final Participants PARTICIPANTS =
       new Participants(
           "EUR",
@@ -91,7 +95,7 @@ final class GatewayFixture implements AutoCloseable {
             member,
             0,
             directory,
-            Duration.ofHours(1),
+            RETENTION,
             requestTimeout,
             address,
             address,

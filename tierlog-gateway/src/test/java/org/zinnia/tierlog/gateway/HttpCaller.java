@@ -32,6 +32,10 @@ record HttpCaller(Gateway gateway) {
         body.getBytes(UTF_8));
   }
 
+  HttpResponse<String> postJson(String path, String body) {
+    return sendPost(createRequest(path), "application/json", body.getBytes(UTF_8)).join();
+  }
+
   HttpResponse<String> postXml(byte[] body) {
     return postXml(body, "", "application/xml");
   }

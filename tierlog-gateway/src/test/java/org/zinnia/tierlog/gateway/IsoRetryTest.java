@@ -123,7 +123,7 @@ class IsoRetryTest {
 
   /** Bug 173: a repeated rejection by the ledger lasted only as long as the payment's key. */
   @Test
-  void recordsARejectedOutcomeWhenItIsRepeated() {
+  void repeatsARejectedOutcomeAfterTheRetention() {
     fixture.cluster.setOutcome(Outcome.INSUFFICIENT_FUNDS);
     String file = createFile("run", createKeyedTransaction("key", ""));
     var first = postFile(fixture.gateway, file);
@@ -132,10 +132,8 @@ class IsoRetryTest {
 
     assertThat(postFile(fixture.gateway, file)).isEqualTo(first);
     assertThat(postFile(fixture.gateway, file.replace("Dupont", " Dupont"))).isEqualTo(first);
-
-    assertThat(readRejectionRecords())
-        .extracting(RejectionRecord::reasonCode)
-        .containsExactly("AM04", "AM04");
+    assertThat(new HttpCaller(fixture.gateway).sendGet("/metrics").body())
+        .contains("tierlog_gateway_payments_total{status=\"saved\"} 1");
   }
 
   /** Bug 174: version 0.2.0 stored a namespace without its outer spaces. */
@@ -231,23 +229,26 @@ class IsoRetryTest {
 
   /** Bug 120: AM05 lasted only as long as the other payment's key. */
   @Test
-  void recordsTheRejectionOfEachTransactionWhoseKeyIsInUse() {
+  void rejectsEachTransactionWhoseKeyIsInUseAfterTheRetention() {
     String paid = createKeyedTransaction("key", "");
     postFile(fixture.gateway, createFile("run", paid));
 
-    postFile(fixture.gateway, createFile("run", paid.replace("BBBBFRPP", "AAAADEFF")));
-    var statuses =
-        postFile(fixture.gateway, createFile("run", paid, paid.replace("BBBBFRPP", "CCCCFRPP")));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var conflicts =
+          postFile(fixture.gateway, createFile("run", paid.replace("BBBBFRPP", "AAAADEFF")));
+      var statuses =
+          postFile(fixture.gateway, createFile("run", paid, paid.replace("BBBBFRPP", "CCCCFRPP")));
 
-    assertThat(statuses.getFirst().getTxSts()).isEqualTo("ACSC");
-    assertThat(readRejectionRecords())
-        .extracting(RejectionRecord::reasonCode)
-        .containsExactly("AM05", "RC01");
+      assertRejected(conflicts.getFirst(), "AM05", "index");
+      assertThat(statuses).extracting(status -> status.getTxSts()).containsExactly("ACSC", "RJCT");
+    }
+    assertThat(new HttpCaller(fixture.gateway).sendGet("/metrics").body())
+        .contains("tierlog_gateway_payments_total{status=\"saved\"} 1");
   }
 
   /** Bug 127: a rejection relied on another transaction's older record, and expired with it. */
   @Test
-  void ordersANewRecordForEachRejectionWithTheSameId() throws Exception {
+  void reliesOnOneRecordForEachRejectionWithTheSameId() throws Exception {
     String file = createFile("run", createKeyedTransaction("key", ""));
     Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
     try (Gateway standby =
@@ -260,8 +261,7 @@ class IsoRetryTest {
     var statuses = postFile(fixture.gateway, file.replace("Dupont", "Martin"));
 
     assertRejected(statuses.getFirst(), "RC01", "earlier rejection");
-    List<RejectionRecord> records = readRejectionRecords();
-    assertThat(records).hasSize(3).containsOnly(records.getFirst());
+    assertThat(readRejectionRecords()).hasSize(1);
   }
 
   /** Bug 126: the group header's name for an agent gave one transaction several rejection ids. */

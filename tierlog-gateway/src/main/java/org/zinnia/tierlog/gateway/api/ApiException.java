@@ -20,6 +20,7 @@ public final class ApiException extends RuntimeException {
     INVALID,
     FORBIDDEN,
     NOT_FOUND,
+    OUTCOME_UNKNOWN,
     OVERLOADED,
     UNAVAILABLE,
     TIMEOUT,
@@ -31,6 +32,15 @@ public final class ApiException extends RuntimeException {
   public ApiException(Kind kind, String message) {
     super(message, null, false, false);
     this.kind = kind;
+  }
+
+  /** {@code key} is dated before the cutoff. */
+  public static ApiException createOutcomeUnknown(String key) {
+    return new ApiException(
+        Kind.OUTCOME_UNKNOWN,
+        "outcome unknown: the key "
+            + key
+            + " is older than the gateway's retention, and may have been paid; search the member's payments for it before you pay under a new key");
   }
 
   /** Classifies what an operation has thrown, and logs it if it is a defect. */

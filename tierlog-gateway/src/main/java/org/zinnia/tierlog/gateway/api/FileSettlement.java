@@ -11,9 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,6 @@ import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
-import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
@@ -164,27 +161,11 @@ public final class FileSettlement {
         rejected.add(transaction);
       }
     }
-    Map<Integer, SubmitResult> finalized =
-        finalizeRejections(rejected, FileTransaction::createRejectionRecord, deadlineNs);
-    results.putAll(finalized);
+    results.putAll(finalizeRejections(rejected, deadlineNs));
     Map<Integer, LogResult> logResults =
         new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
     Map<Long, Outcome> outcomes = fetchOutcomes(logResults.values(), deadlineNs);
-    renewRejections(
-        file.transactions().stream()
-            .filter(transaction -> !finalized.containsKey(transaction.position()))
-            .filter(transaction -> !isSavedNow(transaction, results.get(transaction.position())))
-            .toList(),
-        logResults,
-        outcomes,
-        deadlineNs);
     return new StatusReport(file, logResults, outcomes);
-  }
-
-  private static boolean isSavedNow(FileTransaction transaction, @Nullable SubmitResult result) {
-    return transaction.payment() != null
-        && result != null
-        && result.status() == SubmitResult.Status.SAVED;
   }
 
   /** An upload, a takeover or a pause may outlast a governance record that replaces a key. */
@@ -204,12 +185,9 @@ public final class FileSettlement {
    * conflict, by position, for each key that is in use.
    */
   private Map<Integer, SubmitResult> finalizeRejections(
-      List<FileTransaction> transactions,
-      Function<FileTransaction, Optional<RejectionRecord>> createRecord,
-      long deadlineNs) {
-
+      List<FileTransaction> transactions, long deadlineNs) {
     transactions.stream()
-        .flatMap(transaction -> createRecord.apply(transaction).stream())
+        .flatMap(transaction -> transaction.createRejectionRecord().stream())
         .gather(Gatherers.windowFixed(PaymentStore.MAX_PAYMENTS_PER_CALL))
         .gather(
             Gatherers.mapConcurrent(
@@ -236,45 +214,6 @@ public final class FileSettlement {
       }
     }
     return conflicts;
-  }
-
-  /**
-   * A rejection that rests on an earlier payment or record would end with it, which may be soon.
-   */
-  private void renewRejections(
-      List<FileTransaction> transactions,
-      Map<Integer, LogResult> results,
-      Map<Long, Outcome> outcomes,
-      long deadlineNs) {
-    Function<FileTransaction, Optional<RejectionRecord>> createRecord =
-        transaction ->
-            switch (results.get(transaction.position())) {
-              case null -> Optional.empty();
-              case StatusReport.Conflict _ -> transaction.createRejectionRecord();
-              case StatusReport.Rejected(_, String reasonCode) ->
-                  Optional.of(new RejectionRecord(transaction.rejectionId(), reasonCode));
-              case StatusReport.Ordered(long index) ->
-                  Optional.ofNullable(outcomes.get(index))
-                      .filter(outcome -> outcome != Outcome.SETTLED)
-                      .map(StatusReport::getReasonCode)
-                      .map(
-                          reasonCode -> new RejectionRecord(transaction.rejectionId(), reasonCode));
-            };
-    List<FileTransaction> rejected =
-        transactions.stream()
-            .filter(transaction -> createRecord.apply(transaction).isPresent())
-            .toList();
-    finalizeRejections(rejected, createRecord, deadlineNs)
-        .forEach(
-            (position, current) -> {
-              if (current.index() != Objects.requireNonNull(results.get(position)).index()) {
-                throw new ApiException(
-                    ApiException.Kind.UNAVAILABLE,
-                    "the key "
-                        + current.idempotencyKey()
-                        + " has been used by a concurrent request; repeat the same request");
-              }
-            });
   }
 
   private Map<Long, Outcome> fetchOutcomes(Collection<LogResult> results, long deadlineNs) {

@@ -19,6 +19,7 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -176,7 +177,8 @@ public final class GatewayService {
     long deadlineNs = createDeadlineNs();
     Instant asOf =
         Instant.ofEpochMilli(awaitResult(floorRefreshes.requestRead(), deadlineNs).timestampMs());
-    Map<String, SavedPayment> payments = router.findPayments(keys, deadlineNs);
+    FoundPayments found = router.lookUpKeys(keys, deadlineNs);
+    Map<String, SavedPayment> payments = found.payments();
     List<String> knownKeys = keys.stream().filter(payments::containsKey).toList();
     List<SavedPayment> saved = knownKeys.stream().map(payments::get).toList();
     List<Outcome> outcomes =
@@ -192,7 +194,12 @@ public final class GatewayService {
                         knownKeys.get(i), saved.get(i).id(), saved.get(i).index(), outcomes.get(i)))
             .toList();
     return new PaymentStates(
-        states, keys.stream().filter(key -> !payments.containsKey(key)).toList(), asOf);
+        states,
+        keys.stream()
+            .filter(key -> !payments.containsKey(key) && !found.isOutcomeUnknown(key))
+            .toList(),
+        keys.stream().filter(found::isOutcomeUnknown).toList(),
+        asOf);
   }
 
   /**

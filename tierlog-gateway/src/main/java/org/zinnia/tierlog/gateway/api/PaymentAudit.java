@@ -58,7 +58,7 @@ final class PaymentAudit {
             fields
                 .put("key", result.idempotencyKey())
                 .put("status", result.status().name().toLowerCase(Locale.ROOT))
-                .put("index", result.index()));
+                .put("index", result.status().isRefusal() ? null : result.index()));
     return results;
   }
 

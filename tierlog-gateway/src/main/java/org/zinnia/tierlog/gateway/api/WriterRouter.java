@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
@@ -79,6 +80,11 @@ public final class WriterRouter {
     submission.isRefusable = false;
     List<SubmitResult> results = submission.fetchResults();
     metrics.recordResults(results);
+    for (SubmitResult result : results) {
+      if (result.status().isRefusal()) {
+        throw ApiException.createOutcomeUnknown(result.idempotencyKey());
+      }
+    }
     return results;
   }
 
@@ -89,25 +95,38 @@ public final class WriterRouter {
     return submission.fetchResults();
   }
 
-  /** Omits a key only if no gateway had saved it before this call. */
+  /** Omits a key only if no gateway had saved it before this call, and fails if that is unknown. */
   public Map<String, SavedPayment> findPayments(List<String> keys, long deadlineNs) {
+    FoundPayments found = lookUpKeys(keys, deadlineNs);
+    for (String key : keys) {
+      if (found.isOutcomeUnknown(key)) {
+        throw ApiException.createOutcomeUnknown(key);
+      }
+    }
+    return found.payments();
+  }
+
+  /** Like {@link #findPayments}, but also succeeds for keys whose outcome is unknown. */
+  public FoundPayments lookUpKeys(List<String> keys, long deadlineNs) {
     return callWriter(
         store -> {
           Map<String, SavedPayment> payments = new HashMap<>();
+          long cutoffMs = 0;
           boolean isOwnershipProven = false;
           for (List<String> part : Lists.partition(keys, PaymentStore.MAX_PAYMENTS_PER_CALL)) {
-            Map<String, SavedPayment> found = awaitCall(store.findPayments(part), deadlineNs);
-            if (!isOwnershipProven && !found.keySet().containsAll(part)) {
+            FoundPayments found = awaitCall(store.findPayments(part), deadlineNs);
+            if (!isOwnershipProven && !found.payments().keySet().containsAll(part)) {
               awaitCall(store.proveOwnership(), deadlineNs);
               isOwnershipProven = true;
               found = awaitCall(store.findPayments(part), deadlineNs);
             }
-            payments.putAll(found);
+            payments.putAll(found.payments());
+            cutoffMs = Math.max(cutoffMs, found.cutoffMs());
           }
           if (!isOwnershipProven && !payments.isEmpty()) {
             awaitCall(store.checkOwnership(), deadlineNs);
           }
-          return payments;
+          return new FoundPayments(payments, cutoffMs);
         },
         deadlineNs);
   }

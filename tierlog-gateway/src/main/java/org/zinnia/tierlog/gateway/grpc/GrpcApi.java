@@ -282,6 +282,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
           case INVALID -> Status.INVALID_ARGUMENT;
           case FORBIDDEN -> Status.PERMISSION_DENIED;
           case NOT_FOUND -> Status.NOT_FOUND;
+          case OUTCOME_UNKNOWN -> Status.OUT_OF_RANGE;
           case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
           case UNAVAILABLE -> Status.UNAVAILABLE;
           case TIMEOUT -> Status.DEADLINE_EXCEEDED;

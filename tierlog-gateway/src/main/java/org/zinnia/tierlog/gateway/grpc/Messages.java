@@ -52,12 +52,14 @@ final class Messages {
   static SubmitPaymentsResponse encodeResults(List<SubmitResult> results) {
     SubmitPaymentsResponse.Builder response = SubmitPaymentsResponse.newBuilder();
     for (SubmitResult result : results) {
-      response
-          .addResultsBuilder()
-          .setIdempotencyKey(result.idempotencyKey())
-          .setStatus(SubmitStatus.valueOf("SUBMIT_STATUS_" + result.status()))
-          .setId(result.id().toString())
-          .setIndex(result.index());
+      var message =
+          response
+              .addResultsBuilder()
+              .setIdempotencyKey(result.idempotencyKey())
+              .setStatus(SubmitStatus.valueOf("SUBMIT_STATUS_" + result.status()));
+      if (result.id() != null) {
+        message.setId(result.id().toString()).setIndex(result.index());
+      }
     }
     return response.build();
   }
@@ -75,6 +77,7 @@ final class Messages {
     return GetPaymentsResponse.newBuilder()
         .addAllPayments(states.payments().stream().map(Messages::encodeState).toList())
         .addAllUnknownKeys(states.unknownKeys())
+        .addAllOutcomeUnknownKeys(states.outcomeUnknownKeys())
         .setAsOf(states.asOf().toString())
         .build();
   }

@@ -21,12 +21,14 @@ import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Times;
 import org.zinnia.tierlog.gateway.access.Caller;
+import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.LogFeeds.PaymentFilter;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
+import org.zinnia.tierlog.gateway.payment.DatedKeys;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.Checks;
@@ -67,6 +69,9 @@ record HttpApi(
       @Nullable String expiresAt) {}
 
   record KeysBody(@Nullable List<String> idempotencyKeys) {}
+
+  /** A result without an identifier and an index. */
+  record RefusalBody(String idempotencyKey, SubmitResult.Status status) {}
 
   record BatchBody(@Nullable List<@Nullable PaymentFields> payments) {}
 
@@ -115,6 +120,14 @@ record HttpApi(
                 key, body.from(), body.to(), body.amount(), body.attachment(), body.expiresAt())
             .toPayment();
     SubmitResult result = service.submitPayments(caller, List.of(payment)).getFirst();
+    if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
+      throw ApiException.createOutcomeUnknown(key);
+    }
+    Checks.checkArgument(
+        result.status() != SubmitResult.Status.FUTURE_KEY,
+        "the key %s is a UUIDv7 whose time is over %d minutes in the future; check the caller's clock",
+        key,
+        DatedKeys.MAX_CLOCK_SKEW.toMinutes());
     if (result.status() == SubmitResult.Status.CONFLICT) {
       throw new Problem(
           HttpStatus.CONFLICT_409,
@@ -137,8 +150,15 @@ record HttpApi(
         fields.stream().allMatch(Objects::nonNull), "field payments contains null");
     List<Payment> payments =
         IntStream.range(0, fields.size()).mapToObj(i -> fields.get(i).toPaymentAt(i)).toList();
-    exchange.sendJson(
-        HttpStatus.OK_200, Map.of("results", service.submitPayments(caller, payments)));
+    List<Object> results =
+        service.submitPayments(caller, payments).stream().map(HttpApi::createResultBody).toList();
+    exchange.sendJson(HttpStatus.OK_200, Map.of("results", results));
+  }
+
+  private static Object createResultBody(SubmitResult result) {
+    return result.status().isRefusal()
+        ? new RefusalBody(result.idempotencyKey(), result.status())
+        : result;
   }
 
   private void settleFile() {

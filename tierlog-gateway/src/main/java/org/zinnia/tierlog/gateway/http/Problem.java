@@ -41,6 +41,7 @@ final class Problem extends RuntimeException {
           case INVALID -> HttpStatus.BAD_REQUEST_400;
           case FORBIDDEN -> HttpStatus.FORBIDDEN_403;
           case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
+          case OUTCOME_UNKNOWN -> HttpStatus.GONE_410;
           case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
           case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE_503;
           case TIMEOUT -> HttpStatus.GATEWAY_TIMEOUT_504;

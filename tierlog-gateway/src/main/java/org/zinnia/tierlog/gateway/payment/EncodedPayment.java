@@ -4,7 +4,16 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A payment that is ready to be signed. Request threads create it, to spare the writer thread. */
-record EncodedPayment(String key, Bytes instruction, Bytes digest, @Nullable String rejectionKey) {
+record EncodedPayment(
+    String key, Bytes instruction, Bytes digest, @Nullable String rejectionKey, boolean isMessage) {
+  /** Identifies a pending cutoff record. No caller's key is empty. */
+  static final String CUTOFF_KEY = "";
+
+  static EncodedPayment encodeCutoff(long cutoffMs) {
+    return new EncodedPayment(
+        CUTOFF_KEY, GatewayRecord.encodeCutoff(cutoffMs), Bytes.EMPTY, null, false);
+  }
+
   static EncodedPayment encode(KeyedRecord keyed, long timestampMs) {
     return switch (keyed) {
       case Payment payment ->
@@ -14,13 +23,15 @@ record EncodedPayment(String key, Bytes instruction, Bytes digest, @Nullable Str
               payment.computeDigest(),
               payment.rejectionId() == null
                   ? null
-                  : RejectionRecord.formatKey(payment.rejectionId()));
+                  : RejectionRecord.formatKey(payment.rejectionId()),
+              payment.isEncrypted());
       case RejectionRecord rejection ->
           new EncodedPayment(
               rejection.idempotencyKey(),
               GatewayRecord.encodeRejection(rejection, timestampMs),
               RejectionRecord.DIGEST,
-              null);
+              null,
+              false);
     };
   }
 }

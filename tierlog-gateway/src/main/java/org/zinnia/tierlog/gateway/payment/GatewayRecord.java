@@ -18,7 +18,8 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * envelope = "TLG1" | kind (1) | timestamp in ms (8)
  * </pre>
  *
- * @param timestampMs not before the time at which the gateway created the record
+ * @param timestampMs not before the time at which the gateway created the record, except in a
+ *     {@link Kind#CUTOFF}
  * @param payment present exactly if {@code kind} is {@link Kind#PAYMENT} or {@link Kind#MESSAGE}
  * @param rejection present exactly if {@code kind} is {@link Kind#REJECTION}
  */
@@ -36,6 +37,8 @@ public record GatewayRecord(
     MESSAGE('M'),
     /** A {@link RejectionRecord}. */
     REJECTION('X'),
+    /** The member's gateways forget, and refuse, the {@link DatedKeys} below its timestamp. */
+    CUTOFF('T'),
     /** A process starts to write the stream. */
     CLAIM('C'),
     /** Occupies a sequence for which a predecessor may have signed a payment. */
@@ -56,7 +59,7 @@ public record GatewayRecord(
         }
       }
       throw new IllegalArgumentException(
-          "record kind is " + code + ", expected P, M, X, C, F or R");
+          "record kind is " + code + ", expected P, M, X, T, C, F or R");
     }
   }
 
@@ -73,6 +76,10 @@ public record GatewayRecord(
 
   static Bytes encodeRejection(RejectionRecord rejection, long timestampMs) {
     return writeEnvelope(new Encoder(), Kind.REJECTION, timestampMs).write(rejection).toBytes();
+  }
+
+  static Bytes encodeCutoff(long cutoffMs) {
+    return writeEnvelope(new Encoder(), Kind.CUTOFF, cutoffMs).toBytes();
   }
 
   /** The nonce keeps two processes from both taking one claim for their own. */
@@ -107,6 +114,15 @@ public record GatewayRecord(
     } catch (DecodeException | IllegalArgumentException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns empty unless {@code instruction} is a {@link Kind#CUTOFF}. */
+  static Optional<Long> parseCutoffMs(Bytes instruction) {
+    return hasMagicAt(instruction, 0)
+        ? parse(instruction)
+            .filter(parsed -> parsed.kind() == Kind.CUTOFF)
+            .map(GatewayRecord::timestampMs)
+        : Optional.empty();
   }
 
   static boolean hasKind(Bytes instruction, Kind kind) {

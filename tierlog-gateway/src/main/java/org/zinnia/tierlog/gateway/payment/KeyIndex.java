@@ -22,7 +22,7 @@ public final class KeyIndex {
   private final int member;
   private final MonitoredKeyTable table;
   private final MessageCipher cipher;
-  private final RetentionClock clock;
+  private final CutoffPolicy cutoffs;
   private volatile boolean isUpToDate;
 
   public KeyIndex(
@@ -41,11 +41,7 @@ public final class KeyIndex {
     this.member = writableStreams.member();
     this.table = new MonitoredKeyTable(table);
     this.cipher = cipher;
-    this.clock = new RetentionClock(log, retention);
-  }
-
-  public Duration getRetention() {
-    return clock.getRetention();
+    this.cutoffs = new CutoffPolicy(retention);
   }
 
   /** Returns whether the last update of the table has succeeded, so that a takeover is short. */
@@ -73,15 +69,17 @@ public final class KeyIndex {
             nextSequences, next -> next.getValue() != table.getNextSequence(next.getKey()));
     try {
       if (!(isUpToDate && endSequences.isEmpty())
-          && !TableCheck.matchesLog(log, table, nextSequences, clock)) {
+          && !TableCheck.matchesLog(log, table, nextSequences)) {
         LOGGER.log(
             Logger.Level.WARNING, "rebuilding the key table, because the log does not bear it out");
         isUpToDate = false;
         table.clearTable();
       }
       new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences), logTerm)
-          .recoverKeys(clock);
-      table.findPreviousTable().ifPresent(PreviousTable::deleteTable);
+          .recoverKeys();
+      // This write lets an idle standby notice a disk that hangs.
+      table.addRows(List.of(), Map.of());
+      table.deletePreviousTables();
       isUpToDate = true;
     } catch (RuntimeException e) {
       isUpToDate = false;
@@ -119,7 +117,8 @@ public final class KeyIndex {
   public PaymentWriter startWriter(CompletableFuture<?> tableUpdate, Executor executor) {
     prepareTable(tableUpdate);
     try {
-      return PaymentWriter.start(log, writableStreams, table, tableUpdate, cipher, clock, executor);
+      return PaymentWriter.start(
+          log, writableStreams, table, tableUpdate, cipher, cutoffs, executor);
     } catch (RuntimeException e) {
       isUpToDate = false;
       throw e;

@@ -10,13 +10,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 
 /**
- * Adds to a {@link KeyTable} the unexpired payments that it lacks. A stream has no gaps, so the
- * table is complete when it has seen each sequence, whichever replicas answered.
+ * Adds to a {@link KeyTable} the keys and cutoffs that it lacks. A stream has no gaps, so the table
+ * is complete when it has seen each sequence, whichever replicas answered.
  */
 final class KeyRecovery {
   private static final Logger LOGGER = System.getLogger(KeyRecovery.class.getName());
@@ -30,7 +29,7 @@ final class KeyRecovery {
   private final LogAccess log;
   private final StreamSet streams;
   private final KeyTable table;
-  private final Optional<PreviousTable> previousTable;
+  private final Optional<LegacyTable> legacyTable;
   private final MessageCipher cipher;
   private final long logTerm;
   private final Map<Integer, Long> endSequences;
@@ -60,37 +59,28 @@ final class KeyRecovery {
     this.log = log;
     this.streams = streams;
     this.table = table;
-    this.previousTable = table.findPreviousTable();
+    this.legacyTable = table.findLegacyTable();
     this.cipher = cipher;
     this.logTerm = logTerm;
     this.endSequences = endSequences;
   }
 
-  /** Blocks until the table holds every payment that was ordered within the retention. */
-  void recoverKeys(RetentionClock clock) {
-    long cutoffMs = clock.fetchCutoffMs();
-    // This records the cutoff before any record is skipped by it.
-    table.removeExpiredRows(cutoffMs);
+  /**
+   * Blocks until the table covers every record below the end sequences.
+   *
+   * @throws IncompleteTableException if no replica serves one of them
+   */
+  void recoverKeys() {
     endSequences
         .keySet()
         .forEach(stream -> nextSequences.put(stream, table.getNextSequence(stream)));
-    if (countMissingRecords() > 0
-        && table.getAnchor().filter(anchor -> anchor.timestampMs() >= cutoffMs).isEmpty()) {
-      nextSequences.putAll(
-          new ExpirySearch(log, streams, cutoffMs, previousTable.isPresent())
-              .skipExpired(nextSequences, endSequences));
-      if (countMissingRecords() == 0) {
-        table.addRows(List.of(), nextSequences);
-      }
-    }
     while (countMissingRecords() > 0) {
-      readNextRecords(clock);
+      readNextRecords();
     }
-    table.removeExpiredRows(cutoffMs);
   }
 
   /** Continues at the first missing record, which skips the other members' traffic. */
-  private void readNextRecords(RetentionClock clock) {
+  private void readNextRecords() {
     List<InstructionId> ids =
         streams.getStreams().stream()
             .filter(this::isIncomplete)
@@ -102,7 +92,7 @@ final class KeyRecovery {
     for (var lookUp : lookUps.entrySet()) {
       Optional<LogEntry> entry = lookUp.getValue().join();
       if (entry.isEmpty()) {
-        copyLostRecords(lookUp.getKey(), clock);
+        copyLostRecords(lookUp.getKey());
         return;
       }
       records.add(entry.get());
@@ -111,17 +101,20 @@ final class KeyRecovery {
   }
 
   private CompletableFuture<Optional<LogEntry>> lookUpRecord(InstructionId id) {
-    return previousTable.isPresent()
+    return legacyTable.isPresent()
         ? log.findEntry(id)
-        : log.readEntry(id).thenApply(Optional::of);
+        : log.readEntry(id).handle((entry, _) -> Optional.ofNullable(entry));
   }
 
-  private void copyLostRecords(InstructionId firstId, RetentionClock clock) {
-    PreviousTable.RecordRange range =
-        previousTable.orElseThrow().readLostRecords(log, firstId, clock);
+  private void copyLostRecords(InstructionId firstId) {
+    LostRecords range =
+        LostRecords.copyFrom(
+            legacyTable.orElseThrow(() -> IncompleteTableException.forLostRecord(firstId)),
+            log,
+            firstId);
     nextSequences.put(firstId.stream(), range.endSequence());
     table.raiseAnchor(range.anchor());
-    table.addRows(range.rows(), nextSequences);
+    addLatestRows(range.rows());
   }
 
   /** Reads pages of the log until one has no missing record, each while it stores the last. */
@@ -155,19 +148,24 @@ final class KeyRecovery {
   }
 
   private void storeRecords(List<LogEntry> records) {
-    long minTimeMs =
-        table
-            .getAnchor()
-            .filter(anchor -> anchor.index() < records.getFirst().index())
-            .map(TableAnchor::timestampMs)
-            .orElse(0L);
-    List<Long> times = new BlockTimes(log, table).fetchTimes(records, minTimeMs).join();
-    IntStream positions = IntStream.range(0, records.size());
-    table.raiseAnchor(TableAnchor.createNext(log, logTerm, records.getLast(), times.getLast()));
-    table.addRows(
-        (records.size() >= MIN_PARALLEL_RECORDS ? positions.parallel() : positions)
-            .mapToObj(i -> createRow(records.get(i), times.get(i)))
+    table.raiseAnchor(TableAnchor.createNext(log, logTerm, records.getLast()));
+    records.forEach(
+        entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));
+    addLatestRows(
+        (records.size() >= MIN_PARALLEL_RECORDS ? records.parallelStream() : records.stream())
+            .map(this::createRow)
             .flatMap(Optional::stream)
+            .toList());
+  }
+
+  /** Releases before 0.4.0 paid a key again after its retention. Its latest payment counts. */
+  private void addLatestRows(List<KeyTable.Row> rows) {
+    Map<String, SavedPayment> stored =
+        table.findPayments(rows.stream().map(KeyTable.Row::key).toList());
+    table.addRows(
+        rows.stream()
+            .filter(
+                row -> stored.getOrDefault(row.key(), row.saved()).index() <= row.saved().index())
             .toList(),
         nextSequences);
   }
@@ -187,18 +185,18 @@ final class KeyRecovery {
     return records;
   }
 
-  private Optional<KeyTable.Row> createRow(LogEntry entry, long timestampMs) {
+  private Optional<KeyTable.Row> createRow(LogEntry entry) {
     GatewayRecord parsed = GatewayRecord.parse(entry.instruction()).orElse(null);
     if (parsed != null && parsed.rejection() != null) {
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), RejectionRecord.DIGEST);
-      return Optional.of(new KeyTable.Row(parsed.rejection().idempotencyKey(), timestampMs, saved));
+      return Optional.of(new KeyTable.Row(parsed.rejection().idempotencyKey(), saved, false));
     }
     if (parsed == null || parsed.payment() == null) {
       return Optional.empty();
     }
     Payment payment = cipher.restoreDigest(parsed.payment());
     SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.computeDigest());
-    return Optional.of(new KeyTable.Row(payment.idempotencyKey(), timestampMs, saved));
+    return Optional.of(new KeyTable.Row(payment.idempotencyKey(), saved, payment.isEncrypted()));
   }
 
   private long getNextSequence(int stream) {

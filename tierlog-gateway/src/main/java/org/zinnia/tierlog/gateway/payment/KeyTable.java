@@ -3,45 +3,52 @@ package org.zinnia.tierlog.gateway.payment;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * An index of a prefix of each of the gateway's streams, by idempotency key. It is derived from the
- * log, so it may lose any suffix of its updates, or all of them. Any thread may call {@link
- * #findPayments}, and one at a time the other methods.
+ * An index of a prefix of each of the gateway's streams. It has every key of those records, except
+ * for {@link DatedKeys} below its cutoff. It is derived from the log, so it may lose any suffix of
+ * its updates, or all of them. Any thread may call {@link #findPayments}, and one at a time the
+ * other methods.
  */
 public interface KeyTable {
-  /** One key. {@code timestampMs} is not before the time of the block that ordered its payment. */
-  record Row(String key, long timestampMs, SavedPayment saved) {}
+  /**
+   * One key.
+   *
+   * @param isMessage whether the key identifies a pacs.008 transaction, which no cutoff removes
+   */
+  record Row(String key, SavedPayment saved, boolean isMessage) {}
 
-  /** Returns the latest payments of those {@code keys} that the table has. */
+  /** Returns the payments of those {@code keys} that the table has. */
   Map<String, SavedPayment> findPayments(List<String> keys);
 
   /** Returns the first sequence of {@code stream} that the table does not cover. */
   long getNextSequence(int stream);
 
-  /**
-   * Returns the lowest cutoff that removes a row of {@code timestampMs}. Any thread may call it.
-   */
-  long getExpiryMs(long timestampMs);
-
-  /** Returns the highest argument of {@link #removeExpiredRows}, or {@link Long#MIN_VALUE}. */
+  /** Returns the highest argument of {@link #raiseCutoff}, or 0. */
   long getCutoffMs();
 
-  /** Returns the argument of {@link #raiseAnchor} that has the highest index. */
+  /** Returns the highest time below {@code endMs} of a key that a cutoff could remove. */
+  OptionalLong findLatestKeyTimeMs(long endMs);
+
+  /** Returns the last argument of {@link #raiseAnchor} that has the highest index. */
   Optional<TableAnchor> getAnchor();
 
-  /** Precedes {@link #addRows} for the records up to {@code anchor}. */
+  /** Precedes the other updates for the records up to {@code anchor}, and is stored with them. */
   void raiseAnchor(TableAnchor anchor);
 
-  /** Atomically adds {@code rows} and sets the next sequence of some streams. */
+  /** Atomically stores {@code rows}, in their order, and sets the next sequence of some streams. */
   void addRows(List<Row> rows, Map<Integer, Long> nextSequences);
 
-  /** May remove rows whose timestamp is below {@code cutoffMs}, and removes no others. */
-  void removeExpiredRows(long cutoffMs);
+  /** Removes the dated keys below {@code cutoffMs}, including those that are added later. */
+  void raiseCutoff(long cutoffMs);
 
-  /** Makes the table equal to a new one. */
+  /** Makes the table equal to a new one. Its content stays on disk as a previous table. */
   void clearTable();
 
-  /** Returns the table that this one replaces, until that is deleted. */
-  Optional<PreviousTable> findPreviousTable();
+  /** Returns the table of an earlier release, if that states which log it indexes. */
+  Optional<LegacyTable> findLegacyTable();
+
+  /** Deletes the tables that this one replaces. It must cover the whole log. */
+  void deletePreviousTables();
 }

@@ -43,9 +43,6 @@ public interface LogAccess {
    */
   CompletableFuture<Optional<LogEntry>> findEntry(InstructionId id);
 
-  /** Returns the block that ordered {@code index}. Empty as for {@link #findEntry}. */
-  CompletableFuture<Optional<BlockBounds>> findBlock(long index);
-
   /** Returns the first block after a time that has passed. Empty as for {@link #findEntry}. */
   CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs);
 
@@ -55,21 +52,15 @@ public interface LogAccess {
   /** Returns the log's term as of the latest answer. A recovery plan starts a new one. */
   long getLogTerm();
 
-  /** Returns false if the replicas may be of a release whose plans start no term. */
-  boolean hasLogTerms();
+  /** Returns an index below which no recovery plan has dropped an entry of {@code logTerm}. */
+  long getTermEndIndex(long logTerm);
 
-  /** Returns a size of the log that covers every earlier answer. */
-  long getFloor();
-
-  /** Returns a time that has passed: the latest certified timestamp. */
+  /** Returns the latest certified timestamp. No entry that was returned has a later block. */
   long getCertifiedTimeMs();
 
-  /** Returns the host's Unix time, less its clock's forward steps since this process started. */
+  /** Returns the host's Unix time. */
   long getHostTimeMs();
 
-  /**
-   * Returns the current time, erring towards the future. Records are stamped with it, because
-   * versions before 0.3.0 expire keys by the stamp.
-   */
+  /** Returns the current time, as the later of the host's and the log's. */
   long estimateTimeMs();
 }

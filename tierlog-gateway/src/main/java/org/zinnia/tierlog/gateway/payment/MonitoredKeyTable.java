@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -44,8 +45,8 @@ final class MonitoredKeyTable implements KeyTable {
   }
 
   @Override
-  public long getExpiryMs(long timestampMs) {
-    return table.getExpiryMs(timestampMs);
+  public OptionalLong findLatestKeyTimeMs(long endMs) {
+    return callTimed(() -> table.findLatestKeyTimeMs(endMs));
   }
 
   @Override
@@ -69,8 +70,8 @@ final class MonitoredKeyTable implements KeyTable {
   }
 
   @Override
-  public void removeExpiredRows(long cutoffMs) {
-    runTimed(() -> table.removeExpiredRows(cutoffMs));
+  public void raiseCutoff(long cutoffMs) {
+    runTimed(() -> table.raiseCutoff(cutoffMs));
   }
 
   @Override
@@ -79,8 +80,13 @@ final class MonitoredKeyTable implements KeyTable {
   }
 
   @Override
-  public Optional<PreviousTable> findPreviousTable() {
-    return callTimed(table::findPreviousTable);
+  public Optional<LegacyTable> findLegacyTable() {
+    return table.findLegacyTable();
+  }
+
+  @Override
+  public void deletePreviousTables() {
+    runTimed(table::deletePreviousTables);
   }
 
   private void runTimed(Runnable operation) {

@@ -64,10 +64,11 @@ public record Payment(
     }
     // Each retry has another ciphertext. No transfer starts with the zero byte.
     Bytes header = new Encoder().writeByte(0).write(transfer.withAttachment(Bytes.EMPTY)).toBytes();
-    return new Encoder(2 * DIGEST_BYTES)
-        .writeFixedBytes(digestBytes(header))
-        .writeFixedBytes(messageDigest)
-        .toBytes();
+    return digestBytes(
+        new Encoder(2 * DIGEST_BYTES)
+            .writeFixedBytes(digestBytes(header))
+            .writeFixedBytes(messageDigest)
+            .toBytes());
   }
 
   static Bytes digestBytes(Bytes bytes) {

@@ -60,10 +60,7 @@ public final class PaymentWriter {
   }
 
   private record SentBundle(
-      List<PendingPayment> payments,
-      long minTimeMs,
-      CompletableFuture<List<LogEntry>> entries,
-      CompletableFuture<List<Long>> times) {}
+      List<PendingPayment> payments, CompletableFuture<List<LogEntry>> entries) {}
 
   private static final class StreamState {
     final int stream;
@@ -88,10 +85,9 @@ public final class PaymentWriter {
   private final StreamSet streams;
   private final KeyTable table;
   private final KeyLookUps lookUps;
-  private final RetentionClock clock;
+  private final CutoffPolicy cutoffs;
   private final Executor executor;
   private final long logTerm;
-  private long lastProofStartMs;
   private long lastActivityMs;
   private int pauseCount;
   private final List<StreamState> streamStates = new ArrayList<>();
@@ -105,15 +101,14 @@ public final class PaymentWriter {
   private boolean isStopping;
 
   private PaymentWriter(
-      LogAccess log, StreamSet streams, KeyTable table, RetentionClock clock, Executor executor) {
+      LogAccess log, StreamSet streams, KeyTable table, CutoffPolicy cutoffs, Executor executor) {
     this.log = log;
     this.streams = streams;
     this.table = table;
     this.lookUps = new KeyLookUps(table);
-    this.clock = clock;
+    this.cutoffs = cutoffs;
     this.executor = executor;
     this.logTerm = log.getLogTerm();
-    this.lastProofStartMs = log.getHostTimeMs();
     this.lastActivityMs = log.estimateTimeMs();
   }
 
@@ -129,16 +124,15 @@ public final class PaymentWriter {
       KeyTable table,
       CompletableFuture<?> tableUpdate,
       MessageCipher cipher,
-      RetentionClock clock,
+      CutoffPolicy cutoffs,
       Executor executor) {
-    PaymentWriter writer = new PaymentWriter(log, streams, table, clock, executor);
+    PaymentWriter writer = new PaymentWriter(log, streams, table, cutoffs, executor);
     Map<Integer, Long> firstSequences =
         StreamFence.acquireStreams(log, streams, tableUpdate, writer.logTerm);
     Checks.checkState(
-        TableCheck.matchesLog(
-            log, table, Maps.transformValues(firstSequences, first -> first - 1), clock),
+        TableCheck.matchesLog(log, table, Maps.transformValues(firstSequences, first -> first - 1)),
         "the key table is of another log");
-    new KeyRecovery(log, streams, table, cipher, firstSequences, writer.logTerm).recoverKeys(clock);
+    new KeyRecovery(log, streams, table, cipher, firstSequences, writer.logTerm).recoverKeys();
     firstSequences.forEach(
         (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
     return writer;
@@ -172,8 +166,11 @@ public final class PaymentWriter {
     }
     Map<String, SavedPayment> tableRows = readTable(() -> lookUps.completeLookUp(prepared.lookUp));
     boolean wasIdle = pendingPayments.isEmpty();
+    long nowMs = Math.max(log.getCertifiedTimeMs(), log.getHostTimeMs());
     List<CompletableFuture<SubmitResult>> results =
-        prepared.payments.stream().map(payment -> submitPayment(payment, tableRows)).toList();
+        prepared.payments.stream()
+            .map(payment -> submitPayment(payment, tableRows, nowMs))
+            .toList();
     if (wasIdle || unsentBytes >= SEND_THRESHOLD_BYTES) {
       sendPayments();
     }
@@ -186,6 +183,11 @@ public final class PaymentWriter {
     return findPaymentIn(key, readTable(() -> table.findPayments(List.of(key))), saved -> saved);
   }
 
+  /** Returns the time below which {@link #findPayment} may miss {@link DatedKeys}. */
+  public long getCutoffMs() {
+    return table.getCutoffMs();
+  }
+
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
     suspendAfterPause();
@@ -196,13 +198,13 @@ public final class PaymentWriter {
       if (maxCount == 0) {
         return;
       }
-      sendBundle(state, pollBundle(maxCount), log.getCertifiedTimeMs());
+      sendBundle(state, pollBundle(maxCount));
     }
   }
 
   /**
-   * Removes expired keys, and fails if a successor has claimed a stream, which an idle process
-   * would not notice otherwise. Called every few seconds.
+   * Advances the cutoff, and fails if a successor has claimed a stream, which an idle process would
+   * not notice otherwise. Called every few seconds.
    *
    * <p>After a long outage it sends nothing until it has proven its ownership again. A recovery
    * plan may have set a stream back so far that no fence covers the bundles in flight.
@@ -214,6 +216,11 @@ public final class PaymentWriter {
     }
     suspendAfterPause();
     startOwnershipProof();
+    if (!isStopping && !termination.isDone()) {
+      // This write lets an idle writer notice a disk that hangs.
+      table.addRows(List.of(), Map.of());
+      proposeCutoff();
+    }
   }
 
   /**
@@ -231,15 +238,9 @@ public final class PaymentWriter {
             states -> {
               List<Long> verifiedSequences =
                   states.stream().map(state -> state.verifiedSequence).toList();
-              long startMs = log.getHostTimeMs();
-              CompletableFuture<List<Long>> read = log.getNextSequences(streams.getStreams());
-              return read.thenAcceptBothAsync(
-                  read.thenComposeAsync(_ -> verifyAnchorAfterOutage(), executor),
-                  (nextSequences, hasAnchor) -> {
-                    onNextSequences(verifiedSequences, nextSequences, hasAnchor);
-                    lastProofStartMs = startMs;
-                  },
-                  executor);
+              return log.getNextSequences(streams.getStreams())
+                  .thenAcceptAsync(
+                      nextSequences -> onNextSequences(verifiedSequences, nextSequences), executor);
             },
             executor);
   }
@@ -290,18 +291,6 @@ public final class PaymentWriter {
     var _ = proveOwnership().thenRunAsync(() -> onOwnershipProven(startPauseCount), executor);
   }
 
-  /** After a plan that starts no term, another process may have restored the same sequences. */
-  private CompletableFuture<Boolean> verifyAnchorAfterOutage() {
-    suspendAfterPause();
-    boolean wasPaused = Math.abs(log.getHostTimeMs() - lastProofStartMs) >= MIN_OUTAGE_MS;
-    if (log.hasLogTerms() || !(isSuspended() || wasPaused)) {
-      return CompletableFuture.completedFuture(true);
-    }
-    TableAnchor anchor = table.getAnchor().orElseThrow();
-    return log.findEntry(anchor.id())
-        .thenApply(entry -> entry.filter(anchor::matchesEntry).isPresent());
-  }
-
   private void onOwnershipProven(int startPauseCount) {
     suspendAfterPause();
     if (pauseCount != startPauseCount) {
@@ -312,7 +301,7 @@ public final class PaymentWriter {
         List<SentBundle> cancelled = List.copyOf(state.sentBundles);
         state.sentBundles.clear();
         state.inFlightCount = 0;
-        cancelled.forEach(bundle -> sendBundle(state, bundle.payments(), bundle.minTimeMs()));
+        cancelled.forEach(bundle -> sendBundle(state, bundle.payments()));
       }
     }
     unprovenRoundCount = 0;
@@ -341,7 +330,7 @@ public final class PaymentWriter {
   }
 
   private CompletableFuture<SubmitResult> submitPayment(
-      EncodedPayment payment, Map<String, SavedPayment> tableRows) {
+      EncodedPayment payment, Map<String, SavedPayment> tableRows, long nowMs) {
     String key = payment.key();
     Bytes digest = payment.digest();
     // A conflict also waits for the earlier payment, which a crash could still discard.
@@ -352,17 +341,40 @@ public final class PaymentWriter {
                 digest.equals(earlier.digest()) ? Status.REPLAYED : Status.CONFLICT,
                 earlier.id(),
                 earlier.index());
-    // A rejection is ordered again, because its saved record may be about to expire.
-    return findPaymentIn(key, RejectionRecord.isRejectionKey(key) ? Map.of() : tableRows, toResult)
+    return findPaymentIn(key, tableRows, toResult)
         .or(
             () ->
                 Optional.ofNullable(payment.rejectionKey())
                     .flatMap(rejectionKey -> findPaymentIn(rejectionKey, tableRows, toResult)))
+        .or(() -> findRefusal(payment, nowMs).map(CompletableFuture::completedFuture))
         .orElseGet(
             () ->
                 enqueuePayment(payment)
                     .thenApply(
                         saved -> new SubmitResult(key, Status.SAVED, saved.id(), saved.index())));
+  }
+
+  /** The cutoff is read after the key's look-up, so it covers any row that the look-up missed. */
+  private Optional<SubmitResult> findRefusal(EncodedPayment payment, long nowMs) {
+    String key = payment.key();
+    if (DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
+      return Optional.of(SubmitResult.createRefusal(key, Status.OUTCOME_UNKNOWN));
+    }
+    return !payment.isMessage() && DatedKeys.isInFuture(key, nowMs)
+        ? Optional.of(SubmitResult.createRefusal(key, Status.FUTURE_KEY))
+        : Optional.empty();
+  }
+
+  /** The table takes a cutoff only once it is ordered, so that every gateway refuses alike. */
+  private void proposeCutoff() {
+    if (!pendingPayments.containsKey(EncodedPayment.CUTOFF_KEY)) {
+      cutoffs
+          .findNextCutoffMs(log, table)
+          .ifPresent(
+              cutoffMs -> {
+                var _ = enqueuePayment(EncodedPayment.encodeCutoff(cutoffMs));
+              });
+    }
   }
 
   private CompletableFuture<SavedPayment> enqueuePayment(EncodedPayment payment) {
@@ -387,18 +399,15 @@ public final class PaymentWriter {
     return payments;
   }
 
-  /** {@code minTimeMs} is the certified time at the first sending, which may have succeeded. */
-  private void sendBundle(StreamState state, List<PendingPayment> payments, long minTimeMs) {
+  private void sendBundle(StreamState state, List<PendingPayment> payments) {
     CompletableFuture<List<LogEntry>> entries =
         log.submitBundle(
             streams.createId(state.stream, state.getNextSequence()),
             payments.stream().map(pending -> pending.payment().instruction()).toList(),
             logTerm);
     state.inFlightCount += payments.size();
-    CompletableFuture<List<Long>> times =
-        entries.thenCompose(ordered -> new BlockTimes(log, table).fetchTimes(ordered, minTimeMs));
-    state.sentBundles.add(new SentBundle(payments, minTimeMs, entries, times));
-    var _ = times.whenCompleteAsync((_, _) -> recordResults(state), executor);
+    state.sentBundles.add(new SentBundle(payments, entries));
+    var _ = entries.whenCompleteAsync((_, _) -> recordResults(state), executor);
   }
 
   /** Takes results in the order of sequence, so that the table covers a prefix of the stream. */
@@ -408,7 +417,7 @@ public final class PaymentWriter {
       while (!termination.isDone()
           && !isSuspended()
           && !state.sentBundles.isEmpty()
-          && state.sentBundles.element().times().isDone()) {
+          && state.sentBundles.element().entries().isDone()) {
         recordBundle(state, state.sentBundles.remove());
         sendReleasesIfDrained();
       }
@@ -419,7 +428,6 @@ public final class PaymentWriter {
 
   private void recordBundle(StreamState state, SentBundle bundle) {
     List<LogEntry> entries = bundle.entries().join();
-    List<Long> times = bundle.times().join();
     List<KeyTable.Row> rows = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size(); i++) {
       EncodedPayment payment = bundle.payments().get(i).payment();
@@ -428,9 +436,9 @@ public final class PaymentWriter {
         throw new FencedException(state.stream);
       }
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.digest());
-      rows.add(new KeyTable.Row(payment.key(), times.get(i), saved));
+      rows.add(new KeyTable.Row(payment.key(), saved, payment.isMessage()));
     }
-    TableAnchor anchor = TableAnchor.createNext(log, logTerm, entries.getLast(), times.getLast());
+    TableAnchor anchor = TableAnchor.createNext(log, logTerm, entries.getLast());
     state.verifiedSequence += rows.size();
     state.inFlightCount -= rows.size();
     for (int i = 0; i < rows.size(); i++) {
@@ -441,6 +449,10 @@ public final class PaymentWriter {
       waiters.completeKey(pending.payment().key(), rows.get(i).saved());
     }
     table.raiseAnchor(anchor);
+    if (rows.removeIf(row -> row.key().equals(EncodedPayment.CUTOFF_KEY))) {
+      entries.forEach(
+          entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));
+    }
     // The callers need not wait for this: a table that lacks the rows is completed from the log.
     lookUps.addRows(rows, Map.of(state.stream, state.verifiedSequence));
   }
@@ -449,12 +461,10 @@ public final class PaymentWriter {
    * A successor's payments start a window above its claim, and so above all that is in flight. A
    * sequence below one that was verified before the read shows that the log has dropped blocks.
    */
-  private void onNextSequences(
-      List<Long> verifiedSequences, List<Long> nextSequences, boolean hasAnchor) {
+  private void onNextSequences(List<Long> verifiedSequences, List<Long> nextSequences) {
     checkRunning();
     try {
       TableAnchor.checkTerm(log, logTerm);
-      Checks.checkState(hasAnchor, "the log no longer returns the writer's last record");
       for (int i = 0; i < streamStates.size(); i++) {
         long nextSequence = nextSequences.get(i);
         if (nextSequence < verifiedSequences.get(i)
@@ -462,10 +472,6 @@ public final class PaymentWriter {
           throw new FencedException(streamStates.get(i).stream);
         }
       }
-      Checks.checkState(
-          !clock.isPremature(table.getCutoffMs()),
-          "the key table has expired keys by a wrong time, and the next term rebuilds it");
-      table.removeExpiredRows(clock.getCutoffMs());
     } catch (RuntimeException e) {
       fail(e);
       throw e;

@@ -5,25 +5,31 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.UInt64AddOperator;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /**
- * The native option objects of a {@link RocksKeyTable}. Write buffers and indexes share one cache
- * of fixed size. Bloom filters stay outside it, at two bytes for each retained key: nearly every
- * look-up is of a new key and probes every level of every generation, so filters must never be
- * evicted.
+ * The native option objects of a {@link RocksKeyTable}. Write buffers, indexes and Bloom filters
+ * share one cache of fixed size. Indexes and filters are partitioned, so that a look-up in a table
+ * that has outgrown the cache reads single blocks.
  */
 final class RocksSettings implements AutoCloseable {
   private static final long CACHE_BYTES = 256 << 20;
@@ -32,7 +38,9 @@ final class RocksSettings implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
 
   /** Most look-ups are of new keys, and each false positive reads a block. */
-  private static final int FILTER_BITS_PER_KEY = 16;
+  private static final int FILTER_BITS_PER_KEY = 10;
+
+  private static final int MAX_OPEN_FILES = 4096;
 
   static {
     loadNativeLibrary();
@@ -42,12 +50,12 @@ final class RocksSettings implements AutoCloseable {
   private final WriteBufferManager writeBuffers =
       new WriteBufferManager(8 * WRITE_BUFFER_BYTES, cache);
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+  private final UInt64AddOperator addOperator = new UInt64AddOperator();
   private final WriteOptions writeOptions = new WriteOptions();
   private final DBOptions databaseOptions =
       new DBOptions()
           .setCreateIfMissing(true)
-          // Even without the write-ahead log, next sequences are then never ahead of their rows.
-          .setAtomicFlush(true)
+          .setMaxOpenFiles(MAX_OPEN_FILES)
           .setWriteBufferManager(writeBuffers)
           .setMaxTotalWalSize(4 * WRITE_BUFFER_BYTES)
           .setMaxLogFileSize(1 << 20)
@@ -57,11 +65,16 @@ final class RocksSettings implements AutoCloseable {
           .setWriteBufferSize(WRITE_BUFFER_BYTES)
           .setMemtableWholeKeyFiltering(true)
           .setMemtablePrefixBloomSizeRatio(0.03)
+          .setMergeOperator(addOperator)
           .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setTableFormatConfig(
               new BlockBasedTableConfig()
                   .setBlockCache(cache)
                   .setFilterPolicy(filter)
+                  .setPartitionFilters(true)
+                  .setCacheIndexAndFilterBlocks(true)
+                  .setPinL0FilterAndIndexBlocksInCache(true)
                   .setIndexType(IndexType.kTwoLevelIndexSearch));
 
   /** Deletes the extracted library once it is mapped, so that a killed process leaves no file. */
@@ -76,12 +89,22 @@ final class RocksSettings implements AutoCloseable {
     }
   }
 
-  DBOptions getDatabaseOptions() {
-    return databaseOptions;
-  }
-
-  ColumnFamilyOptions getFamilyOptions() {
-    return familyOptions;
+  /** Adds to {@code otherFamilies} each column family except the default one. */
+  RocksDB openDatabase(Path directory, List<ColumnFamilyHandle> otherFamilies)
+      throws RocksDBException {
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions));
+    try (Options options = new Options()) {
+      for (byte[] name : RocksDB.listColumnFamilies(options, directory.toString())) {
+        if (!Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)) {
+          descriptors.add(new ColumnFamilyDescriptor(name, familyOptions));
+        }
+      }
+    }
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    RocksDB database = RocksDB.open(databaseOptions, directory.toString(), descriptors, families);
+    otherFamilies.addAll(families.subList(1, families.size()));
+    return database;
   }
 
   WriteOptions getWriteOptions() {
@@ -90,7 +113,7 @@ final class RocksSettings implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(familyOptions, databaseOptions, writeOptions, filter, writeBuffers, cache)
+    List.of(familyOptions, databaseOptions, writeOptions, addOperator, filter, writeBuffers, cache)
         .forEach(AbstractNativeReference::close);
   }
 }

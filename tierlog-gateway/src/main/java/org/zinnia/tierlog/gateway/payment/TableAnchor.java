@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 public record TableAnchor(
     InstructionId id, long index, Hash instructionHash, long timestampMs, long logTerm)
     implements Encodable {
+  /** In a {@link LegacyTable} that was written before protocol version 3. */
   static final long UNKNOWN_TERM = -1;
 
   static TableAnchor fromEntry(LogEntry entry, long timestampMs, long logTerm) {
@@ -28,10 +29,9 @@ public record TableAnchor(
    * Returns the next anchor of a table that was verified in {@code verifiedTerm}. After a plan it
    * throws instead, because that anchor would hide the rows of dropped records from every check.
    */
-  static TableAnchor createNext(
-      LogAccess log, long verifiedTerm, LogEntry entry, long timestampMs) {
+  static TableAnchor createNext(LogAccess log, long verifiedTerm, LogEntry entry) {
     checkTerm(log, verifiedTerm);
-    return fromEntry(entry, timestampMs, log.hasLogTerms() ? verifiedTerm : UNKNOWN_TERM);
+    return fromEntry(entry, log.getCertifiedTimeMs(), verifiedTerm);
   }
 
   static void checkTerm(LogAccess log, long verifiedTerm) {

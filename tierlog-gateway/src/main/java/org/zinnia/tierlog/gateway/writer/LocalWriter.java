@@ -19,6 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
@@ -85,7 +86,7 @@ final class LocalWriter implements PaymentStore {
   }
 
   @Override
-  public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
+  public CompletableFuture<FoundPayments> findPayments(List<String> keys) {
     return startCall(
         call ->
             CompletableFuture.completedFuture(keys)
@@ -151,14 +152,18 @@ final class LocalWriter implements PaymentStore {
     return call;
   }
 
-  private CompletableFuture<Map<String, SavedPayment>> collectPayments(
+  private CompletableFuture<FoundPayments> collectPayments(
       List<String> keys, CompletableFuture<?> call) {
     Map<String, CompletableFuture<SavedPayment>> payments = new HashMap<>();
     for (String key : keys) {
       var _ = payments.computeIfAbsent(key, _ -> writer.findPayment(key).orElse(null));
     }
+    long cutoffMs = writer.getCutoffMs();
     return combineFutures(payments.values(), call)
-        .thenApply(_ -> Map.copyOf(Maps.transformValues(payments, CompletableFuture::join)));
+        .thenApply(
+            _ ->
+                new FoundPayments(
+                    Map.copyOf(Maps.transformValues(payments, CompletableFuture::join)), cutoffMs));
   }
 
   private void runOrFail(Runnable task) {

@@ -1,10 +1,9 @@
 package org.zinnia.tierlog.gateway.writer;
 
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
-import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 
 /** The member's writer, in this process or another. Thread-safe. */
@@ -15,7 +14,7 @@ public interface PaymentStore {
   CompletableFuture<List<SubmitResult>> submitPayments(List<? extends KeyedRecord> payments);
 
   /** Returns the payments of those {@code keys} that the writer knows, once they are saved. */
-  CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys);
+  CompletableFuture<FoundPayments> findPayments(List<String> keys);
 
   /** See {@link org.zinnia.tierlog.gateway.payment.PaymentWriter#proveOwnership}. */
   CompletableFuture<Void> proveOwnership();

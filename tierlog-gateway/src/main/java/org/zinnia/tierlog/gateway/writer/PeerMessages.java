@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Metadata;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
@@ -81,25 +83,40 @@ final class PeerMessages {
 
   static void encodeResult(Encoder encoder, SubmitResult result) {
     encoder.writeString(result.idempotencyKey()).writeString(result.status().name());
-    encodeId(encoder, result.id()).writeLong(result.index());
+    if (result.id() != null) {
+      encodeId(encoder, result.id()).writeLong(result.index());
+    }
   }
 
   static SubmitResult decodeResult(Decoder decoder) {
-    return new SubmitResult(
-        decodeKey(decoder),
-        SubmitResult.Status.valueOf(decoder.readString(MAX_MESSAGE_BYTES)),
-        decodeId(decoder),
+    String key = decodeKey(decoder);
+    SubmitResult.Status status = SubmitResult.Status.valueOf(decoder.readString(MAX_MESSAGE_BYTES));
+    return status.isRefusal()
+        ? SubmitResult.createRefusal(key, status)
+        : new SubmitResult(key, status, decodeId(decoder), decoder.readLong());
+  }
+
+  static void encodeFound(Encoder encoder, FoundPayments found) {
+    encoder
+        .writeList(found.payments().entrySet(), PeerMessages::encodeRow)
+        .writeLong(found.cutoffMs());
+  }
+
+  static FoundPayments decodeFound(Decoder decoder) {
+    return new FoundPayments(
+        ImmutableMap.copyOf(
+            decoder.readList(PaymentStore.MAX_PAYMENTS_PER_CALL, PeerMessages::decodeRow)),
         decoder.readLong());
   }
 
-  static void encodeRow(Encoder encoder, Map.Entry<String, SavedPayment> row) {
+  private static void encodeRow(Encoder encoder, Map.Entry<String, SavedPayment> row) {
     SavedPayment saved = row.getValue();
     encodeId(encoder.writeString(row.getKey()), saved.id())
         .writeLong(saved.index())
         .writeBytes(saved.digest());
   }
 
-  static Map.Entry<String, SavedPayment> decodeRow(Decoder decoder) {
+  private static Map.Entry<String, SavedPayment> decodeRow(Decoder decoder) {
     return Map.entry(
         decodeKey(decoder),
         new SavedPayment(

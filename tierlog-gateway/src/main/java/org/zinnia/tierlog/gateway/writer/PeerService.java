@@ -8,7 +8,6 @@ import com.google.protobuf.BytesValue;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,21 +18,18 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
-import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /** Passes the standbys' calls to this process's writer. Thread-safe. */
 final class PeerService extends WriterGrpc.WriterImplBase {
   private final Supplier<Optional<String>> unreadyReason;
-  private final Duration retention;
 
   /** Null on a standby, and incomplete while the process is becoming the writer. */
   private volatile @Nullable CompletableFuture<PaymentStore> writer;
 
   private volatile boolean requiresUpgrade;
 
-  PeerService(Supplier<Optional<String>> unreadyReason, Duration retention) {
+  PeerService(Supplier<Optional<String>> unreadyReason) {
     this.unreadyReason = unreadyReason;
-    this.retention = retention;
   }
 
   void setWriter(@Nullable CompletableFuture<PaymentStore> writer) {
@@ -56,8 +52,7 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     sendResponse(
         responses,
         isWriter
-            ? CompletableFuture.completedFuture(
-                encodeList(List.of(retention.toMillis()), Encoder::writeLong))
+            ? CompletableFuture.completedFuture(BytesValue.getDefaultInstance())
             : createRefusal());
   }
 
@@ -89,7 +84,7 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     sendResponse(
         responses,
         callWriter(store -> store.findPayments(keys))
-            .thenApply(rows -> encodeList(rows.entrySet(), PeerMessages::encodeRow)));
+            .thenApply(found -> encodeList(List.of(found), PeerMessages::encodeFound)));
   }
 
   @Override

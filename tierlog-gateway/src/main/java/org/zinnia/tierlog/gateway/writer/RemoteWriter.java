@@ -15,17 +15,14 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
-import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
-import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
@@ -64,16 +61,6 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
     return adaptFuture(stub.withDeadlineAfter(PING_TIMEOUT).ping(PING), response -> response);
   }
 
-  /** Completes with zero for a version before 0.3.0, which cannot prove its ownership. */
-  CompletableFuture<Duration> fetchRetention() {
-    return sendPing()
-        .thenApply(
-            response ->
-                response.getValue().isEmpty()
-                    ? Duration.ZERO
-                    : Duration.ofMillis(decodeList(response, Decoder::readLong).getFirst()));
-  }
-
   /** Completes with whether the writer is ready. Any other failure of the ping fails it. */
   CompletableFuture<Boolean> fetchReadiness() {
     return sendPing()
@@ -94,12 +81,10 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
+  public CompletableFuture<FoundPayments> findPayments(List<String> keys) {
     return adaptFuture(
         stub.findPayments(encodeList(keys, Encoder::writeString)),
-        response ->
-            decodeList(response, PeerMessages::decodeRow).stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        response -> decodeList(response, PeerMessages::decodeFound).getFirst());
   }
 
   @Override

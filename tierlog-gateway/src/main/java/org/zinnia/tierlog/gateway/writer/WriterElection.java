@@ -96,7 +96,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
     this.identity = identity;
     this.keys = keys;
     this.listenerFailure = listenerFailure;
-    this.peerService = new PeerService(this::findFailure, keys.getRetention());
+    this.peerService = new PeerService(this::findFailure);
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
     var _ = upgradeEnforcement.thenRun(peerService::requireUpgrade);
@@ -228,15 +228,8 @@ public final class WriterElection implements TermSource, AutoCloseable {
         }
         if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {
           firstAnswer.join();
-          if (remote.fetchRetention().join().compareTo(keys.getRetention()) >= 0) {
-            LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
-            startTerm(new Term(termNumber, remote), writer);
-          } else if (keys.isUpToDate()) {
-            LOGGER.log(
-                Logger.Level.WARNING,
-                "the writer, " + writer + ", has a shorter retention or an earlier version");
-            break;
-          }
+          LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
+          startTerm(new Term(termNumber, remote), writer);
         }
         if (needsNewTerm(writer) && keys.isUpToDate()) {
           break;

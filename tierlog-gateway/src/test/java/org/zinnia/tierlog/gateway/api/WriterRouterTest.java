@@ -7,16 +7,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
-import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
@@ -141,7 +140,7 @@ class WriterRouterTest {
     }
 
     @Override
-    public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
+    public CompletableFuture<FoundPayments> findPayments(List<String> keys) {
       throw new UnsupportedOperationException();
     }
 

@@ -28,7 +28,7 @@ class MessagesTest {
             Limits.MAX_COUNTER,
             Outcome.SETTLED);
     PaymentStates states =
-        new PaymentStates(Collections.nCopies(20_000, state), List.of(), Instant.EPOCH);
+        new PaymentStates(Collections.nCopies(20_000, state), List.of(), List.of(), Instant.EPOCH);
     AccountBalances balances =
         AccountBalances.newBuilder()
             .setAccount("9999:99999")

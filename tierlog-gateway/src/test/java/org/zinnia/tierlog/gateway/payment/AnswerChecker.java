@@ -3,19 +3,16 @@ package org.zinnia.tierlog.gateway.payment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Checks gateways' final answers against a {@link ModelLog}. */
 final class AnswerChecker {
   /** The state of the log when a request starts. */
-  record Start(int logSize, long timeMs) {}
+  record Start(int logSize) {}
 
   /** One payment of one request. */
   static final class Attempt {
@@ -32,17 +29,13 @@ final class AnswerChecker {
   private final ModelLog log;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Set<Long> savedIndexes = new HashSet<>();
-  private final Map<Bytes, Long> retentionsAtSigning = new HashMap<>();
-
-  /** That of all running gateways. */
-  long retentionMs;
 
   AnswerChecker(ModelLog log) {
     this.log = log;
   }
 
   Start recordStart() {
-    return new Start(log.entries.size(), log.timeMs);
+    return new Start(log.entries.size());
   }
 
   Attempt recordAttempt(Payment payment) {
@@ -50,23 +43,19 @@ final class AnswerChecker {
     return attempts.getLast();
   }
 
-  void recordSigning(List<Bytes> instructions) {
-    instructions.forEach(
-        instruction -> retentionsAtSigning.merge(instruction, retentionMs, Math::min));
-  }
-
   /** Forgets the requests before a truncation of the log, except as the origin of what remains. */
   void recordTruncation() {
     savedIndexes.clear();
-    attempts.replaceAll(attempt -> new Attempt(attempt.payment, new Start(0, 0)));
+    attempts.replaceAll(attempt -> new Attempt(attempt.payment, new Start(0)));
   }
 
   void checkResult(Attempt attempt, SubmitResult result) {
     String key = attempt.payment.idempotencyKey();
+    if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
+      checkOutcomeUnknown(key);
+      return;
+    }
     checkFound(key, attempt.start, result.id(), result.index());
-    assertThat(attempt.start.timeMs() - log.getTimeMs(result.index()))
-        .as("age in ms of %s", result)
-        .isLessThanOrEqualTo(retentionMs);
     LogEntry entry = log.entries.get((int) result.index());
     assertThat(result.status() == SubmitResult.Status.CONFLICT)
         .as("whether %s is a conflict", result)
@@ -92,26 +81,20 @@ final class AnswerChecker {
   void checkUnknown(String key, Start start) {
     assertThat(listEntries(key))
         .as("payments of the unknown %s", key)
-        .noneMatch(
-            entry ->
-                entry.index() < start.logSize()
-                    && log.timeMs - log.getTimeMs(entry.index()) <= retentionMs);
+        .noneMatch(entry -> entry.index() < start.logSize());
   }
 
-  /** No key is paid twice within the retention, and no refused payment at all. */
+  void checkOutcomeUnknown(String key) {
+    assertThat(log.hasCutoffAbove(key)).as("whether a cutoff above %s is ordered", key).isTrue();
+  }
+
+  /** No key is paid twice, and no refused payment at all. */
   void checkLog() {
-    Map<String, Long> previousTimesMs = new HashMap<>();
+    assertThat(log.listPaidKeys()).doesNotHaveDuplicates();
     for (LogEntry entry : log.entries) {
       Payment payment = parsePayment(entry);
       if (payment != null) {
         assertThat(listOrigins(entry)).as("unrefused requests for %s", payment).isNotEmpty();
-        long timeMs = log.getTimeMs(entry.index());
-        Long previousMs = previousTimesMs.put(payment.idempotencyKey(), timeMs);
-        if (previousMs != null) {
-          assertThat(timeMs - previousMs)
-              .as("ms between two payments of %s", payment.idempotencyKey())
-              .isGreaterThan(retentionsAtSigning.get(entry.instruction()));
-        }
       }
     }
   }

@@ -26,7 +26,7 @@ class ExactlyOnceTest {
   private static final int STEP_COUNT = 300;
 
   @Test
-  void savesEachKeyOnceWithinItsRetention() {
+  void savesEachKeyOnce() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
         new Run(seed).runAndCheck();
@@ -45,6 +45,7 @@ class ExactlyOnceTest {
     private final ModelLog log = new ModelLog();
     private final List<ModelProcess> running = new ArrayList<>();
     private final List<Request> requests = new ArrayList<>();
+    private final Map<Integer, String> keysByNumber = new HashMap<>();
     private MemoryKeyTable disk = new MemoryKeyTable();
     private int keyCount = 1;
     private int startDepth;
@@ -72,7 +73,7 @@ class ExactlyOnceTest {
           .hasSize(keyCount)
           .allMatch(request -> request.result().isDone());
       assertThat(last.writer.getTermination()).isNotDone();
-      checkNoDuplicates();
+      assertThat(log.listPaidKeys()).doesNotHaveDuplicates();
       requests.forEach(this::checkResult);
     }
 
@@ -164,7 +165,9 @@ class ExactlyOnceTest {
     }
 
     private Payment choosePayment(int keyNumber) {
-      return createPayment("key-" + keyNumber, random.nextInt(10) == 0 ? 2 : 1);
+      return createPayment(
+          keysByNumber.computeIfAbsent(keyNumber, _ -> Payments.createKey(log.timeMs, keyNumber)),
+          random.nextInt(10) == 0 ? 2 : 1);
     }
 
     /** Results arrive between the request thread's look-up and the writer's turn. */
@@ -181,26 +184,15 @@ class ExactlyOnceTest {
       }
     }
 
-    private void checkNoDuplicates() {
-      Map<String, GatewayRecord> previousByKey = new HashMap<>();
-      for (LogEntry entry : log.entries) {
-        GatewayRecord current = GatewayRecord.parse(entry.instruction()).orElseThrow();
-        if (entry.id().member() == ModelLog.MEMBER && current.payment() != null) {
-          GatewayRecord previous = previousByKey.put(current.payment().idempotencyKey(), current);
-          if (previous != null) {
-            assertThat(current.timestampMs() - previous.timestampMs())
-                .as("ms between two payments of %s", current.payment().idempotencyKey())
-                .isGreaterThan(retention.toMillis());
-          }
-        }
-      }
-    }
-
     private void checkResult(Request request) {
       if (request.result().state() != Future.State.SUCCESS) {
         return;
       }
       SubmitResult result = request.result().join();
+      if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
+        assertThat(log.hasCutoffAbove(result.idempotencyKey())).as("cutoff of %s", result).isTrue();
+        return;
+      }
       LogEntry entry = log.entries.get((int) result.index());
       Payment logged = GatewayRecord.parse(entry.instruction()).orElseThrow().payment();
       assertThat(entry.id()).isEqualTo(result.id());

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -17,7 +19,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,7 +76,8 @@ class FinalAnswersTest {
     }
 
     for (String answer :
-        List.of("SAVED", "REPLAYED", "CONFLICT", "OVERLOADED", "found", "unknown")) {
+        List.of(
+            "SAVED", "REPLAYED", "CONFLICT", "OUTCOME_UNKNOWN", "OVERLOADED", "found", "unknown")) {
       assertThat(answerCounts.count(answer))
           .as("%s in %s", answer, answerCounts)
           .isGreaterThan(SEED_COUNT);
@@ -92,6 +94,8 @@ class FinalAnswersTest {
     private final List<ModelGateway> gateways = new ArrayList<>();
     private final List<Map.Entry<ModelLog.SignedBundle, CompletableFuture<List<LogEntry>>>>
         submissions = new ArrayList<>();
+    private final Map<Integer, String> keysByNumber = new HashMap<>();
+    private long retentionMs;
     private int keyCount = 1;
     private boolean hasFaults = true;
 
@@ -100,7 +104,7 @@ class FinalAnswersTest {
       this.scheduler = scheduler;
 
       streams = new StreamSet(ModelLog.MEMBER, 256, random.nextInt(1, 3), random.nextInt(2, 6));
-      checker.retentionMs = chooseRetentionMs();
+      retentionMs = chooseRetentionMs();
       for (int i = 0; i < GATEWAY_COUNT; i++) {
         gateways.add(new ModelGateway(new MemoryKeyTable()));
       }
@@ -120,7 +124,7 @@ class FinalAnswersTest {
       last.takeOver();
       runUntilIdle();
       last.submitPayments(
-          IntStream.range(0, keyCount).mapToObj(key -> createPayment("key-" + key, 1)).toList());
+          IntStream.range(0, keyCount).mapToObj(key -> createPayment(getKey(key), 1)).toList());
       runUntilIdle();
       assertThat(last.requestCount).as("unanswered requests without faults").isZero();
       checker.checkLog();
@@ -137,7 +141,7 @@ class FinalAnswersTest {
       ModelGateway gateway = gateways.get(slot);
       int choice = random.nextInt(2000);
       if (choice < 1) {
-        checker.retentionMs = chooseRetentionMs();
+        retentionMs = chooseRetentionMs();
         restartGateways();
       } else if (choice < 2) {
         checker.checkLog();
@@ -201,9 +205,13 @@ class FinalAnswersTest {
       return random.nextInt(3) == 0 ? 100_000 : random.nextInt(5, 60);
     }
 
+    private String getKey(int number) {
+      return keysByNumber.computeIfAbsent(number, _ -> Payments.createKey(log.timeMs, number));
+    }
+
     private String chooseKey() {
-      return "key-"
-          + (random.nextInt(4) == 0
+      return getKey(
+          random.nextInt(4) == 0
               ? keyCount++
               : keyCount - 1 - random.nextInt(Math.min(keyCount, 6)));
     }
@@ -228,11 +236,7 @@ class FinalAnswersTest {
         this.table = table;
         keys =
             new KeyIndex(
-                createLogAccess(),
-                streams,
-                table,
-                Payments.CIPHER,
-                Duration.ofMillis(checker.retentionMs));
+                createLogAccess(), streams, table, Payments.CIPHER, Duration.ofMillis(retentionMs));
         router = new WriterRouter(this, () -> floor, identity, metrics, Duration.ZERO);
       }
 
@@ -297,10 +301,12 @@ class FinalAnswersTest {
         startRequest(
             List.of(),
             deadlineNs -> {
-              Map<String, SavedPayment> found = router.findPayments(requestedKeys, deadlineNs);
+              FoundPayments found = router.lookUpKeys(requestedKeys, deadlineNs);
               for (String key : requestedKeys) {
-                SavedPayment saved = found.get(key);
-                if (saved == null) {
+                SavedPayment saved = found.payments().get(key);
+                if (found.isOutcomeUnknown(key)) {
+                  checker.checkOutcomeUnknown(key);
+                } else if (saved == null) {
                   checker.checkUnknown(key, start);
                 } else {
                   checker.checkFound(key, start, saved.id(), saved.index());
@@ -372,7 +378,6 @@ class FinalAnswersTest {
 
       private CompletableFuture<List<LogEntry>> submitBundle(
           InstructionId firstId, List<Bytes> instructions) {
-        checker.recordSigning(instructions);
         submissions.add(
             Map.entry(log.signBundle(firstId, instructions), new CompletableFuture<>()));
         return host.deliverResult(submissions.getLast().getValue());
@@ -402,10 +407,10 @@ class FinalAnswersTest {
       }
 
       @Override
-      public CompletableFuture<Map<String, SavedPayment>> findPayments(List<String> keys) {
+      public CompletableFuture<FoundPayments> findPayments(List<String> keys) {
         return callWriter(
-                () ->
-                    collectResults(
+            () ->
+                collectResults(
                         keys.stream()
                             .distinct()
                             .flatMap(
@@ -414,11 +419,11 @@ class FinalAnswersTest {
                                         .findPayment(key)
                                         .map(saved -> saved.thenApply(row -> Map.entry(key, row)))
                                         .stream())
-                            .toList()))
-            .thenApply(
-                rows ->
-                    rows.stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+                            .toList())
+                    .thenCombine(
+                        CompletableFuture.completedFuture(writer.getCutoffMs()),
+                        (rows, cutoffMs) ->
+                            new FoundPayments(ImmutableMap.copyOf(rows), cutoffMs)));
       }
 
       @Override

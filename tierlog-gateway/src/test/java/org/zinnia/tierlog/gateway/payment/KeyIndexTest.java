@@ -8,11 +8,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 class KeyIndexTest {
@@ -47,22 +45,6 @@ class KeyIndexTest {
 
     assertThat(writer.findPayment("new")).isPresent();
     assertThat(writer.findPayment("dropped")).isEmpty();
-  }
-
-  /** Bug 16: keys expired by the host's timestamp in their records. */
-  @ParameterizedTest
-  @ValueSource(ints = {-6, 6})
-  void expiresAKeyByItsBlockDespiteAWrongClock(int clockErrorH) {
-    ModelProcess process = startProcess(table);
-    process.clockErrorMs = Duration.ofHours(clockErrorH).toMillis();
-    savePayment(process, "a");
-
-    for (long stepMs : List.of(RETENTION.toMillis(), 1L)) {
-      log.timeMs += stepMs;
-      for (MemoryKeyTable disk : List.of(table, new MemoryKeyTable())) {
-        assertThat(startProcess(disk).writer.findPayment("a").isPresent()).isEqualTo(stepMs > 1);
-      }
-    }
   }
 
   /** Bug 46: a start read the previous process's last records. */
@@ -112,12 +94,9 @@ class KeyIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 128: before protocol version 3, nothing shows that no plan dropped the record",
-      withExceptions = IllegalStateException.class)
-  void keepsATableAfterALongLostRangeOfALogWithoutTerms() {
-    log.hasTerms = false;
+  void keepsATableWhoseLostLastRecordAPlanHasKept() {
     log.lostIndexes.add(savePayment(startProcess(table), "a"));
+    log.truncateLog(log.entries.size());
     loseBlocks(0, 30_000);
 
     assertThat(startProcess(table).writer.findPayment("a")).isPresent();
@@ -131,6 +110,7 @@ class KeyIndexTest {
     log.lostIndexes.add(savePayment(startProcess(new MemoryKeyTable()), "new"));
 
     assertThatThrownBy(() -> startProcess(table)).hasMessageContaining("cannot verify");
+    assertThat(table.findPayments(List.of("dropped"))).isNotEmpty();
   }
 
   @Test
@@ -141,19 +121,27 @@ class KeyIndexTest {
     assertThat(savePayment(startProcess(new MemoryKeyTable()), "new")).isEqualTo(index);
     log.lostIndexes.add(index);
 
-    assertThatThrownBy(() -> startProcess(table)).isInstanceOf(CompletionException.class);
-    assertThat(table.findPayments(List.of("dropped"))).isEmpty();
+    assertThatThrownBy(() -> startProcess(table)).hasMessageContaining("cannot verify");
+
+    log.lostIndexes.clear();
+    startProcess(table);
+    assertThat(table.findPayments(List.of("dropped", "new"))).containsOnlyKeys("new");
   }
 
-  /** Bug 46: a new table needed the member's first record, however old. */
+  /** Bug 46: a record of any age may hold a permanent key. */
   @Test
-  void rebuildsWithoutExpiredBlocksThatAreLost() {
-    savePaymentAndStop("expired");
+  void needsACopyOfATableIfBlocksFromBeforeTheRetentionAreLost() {
+    savePaymentAndStop("old");
+    MemoryKeyTable copy = table.copyPrefix(table.getUpdateCount());
     log.entries.forEach(entry -> log.lostIndexes.add(entry.index()));
     log.timeMs += RETENTION.toMillis() + 1;
     savePaymentAndStop("recent");
 
-    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("recent")).isPresent();
+    assertThatThrownBy(() -> startProcess(new MemoryKeyTable()))
+        .hasMessageContaining("cannot complete the key table");
+
+    startProcess(copy);
+    assertThat(copy.findPayments(List.of("old", "recent"))).hasSize(2);
   }
 
   /** Bug 46: a rebuild read the other members' blocks between its own. */
@@ -188,25 +176,21 @@ class KeyIndexTest {
     assertThat(process.failedPageCount).isEqualTo(1);
   }
 
-  @Test
-  void startsWithoutALostKeyOnlyOnceItHasExpired() {
+  /** Bug 46: a lost record that no table has may be a payment under any key. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10_000})
+  void signsNothingUntilALostPaymentIsRestored(int ageH) {
     log.lostIndexes.add(savePaymentAndStop("a"));
+    log.timeMs += Duration.ofHours(ageH).toMillis();
+    int logSize = log.entries.size();
+    MemoryKeyTable newTable = new MemoryKeyTable();
 
-    assertThatThrownBy(() -> startProcess(new MemoryKeyTable()))
-        .isInstanceOf(CompletionException.class);
+    assertThatThrownBy(() -> startProcess(newTable))
+        .hasMessageContaining("may be a payment under any key");
+    assertThat(log.entries).hasSize(logSize);
 
-    log.timeMs += RETENTION.toMillis();
-    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("a")).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 46: a lost record that no table has may be a payment under any key",
-      withExceptions = CompletionException.class)
-  void rebuildsDespiteALostPaymentWithinTheRetention() {
-    log.lostIndexes.add(savePaymentAndStop("a"));
-
-    assertThat(startProcess(new MemoryKeyTable()).writer.findPayment("a")).isPresent();
+    log.lostIndexes.clear();
+    assertThat(startProcess(newTable).writer.findPayment("a")).isPresent();
   }
 
   /** The offsets are from the log's time, which then advances by a minute. */

@@ -5,16 +5,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
-/** A key table that removes rows as early as it may, and can lose a suffix of its updates. */
+/** A key table that can lose a suffix of its updates. */
 final class MemoryKeyTable implements KeyTable {
   private final Map<String, Row> rowsByKey = new HashMap<>();
   private final Map<Integer, Long> nextSequences = new HashMap<>();
   private final List<Consumer<MemoryKeyTable>> updates = new ArrayList<>();
 
   private Optional<TableAnchor> anchor = Optional.empty();
-  private long maxCutoffMs = Long.MIN_VALUE;
+  private long maxCutoffMs;
 
   /** Runs before each update. */
   volatile Runnable onUpdate = () -> {};
@@ -49,28 +50,29 @@ final class MemoryKeyTable implements KeyTable {
     Map<Integer, Long> sequencesNow = Map.copyOf(sequences);
     applyUpdate(
         table -> {
-          rows.forEach(
-              row ->
-                  table.rowsByKey.merge(
-                      row.key(),
-                      row,
-                      (old, _) -> old.saved().index() > row.saved().index() ? old : row));
+          rows.stream()
+              .filter(row -> !table.isForgotten(row))
+              .forEach(row -> table.rowsByKey.put(row.key(), row));
           table.nextSequences.putAll(sequencesNow);
         });
   }
 
   @Override
-  public void removeExpiredRows(long cutoffMs) {
+  public void raiseCutoff(long cutoffMs) {
     applyUpdate(
         table -> {
-          table.rowsByKey.values().removeIf(row -> row.timestampMs() < cutoffMs);
           table.maxCutoffMs = Math.max(table.maxCutoffMs, cutoffMs);
+          table.rowsByKey.values().removeIf(table::isForgotten);
         });
   }
 
   @Override
-  public long getExpiryMs(long timestampMs) {
-    return timestampMs + 1;
+  public OptionalLong findLatestKeyTimeMs(long endMs) {
+    return rowsByKey.values().stream()
+        .filter(row -> !row.isMessage())
+        .flatMapToLong(row -> DatedKeys.parseTimeMs(row.key()).stream())
+        .filter(timeMs -> timeMs < endMs)
+        .max();
   }
 
   @Override
@@ -97,13 +99,20 @@ final class MemoryKeyTable implements KeyTable {
           table.rowsByKey.clear();
           table.nextSequences.clear();
           table.anchor = Optional.empty();
-          table.maxCutoffMs = Long.MIN_VALUE;
+          table.maxCutoffMs = 0;
         });
   }
 
   @Override
-  public Optional<PreviousTable> findPreviousTable() {
+  public Optional<LegacyTable> findLegacyTable() {
     return Optional.empty();
+  }
+
+  @Override
+  public void deletePreviousTables() {}
+
+  private boolean isForgotten(Row row) {
+    return !row.isMessage() && DatedKeys.isDatedBefore(row.key(), maxCutoffMs);
   }
 
   private void applyUpdate(Consumer<MemoryKeyTable> update) {

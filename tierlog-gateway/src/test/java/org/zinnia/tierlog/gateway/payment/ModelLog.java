@@ -36,7 +36,9 @@ final class ModelLog {
   final List<LogEntry> entries = new ArrayList<>();
   long timeMs = 1_000_000;
   long term;
-  boolean hasTerms = true;
+
+  /** The size to which a plan has truncated the log, by the term that it ended. */
+  final NavigableMap<Long, Long> termEndIndexes = new TreeMap<>();
 
   /** The indexes that no replica serves. Each entry has a block of its own. */
   final Set<Long> lostIndexes = new HashSet<>();
@@ -105,8 +107,23 @@ final class ModelLog {
     entryTimes.add(timeMs);
   }
 
-  long getTimeMs(long index) {
-    return entryTimes.get((int) index);
+  List<String> listPaidKeys() {
+    return entries.stream()
+        .filter(entry -> entry.id().member() == MEMBER)
+        .flatMap(
+            entry -> GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).stream())
+        .map(Payment::idempotencyKey)
+        .toList();
+  }
+
+  List<Long> listCutoffs() {
+    return entries.stream()
+        .flatMap(entry -> GatewayRecord.parseCutoffMs(entry.instruction()).stream())
+        .toList();
+  }
+
+  boolean hasCutoffAbove(String key) {
+    return listCutoffs().stream().anyMatch(cutoffMs -> DatedKeys.isDatedBefore(key, cutoffMs));
   }
 
   /** Advances the time without any block in between, as an outage or a wrong quorum does. */
@@ -131,6 +148,6 @@ final class ModelLog {
     entryTimes.subList(size, entryTimes.size()).clear();
     entriesByStream.values().forEach(stream -> stream.removeIf(entry -> entry.index() >= size));
     signedBundles.clear();
-    term += hasTerms ? 1 : 0;
+    termEndIndexes.put(term++, (long) size);
   }
 }

@@ -60,7 +60,7 @@ final class ModelProcess implements LogAccess {
             table,
             CompletableFuture.allOf(),
             Payments.CIPHER,
-            new RetentionClock(this, retention),
+            new CutoffPolicy(retention),
             Runnable::run);
   }
 
@@ -171,11 +171,6 @@ final class ModelProcess implements LogAccess {
   }
 
   @Override
-  public CompletableFuture<Optional<BlockBounds>> findBlock(long index) {
-    return answerUnlessLost(index, new BlockBounds(index, index + 1, 0, log.getTimeMs(index)));
-  }
-
-  @Override
   public CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs) {
     return CompletableFuture.completedFuture(
         Optional.of(log.getBlockAfter(timeMs)).filter(_ -> !log.isLostTime.test(timeMs)));
@@ -197,13 +192,8 @@ final class ModelProcess implements LogAccess {
   }
 
   @Override
-  public boolean hasLogTerms() {
-    return log.hasTerms;
-  }
-
-  @Override
-  public long getFloor() {
-    return log.entries.size();
+  public long getTermEndIndex(long logTerm) {
+    return log.termEndIndexes.tailMap(logTerm).values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   private <T> CompletableFuture<Optional<T>> answerUnlessLost(long index, T answer) {

@@ -158,7 +158,7 @@ class PaymentWriterTest {
   }
 
   @Test
-  void rebuildsWithoutReadingExpiredPaymentsOrOtherMembersTraffic() {
+  void rebuildsEveryKeyWithoutReadingOtherMembersTraffic() {
     savePayments(first, IntStream.range(0, 5000).mapToObj(i -> createPayment("k" + i, 1)).toList());
     log.timeMs += RETENTION.toMillis() + 1;
     savePayments(first, List.of(createPayment("recent", 1)));
@@ -169,8 +169,8 @@ class PaymentWriterTest {
     ModelProcess second = startProcess(new MemoryKeyTable());
 
     assertThat(second.writer.findPayment("recent")).isPresent();
-    assertThat(second.writer.findPayment("k4999")).isEmpty();
-    assertThat(second.readEntryCount).isLessThan(100);
+    assertThat(second.writer.findPayment("k0")).isPresent();
+    assertThat(second.readEntryCount).isLessThan(5000 + 100);
   }
 
   @Test

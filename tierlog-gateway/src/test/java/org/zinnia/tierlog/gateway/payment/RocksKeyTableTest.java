@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,25 +17,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.RocksDB;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 class RocksKeyTableTest {
   private static final StreamSet STREAMS = StreamSet.createWritable(3);
   private static final int STREAM = STREAMS.firstStream();
 
-  /** A generation then spans 1,000 ms. */
-  private static final Duration RETENTION = Duration.ofSeconds(4);
-
   @TempDir Path directory;
 
   @Test
-  void keepsRowsAndSequencesAcrossARestartUntilTheyExpire() throws IOException {
+  void keepsRowsAndSequencesAcrossARestartUntilTheCutoffPassesThem() throws IOException {
     KeyTable.Row older = createRow(1, 1999);
     KeyTable.Row younger = createRow(2, 2000);
     try (RocksKeyTable table = openTable(STREAMS)) {
@@ -45,34 +37,71 @@ class RocksKeyTableTest {
     try (RocksKeyTable table = openTable(STREAMS)) {
       assertThat(table.getNextSequence(STREAM)).isEqualTo(3);
       assertThat(table.getNextSequence(STREAM + 1)).isZero();
-      table.removeExpiredRows(1999);
+      table.raiseCutoff(1999);
       assertThat(findRow(table, older)).isEqualTo(older.saved());
-      table.removeExpiredRows(2000);
+      table.raiseCutoff(2000);
       assertThat(findRow(table, older)).isNull();
       assertThat(findRow(table, younger)).isEqualTo(younger.saved());
     }
   }
 
-  /** Bug 127. An overwrite within a generation would make a later start rebuild the table. */
+  /** Bug 127: a rejection was forgotten with its first record. */
   @Test
-  void keepsARepeatedRejectionUntilItsLastRecordExpiresWithoutOverwrites() throws IOException {
+  void keepsUndatedKeysRejectionsAndMessagesAtAnyCutoff() throws IOException {
+    KeyTable.Row dated = createRow(1, 1000);
     List<KeyTable.Row> rows =
-        IntStream.of(1000, 1999, 2000)
-            .mapToObj(
-                timeMs ->
-                    new KeyTable.Row(
-                        "rejection",
-                        timeMs,
-                        new SavedPayment(
-                            STREAMS.createId(STREAM, timeMs), timeMs, RejectionRecord.DIGEST)))
-            .toList();
+        List.of(
+            new KeyTable.Row("invoice", dated.saved(), false),
+            new KeyTable.Row(
+                RejectionRecord.formatKey(RejectionRecord.DIGEST), dated.saved(), false),
+            new KeyTable.Row(Payments.createDatedKey(1500, 2), dated.saved(), true));
     try (RocksKeyTable table = openTable(STREAMS)) {
-      table.addRows(List.of(rows.get(0)), Map.of());
-      table.addRows(List.of(rows.get(1)), Map.of());
-      assertThat(findRow(table, rows.get(0))).isEqualTo(rows.get(0).saved());
-      table.addRows(List.of(rows.get(2)), Map.of());
-      table.removeExpiredRows(2000);
-      assertThat(findRow(table, rows.get(0))).isEqualTo(rows.get(2).saved());
+      table.addRows(rows, Map.of());
+      table.addRows(List.of(dated), Map.of());
+      assertThat(table.findLatestKeyTimeMs(1000)).isEmpty();
+      assertThat(table.findLatestKeyTimeMs(2000)).hasValue(1000);
+
+      table.raiseCutoff(Long.MAX_VALUE);
+      table.raiseCutoff(1);
+      table.addRows(List.of(dated), Map.of());
+
+      assertThat(rows).allMatch(row -> row.saved().equals(findRow(table, row)));
+      assertThat(findRow(table, dated)).isNull();
+    }
+  }
+
+  /** Bug 338: any failure to open the table deleted it. */
+  @Test
+  void keepsATableWhoseDiskIsFull() throws IOException {
+    List<KeyTable.Row> rows = fillTable();
+    RocksDBException failure =
+        new RocksDBException(
+            new Status(Status.Code.IOError, Status.SubCode.NoSpace, "No space left on device"));
+
+    assertThatThrownBy(() -> TableDamage.deleteOrRethrow(directory, failure)).isSameAs(failure);
+
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThat(rows).allMatch(row -> row.saved().equals(findRow(table, row)));
+    }
+  }
+
+  /** Bug 338. A symbolic link to itself fails with an I/O error, also for root. */
+  @Test
+  void keepsATableWhoseStartCannotReadAFile(@TempDir Path otherDirectory) throws IOException {
+    List<KeyTable.Row> rows = fillTable();
+    for (Path file : readFiles().keySet()) {
+      Path moved = Files.move(file, otherDirectory.resolve("moved"));
+      // RocksDB takes a CURRENT that it cannot resolve for a missing one.
+      Files.createSymbolicLink(file, file.endsWith("CURRENT") ? otherDirectory : file);
+
+      assertThatThrownBy(() -> openTable(STREAMS).close(), "unreadable %s", file)
+          .isInstanceOf(IOException.class);
+
+      Files.delete(file);
+      Files.move(moved, file);
+    }
+    try (RocksKeyTable table = openTable(STREAMS)) {
+      assertThat(rows).allMatch(row -> row.saved().equals(findRow(table, row)));
     }
   }
 
@@ -154,39 +183,10 @@ class RocksKeyTableTest {
     try (RocksKeyTable table = openTable(STREAMS)) {
       table.addRows(List.of(createRow(1, 0), repeated, repeated), Map.of(STREAM, 3L));
       table.addRows(List.of(repeated), Map.of(STREAM, 4L));
-      table.removeExpiredRows(1000);
+      table.raiseCutoff(1000);
     }
     try (RocksKeyTable table = openTable(STREAMS)) {
       assertThat(table.getNextSequence(STREAM)).isEqualTo(4);
-    }
-  }
-
-  /** Bug 16: a table lacked keys of a raised retention, and kept those beyond a lowered one. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 8})
-  void startsEmptyAfterAChangeOfTheRetention(int retentionS) throws IOException {
-    try (RocksKeyTable table =
-        RocksKeyTable.open(
-            directory, Hash.ZERO, STREAMS.member(), Duration.ofSeconds(retentionS))) {
-      table.addRows(List.of(createRow(1, 0)), Map.of(STREAM, 2L));
-    }
-
-    assertTableIsEmpty();
-  }
-
-  /** Bug 16: under a raised retention, one generation can get two payments of a key. */
-  @Test
-  void returnsTheLatestPaymentOfAKey() throws IOException {
-    List<KeyTable.Row> rows =
-        IntStream.range(0, 3)
-            .mapToObj(i -> new KeyTable.Row("a", 0, createRow(i, 0).saved()))
-            .toList();
-    try (RocksKeyTable table = openTable(STREAMS)) {
-      table.addRows(rows.subList(0, 2), Map.of());
-      assertThat(findRow(table, rows.get(1))).isEqualTo(rows.get(1).saved());
-      table.addRows(rows.subList(2, 3), Map.of());
-      table.addRows(rows.subList(0, 1), Map.of());
-      assertThat(findRow(table, rows.get(2))).isEqualTo(rows.get(2).saved());
     }
   }
 
@@ -198,7 +198,7 @@ class RocksKeyTableTest {
       table.raiseAnchor(anchor);
       table.raiseAnchor(new TableAnchor(row.saved().id(), 9, Hash.ZERO, 2000, 7));
       table.addRows(List.of(row), Map.of(STREAM, 2L));
-      table.removeExpiredRows(500);
+      table.raiseCutoff(500);
     }
     try (RocksKeyTable table = openTable(STREAMS)) {
       assertThat(table.getAnchor()).hasValue(anchor);
@@ -207,25 +207,6 @@ class RocksKeyTableTest {
       assertThat(findRow(table, row)).isNull();
       assertThat(table.getAnchor()).isEmpty();
     }
-    assertTableIsEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"3", "٣"})
-  void rebuildsATableOfAnEarlierVersionInAnyLocale(String member) throws Exception {
-    fillTable();
-    Encoder summary =
-        new Encoder().writeString("cluster " + Hash.ZERO.toHex() + ", member " + member);
-    summary.writeInt(1).writeLong(STREAM).writeLong(2000);
-    summary.writeInt(1).writeLong(1000).writeLong(2000);
-    var families =
-        Stream.of("default", "1000")
-            .map(name -> new ColumnFamilyDescriptor(Bytes.encodeUtf8(name).toArray()))
-            .toList();
-    try (RocksDB database = RocksDB.open(directory.toString(), families, new ArrayList<>())) {
-      database.put(Bytes.encodeUtf8("summary").toArray(), summary.toBytes().toArray());
-    }
-
     assertTableIsEmpty();
   }
 
@@ -274,15 +255,16 @@ class RocksKeyTableTest {
   }
 
   private RocksKeyTable openTable(StreamSet streams) throws IOException {
-    return RocksKeyTable.open(directory, Hash.ZERO, streams.member(), RETENTION);
+    return RocksKeyTable.open(directory, Hash.ZERO, streams.member());
   }
 
   private static KeyTable.Row createRow(int sequence, long timestampMs) {
-    Payment payment = Payments.createPayment("key-" + sequence, sequence + 1);
+    Payment payment =
+        Payments.createPayment(Payments.createDatedKey(timestampMs, sequence), sequence + 1);
     return new KeyTable.Row(
         payment.idempotencyKey(),
-        timestampMs,
         new SavedPayment(
-            STREAMS.createId(STREAM, sequence), 10L * sequence, payment.computeDigest()));
+            STREAMS.createId(STREAM, sequence), 10L * sequence, payment.computeDigest()),
+        false);
   }
 }

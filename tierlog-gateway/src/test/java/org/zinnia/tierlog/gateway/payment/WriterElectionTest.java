@@ -179,15 +179,27 @@ class WriterElectionTest {
    * Bug 16: a standby relied on a writer that had forgotten keys within the standby's retention.
    */
   @Test
-  void replacesAWriterWithAShorterRetention() throws Exception {
-    ModelGateway shorter = new ModelGateway();
-    shorter.waitForTerm(0);
+  void paysNoKeyAgainThroughAWriterWithAShorterRetention() throws Exception {
+    String datedKey = Payments.createDatedKey(log.timeMs, 1);
+    List<Payment> payments =
+        List.of(Payments.createPayment("a", 1), Payments.createPayment(datedKey, 1));
+    ModelProcess earlier = new ModelProcess(log, new MemoryKeyTable(), new Random(1));
+    earlier.start(StreamSet.createWritable(ModelLog.MEMBER), Duration.ofHours(1));
+    assertThat(earlier.trySubmit(payments)).isPresent();
+    earlier.drainSubmissions();
+    log.timeMs += Duration.ofMinutes(90).toMillis();
+    earlier.writer.runMaintenance();
+    earlier.drainSubmissions();
+    new ModelGateway().waitForTerm(0);
 
     ModelGateway longer = new ModelGateway(Duration.ofHours(2), InetAddress.getLoopbackAddress());
 
-    assertThat(longer.election.getTerm().get().number()).isEqualTo(1);
-    shorter.waitForTerm(1);
-    assertThat(shorter.election.isWriter()).isFalse();
+    PaymentStore store = longer.election.getTerm().get().store();
+    assertThat(longer.election.isWriter()).isFalse();
+    assertThat(store.submitPayments(payments).get())
+        .extracting(SubmitResult::status)
+        .containsExactly(SubmitResult.Status.REPLAYED, SubmitResult.Status.OUTCOME_UNKNOWN);
+    assertThat(store.findPayments(List.of(datedKey)).get().isOutcomeUnknown(datedKey)).isTrue();
   }
 
   /**

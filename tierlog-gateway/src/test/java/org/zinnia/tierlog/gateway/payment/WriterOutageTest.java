@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -36,20 +35,7 @@ class WriterOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 170: a plan of replicas of 0.2.0 revokes no bundle",
-      withExceptions = AssertionError.class)
-  void ordersNoBundleThatALiarHasKeptFromBeforeAPlanWithoutTerms() {
-    log.hasTerms = false;
-    assertKeptBundleIsNotOrdered();
-  }
-
-  @Test
   void ordersNoBundleThatALiarHasKeptFromBeforeAPlan() {
-    assertKeptBundleIsNotOrdered();
-  }
-
-  private void assertKeptBundleIsNotOrdered() {
     savePayments(first, "dropped", () -> {});
     var _ = submitPayment(first, "pending");
     ModelLog.SignedBundle kept = log.findOrderableBundles().getFirst();
@@ -60,12 +46,11 @@ class WriterOutageTest {
 
   /** Bug 175: a writer took another process's records for its own, by their sequences. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void provesNoOwnershipAfterAPlanDespiteEqualSequences(boolean hasTerms) {
-    log.hasTerms = hasTerms;
+  @ValueSource(ints = {0, PaymentWriter.MAX_UNPROVEN_ROUNDS})
+  void provesNoOwnershipAfterAPlanDespiteEqualSequences(int roundCount) {
     savePayments(first, "dropped", () -> {});
     first.isLogUnavailable = true;
-    runMaintenance(hasTerms ? 0 : PaymentWriter.MAX_UNPROVEN_ROUNDS);
+    runMaintenance(roundCount);
     log.truncateLog(0);
     savePayments(startProcess(), "new", () -> {});
     first.isLogUnavailable = false;
@@ -73,10 +58,8 @@ class WriterOutageTest {
     assertThat(first.writer.checkOwnership()).isCompletedExceptionally();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void savesEachPendingPaymentOnceAfterALongOutage(boolean hasTerms) {
-    log.hasTerms = hasTerms;
+  @Test
+  void savesEachPendingPaymentOnceAfterALongOutage() {
     CompletableFuture<SubmitResult> ordered = submitPayment(first, "ordered");
     first.resendBundles();
     CompletableFuture<SubmitResult> signed = submitPayment(first, "signed");
@@ -84,7 +67,7 @@ class WriterOutageTest {
     runMaintenance(2 * PaymentWriter.MAX_UNPROVEN_ROUNDS);
     CompletableFuture<SubmitResult> unsigned = submitPayment(first, "unsigned");
     first.resendBundles();
-    assertThat(listKeys()).containsExactly("ordered");
+    assertThat(log.listPaidKeys()).containsExactly("ordered");
 
     first.isLogUnavailable = false;
     runMaintenance(1);
@@ -92,27 +75,13 @@ class WriterOutageTest {
 
     assertThat(List.of(ordered, signed, unsigned))
         .allSatisfy(result -> assertThat(result).isCompleted());
-    assertThat(listKeys()).containsExactly("ordered", "signed", "unsigned");
+    assertThat(log.listPaidKeys()).containsExactly("ordered", "signed", "unsigned");
     assertThat(first.writer.getTermination()).isNotDone();
   }
 
-  /** Bug 225: a paused process runs no maintenance, so it had not noticed the outage. */
-  @Test
-  void provesNoOwnershipAfterAPauseThroughAPlanWithoutTerms() {
-    log.hasTerms = false;
-    savePayments(first, "dropped", () -> {});
-    log.truncateLog(0);
-    log.skipTime(60_000);
-    savePayments(startProcess(), "new", () -> {});
-
-    assertThat(first.writer.checkOwnership()).isCompletedExceptionally();
-  }
-
   /** Bug 225. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void confirmsNoDroppedPaymentAfterAPauseThroughAPlan(boolean hasTerms) {
-    log.hasTerms = hasTerms;
+  @Test
+  void confirmsNoDroppedPaymentAfterAPauseThroughAPlan() {
     CompletableFuture<SubmitResult> result = submitPayment(first, "dropped");
     first.resendBundles();
     Runnable delayedReceipts = first.delayResults();
@@ -128,9 +97,8 @@ class WriterOutageTest {
 
   /** Bug 225. A hypervisor can hide the pause from every clock. */
   @ParameterizedTest
-  @CsvSource({"true, 60000", "true, 0", "false, 60000"})
-  void paysNoKeyAgainAfterAPauseThroughAPlan(boolean hasTerms, long observedPauseMs) {
-    log.hasTerms = hasTerms;
+  @ValueSource(longs = {0, 60_000})
+  void paysNoKeyAgainAfterAPauseThroughAPlan(long observedPauseMs) {
     savePayments(first, "dropped", () -> {});
     log.truncateLog(0);
     log.skipTime(observedPauseMs);
@@ -139,7 +107,7 @@ class WriterOutageTest {
     var _ = submitPayment(first, "new0");
     first.drainSubmissions();
 
-    assertThat(listKeys()).containsOnlyOnce("new0");
+    assertThat(log.listPaidKeys()).containsOnlyOnce("new0");
   }
 
   @Test
@@ -159,17 +127,9 @@ class WriterOutageTest {
     assertThat(result.state()).isNotEqualTo(Future.State.SUCCESS);
   }
 
+  /** Bugs 321 and 334. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 225: after a pause that no clock shows, replicas of 0.2.0 order the bundle",
-      withExceptions = AssertionError.class)
-  void paysNoKeyAgainAfterAPauseThatNoClockShowsWithoutTerms() {
-    paysNoKeyAgainAfterAPauseThroughAPlan(false, 0);
-  }
-
-  /** Bug 321. */
-  @Test
-  void expiresTheKeyOfAResentBundleByTheTimeOfItsBlock() {
+  void keepsTheKeyOfABundleThatWasResentAfterTheRetention() {
     CompletableFuture<SubmitResult> result = submitPayment(first, "key");
     first.resendBundles();
     first.isLogUnavailable = true;
@@ -182,28 +142,20 @@ class WriterOutageTest {
 
     runMaintenance(1);
 
-    assertThat(first.writer.findPayment("key")).isEmpty();
+    assertThat(first.writer.findPayment("key")).isPresent();
   }
 
   private void assertSuccessorPaysOnce(Runnable afterEachPayment) {
     ModelProcess successor = startProcess();
     var _ = submitPayment(successor, "pending");
     savePayments(successor, "later", afterEachPayment);
-    assertThat(listKeys()).containsOnlyOnce("pending");
+    assertThat(log.listPaidKeys()).containsOnlyOnce("pending");
   }
 
   private void runMaintenance(int roundCount) {
     for (int i = 0; i < roundCount; i++) {
       first.writer.runMaintenance();
     }
-  }
-
-  private List<String> listKeys() {
-    return log.entries.stream()
-        .flatMap(
-            entry -> GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).stream())
-        .map(Payment::idempotencyKey)
-        .toList();
   }
 
   private ModelProcess startProcess() {

@@ -10,7 +10,6 @@ import io.grpc.netty.NettyChannelBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,8 +40,7 @@ class PeerListenerTest {
       AtomicBoolean isLogReachable = new AtomicBoolean(true);
       PeerService service =
           new PeerService(
-              () -> Optional.of("cannot reach the log").filter(_ -> !isLogReachable.get()),
-              Duration.ofHours(1));
+              () -> Optional.of("cannot reach the log").filter(_ -> !isLogReachable.get()));
       service.setWriter(new CompletableFuture<>());
       InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       try (PeerListener listener = new PeerListener(address, identity, service)) {
@@ -66,7 +64,7 @@ class PeerListenerTest {
   @Test
   void closesTheOldestAnonymousConnectionAtItsLimit() throws Exception {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    PeerService service = new PeerService(Optional::empty, Duration.ofHours(1));
+    PeerService service = new PeerService(Optional::empty);
     service.setWriter(new CompletableFuture<>());
     List<ManagedChannel> strangers = new ArrayList<>();
     try (FakeCluster cluster = new FakeCluster();
@@ -103,7 +101,7 @@ class PeerListenerTest {
   @Test
   void refusesAMessageWithoutARejectionId() throws Exception {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    PeerService service = new PeerService(Optional::empty, Duration.ofHours(1));
+    PeerService service = new PeerService(Optional::empty);
     Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY);
     Payment message = new Payment("a", transfer, Bytes.wrap(new byte[Payment.DIGEST_BYTES]), null);
     try (FakeCluster cluster = new FakeCluster();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.BytesValue;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,7 @@ class PeerServiceTest {
   /** Bug 179: a standby of 0.2.0 stayed in a term that the writer had replaced. */
   @Test
   void refusesPingsOfThePreviousVersionOnceAnUpgradeIsRequired() {
-    PeerService service = new PeerService(Optional::empty, Duration.ofHours(1));
+    PeerService service = new PeerService(Optional::empty);
     service.setWriter(new CompletableFuture<>());
     assertThat(answersEmptyPing(service)).isTrue();
 

@@ -1,0 +1,28 @@
+package org.zinnia.tierlog.gateway.payment;
+
+import org.zinnia.tierlog.client.InstructionId;
+
+/** Nothing shows that the key table has every key of the log, so the gateway must not pay. */
+final class IncompleteTableException extends IllegalStateException {
+  private static final long serialVersionUID = 1;
+
+  private IncompleteTableException(String cause) {
+    super(
+        cause
+            + ". This gateway does not become the writer until the block is restored, or its --data"
+            + " is replaced by a copy from a stopped gateway of the member that can");
+  }
+
+  static IncompleteTableException forLostRecord(InstructionId id) {
+    return new IncompleteTableException(
+        "cannot complete the key table: no replica returns instruction "
+            + id
+            + ", which may be a payment under any key");
+  }
+
+  static IncompleteTableException forLostAnchor(TableAnchor anchor) {
+    return new IncompleteTableException(
+        "cannot verify the key table: no replica returns its last record, at index "
+            + anchor.index());
+  }
+}
