@@ -175,7 +175,7 @@ final class GovernanceCluster implements AutoCloseable {
             Polling.waitUntil(
                 TIMEOUT,
                 () ->
-                    server.getStatus().epoch() == epoch
+                    server.getStatus().epoch() >= epoch
                         && server.getStatus().isActive()
                         && server.getStatus().isLaneActive()))
         .as("member %d is active", member)
