@@ -1,5 +1,7 @@
 # Bug 102: a replica that returned after a recovery plan moved the others to the discarded log
 
+**Fixed in 0.4.0:** a plan [names the certificates that it gives up](bug-333-plan-ignores-offline-replica.md). "Still open" below describes 0.3.0.
+
 **Found by** an independent model tester, on `fff5327`.
 
 **How it showed.** Three of four members resumed from backups by a plan, and saved a new payment. The fourth then started with its longer log. The three installed its snapshot and lost the payment,

@@ -1,4 +1,6 @@
-# Bug 136: a running client believed the holders of a discarded log (partly open)
+# Bug 136: a running client believed the holders of a discarded log
+
+**Fixed in 0.4.0,** [by a wait before each term](bug-333-plan-ignores-offline-replica.md#leases) and by removing the exemption of `status` and `governance`. Of "What remains" below, only the committing quorum of holders does, as a limit.
 
 **Found by** an independent model tester, for [replicas](bug-136-new-disk-adopts-discarded-log.md). A model developer showed the client's half on four real replicas:
 over two minutes after its payment was given up, an SDK client still got `settled` for it, and a receipt for its retry, from one cut-off holder.

@@ -1,5 +1,7 @@
 # Bug 136: a new disk adopted a discarded log
 
+**Fixed in 0.4.0** for trusted replicas too, [by a lease](bug-333-plan-ignores-offline-replica.md#leases).
+
 **Found by** an independent model tester, who tried to break the fix of bug 134. After a recovery plan, one of four members started on an empty disk. Two others paused for 2 to 3 s during its catch-up, and the fourth started on the discarded log. In 6 attempts, the new replica installed the discarded snapshot twice, and crashed four times. The paused replicas kept their log, and no wrong answer was shown.
 
 **Cause.** `PlanFence` ignored *senders* until they had compared their log with a plan's proof, and a proof that the log was too short for fenced nobody. That was its fifth defect, after bugs 102, 131, 132 and 134.

@@ -22,7 +22,7 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 
 - A replica that a recovery plan names, and that freezes before it has recovered, keeps the plan's permission to sign and to skip the second nonce. If it is replaced and then wakes, it may count as a liar.
 - A frozen process appends a few safety records before it finds its [mark taken over](bug-233-two-processes-share-mark.md). If its successor on a copy had made even fewer changes, the earlier directory would pass the next start's check.
-- A damaged survivor may report a lock below its blocks to a recovery plan.
+- A damaged survivor could report a lock below its blocks to a recovery plan. That became [bug 360](bug-333-plan-ignores-offline-replica.md).
 
 ## Seen, but not traced
 
@@ -31,5 +31,5 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 ## Seen once, without a control
 
 - After several archive losses and repairs of an upgraded replica, its backfill restored only about one block a second. It stayed unready.
-- After three of five disks were emptied and both survivors had changed their hosts, `recovery propose` reached only the empty replicas. With four members they are a quorum: the draft resumed from block 0, named the missing survivor and warned. Signed regardless, it discarded a saved payment (one run).
+- After three of five disks were emptied and both survivors had changed their hosts, `recovery propose` reached only the empty replicas. With four members they are a quorum: the draft resumed from block 0, named the missing survivor and warned. Signed regardless, it discarded a saved payment (one run). That became [bug 333](bug-333-plan-ignores-offline-replica.md).
 - The planted bug `wiped-disk-trusted` is no longer caught. A wider patch, whose empty disk does not start as a replacement, passed 500 seeds too.

@@ -15,9 +15,11 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.server.monitoring.HealthChecks;
 
 /**
- * A summary of what the replicas say. Nothing in it is proven, so a cluster-wide value needs the
- * support of more than f answers, and is null without it. A liar decides only its own row.
+ * A summary of what the replicas say. Their answers are not proven, so a cluster-wide value needs
+ * the support of more than f answers, and is null without it. A liar decides only its own row.
  *
+ * @param height like {@code logSize}, null without a proof of freshness, since any number of
+ *     replicas below a quorum may hold a log that a recovery plan has discarded
  * @param spareCount how many more replicas may stop or lose their disks. It is negative only if the
  *     active ones are no quorum; backfilling ones and those with a slow disk are active, but never
  *     spare.
@@ -109,8 +111,8 @@ record ClusterStatus(
     int quorum = validators.getQuorum();
     return new ClusterStatus(
         epoch.getNumber(),
-        reports.findBoundedValue(answer -> answer.checkpoint().height()),
-        reports.findBoundedValue(answer -> answer.checkpoint().logSize()),
+        null,
+        null,
         leadership.map(Leadership::leader).orElse(null),
         leadership.map(Leadership::round).orElse(null),
         activeCount,
@@ -133,6 +135,22 @@ record ClusterStatus(
     }
     String state = answer.response().getLifecycle().equals("syncing") ? "syncing" : "learner";
     return new Learner(member, name, state, answer.checkpoint().height());
+  }
+
+  /** Returns this status with the height and the log size that a proof of freshness has shown. */
+  ClusterStatus withFreshCheckpoint(Checkpoint fresh) {
+    return new ClusterStatus(
+        epoch,
+        fresh.height(),
+        fresh.logSize(),
+        topLayerLeader,
+        topLayerRound,
+        activeCount,
+        quorum,
+        spareCount,
+        lanes,
+        replicas,
+        learners);
   }
 
   private static long getClockOffsetMs(Answer answer) {

@@ -35,14 +35,31 @@ final class EpochOptions {
     }
   }
 
-  /** Extends {@code epochs} from more than f replicas, and returns its latest epoch. */
-  Epoch fetchLatestEpoch(EpochChain epochs) throws IOException {
-    return fetchLatestEpoch(epochs, Set.of());
+  /**
+   * Extends {@code epochs} from a quorum, and returns its latest epoch. Fewer replicas may all hold
+   * a log that a recovery plan has discarded. This serves commands that have no client key, and so
+   * cannot have a nonce committed.
+   */
+  Epoch fetchConfirmedEpoch(EpochChain epochs) throws IOException {
+    checkConfirmed(confirmEpochs(epochs));
+    return epochs.getLatestEpoch();
+  }
+
+  /** Extends {@code epochs}, and returns whether a quorum has answered. */
+  boolean confirmEpochs(EpochChain epochs) throws IOException {
+    bootstrapEpochs(epochs);
+    return BoundaryFetcher.fetchFromQuorum(epochs);
+  }
+
+  static void checkConfirmed(boolean isConfirmed) throws IOException {
+    if (!isConfirmed) {
+      throw new IOException(TOO_FEW_ANSWERS);
+    }
   }
 
   /**
-   * Like {@link #fetchLatestEpoch(EpochChain)}, without the boundaries that only {@code
-   * ignoredMembers} have.
+   * Returns the epoch for a recovery plan: the latest of more than f replicas, other than {@code
+   * ignoredMembers}.
    */
   Epoch fetchLatestEpoch(EpochChain epochs, Set<Integer> ignoredMembers) throws IOException {
     bootstrapEpochs(epochs);
@@ -52,10 +69,7 @@ final class EpochOptions {
     return epochs.getLatestEpoch();
   }
 
-  /**
-   * Like {@link #fetchLatestEpoch}, but waits for a quorum. Fewer replicas may all hold a log that
-   * a recovery plan has discarded.
-   */
+  /** Like {@link #fetchConfirmedEpoch}, but keeps asking for {@code timeoutS}. */
   Epoch fetchEpochFromQuorum(EpochChain epochs, int timeoutS) throws IOException {
     bootstrapEpochs(epochs);
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);

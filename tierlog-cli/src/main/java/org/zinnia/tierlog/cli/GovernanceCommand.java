@@ -50,7 +50,7 @@ final class GovernanceCommand {
             boundary -> epochs.addBoundary(Decoder.decodeAll(boundary, OrderCertificate::decode)));
     Epoch epoch = epochs.getLatestEpoch();
     return epoch.getConfiguration().number() + 1 < content.proposal().configurationNumber()
-        ? options.fetchLatestEpoch(epochs)
+        ? options.fetchConfirmedEpoch(epochs)
         : epoch;
   }
 }

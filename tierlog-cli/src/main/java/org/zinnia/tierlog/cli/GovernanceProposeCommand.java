@@ -89,7 +89,7 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Checks.checkRange("--valid-hours", validHours, 1, 366 * 24);
     EpochChain epochs = EpochOptions.createChain(cluster.readGenesis());
-    Epoch epoch = epochOptions.fetchLatestEpoch(epochs);
+    Epoch epoch = epochOptions.fetchConfirmedEpoch(epochs);
     Configuration current = epoch.getConfiguration();
     int nextVersion = Objects.requireNonNullElse(protocolVersion, current.version());
     int voterCount =

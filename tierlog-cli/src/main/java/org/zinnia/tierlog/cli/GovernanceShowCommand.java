@@ -41,7 +41,9 @@ final class GovernanceShowCommand implements Callable<Integer> {
       boolean hasGovernanceKey,
       String fingerprint) {}
 
+  /** {@code isConfirmed} is whether a quorum has answered, so that no recovery plan is unknown. */
   record Result(
+      boolean isConfirmed,
       long epoch,
       long configurationNumber,
       int protocolVersion,
@@ -69,9 +71,11 @@ final class GovernanceShowCommand implements Callable<Integer> {
       output.printResult(summary, summary::formatText);
       return ExitCodes.SUCCESS;
     }
-    Epoch epoch = epochOptions.fetchLatestEpoch(epochs);
+    boolean isConfirmed = epochOptions.confirmEpochs(epochs);
+    Epoch epoch = epochs.getLatestEpoch();
     Result result =
         new Result(
+            isConfirmed,
             epoch.getNumber(),
             epoch.getConfiguration().number(),
             epoch.getConfiguration().version(),
@@ -82,6 +86,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
                 .mapToObj(id -> createRow(epoch, id))
                 .toList());
     output.printResult(result, () -> formatResult(result));
+    EpochOptions.checkConfirmed(isConfirmed);
     return ExitCodes.SUCCESS;
   }
 
@@ -109,7 +114,8 @@ final class GovernanceShowCommand implements Callable<Integer> {
   }
 
   private static String formatResult(Result result) {
-    return "configuration %d in epoch %d: protocol version %d, quorum %d, %d committees%n%s%n"
+    return (result.isConfirmed() ? "" : "UNCONFIRMED ")
+        + "configuration %d in epoch %d: protocol version %d, quorum %d, %d committees%n%s%n"
             .formatted(
                 result.configurationNumber(),
                 result.epoch(),

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
@@ -21,14 +22,13 @@ final class RecoveryClient {
   /** Covers a TLS handshake with each member of the largest cluster. */
   private static final int MAX_CALL_TIMEOUT_S = 20;
 
-  private final Set<Integer> ignoredMembers;
   private final Epoch epoch;
   private final TierlogClient client;
   private final long timeoutMs;
 
   RecoveryClient(ClientOptions options, ClientContext context, Set<Integer> ignoredMembers)
       throws IOException {
-    this.ignoredMembers = ignoredMembers;
+
     this.epoch = options.epochOptions.fetchLatestEpoch(context.getEpochs(), ignoredMembers);
     this.client = options.newClient(context).createStatusClient();
     this.timeoutMs = Math.min(options.timeoutS, MAX_CALL_TIMEOUT_S) * 1000L;
@@ -38,14 +38,12 @@ final class RecoveryClient {
     return epoch;
   }
 
-  /** Returns the reports of the replicas that answer, by member. */
-  Map<Integer, RecoveryReport> fetchReports() throws IOException {
-    Map<Integer, RecoveryReport> reports = callReplicas(RecoverRequest.getDefaultInstance());
-    reports.keySet().removeAll(ignoredMembers);
-    return reports;
+  /** Returns a planner with the current reports of the replicas that answer. */
+  RecoveryPlanner createPlanner() throws IOException {
+    return new RecoveryPlanner(epoch, callReplicas(RecoverRequest.getDefaultInstance()));
   }
 
-  /** Like {@link #fetchReports}, after each replica has taken {@code certificate}. */
+  /** Returns the reports by member, after each replica has taken {@code certificate}. */
   Map<Integer, RecoveryReport> submitPlan(RecoveryCertificate certificate) throws IOException {
     return callReplicas(
         RecoverRequest.newBuilder().setCertificate(WireBytes.encodeField(certificate)).build());

@@ -27,9 +27,10 @@ final class RecoveryCommand {
   RecoveryCommand() {}
 
   /**
-   * Reads a plan, and rejects one whose certificate is not of {@code epoch}, or that is postdated.
+   * Reads a plan, and rejects one whose certificate is not of {@code epoch}, that is postdated, or
+   * that gives up other data than {@code loss} names.
    */
-  static RecoveryPlan readPlan(Path file, Epoch epoch) throws IOException {
+  static RecoveryPlan readPlan(Path file, Epoch epoch, LossConsentOptions loss) throws IOException {
     RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
     Checks.checkArgument(
         content.clusterId().equals(epoch.getClusterId()),
@@ -48,6 +49,12 @@ final class RecoveryCommand {
         "recovery plan file %s has no valid certificate of the current epoch, %d",
         file,
         epoch.getNumber());
+    Checks.checkArgument(
+        plan.namesEveryValidator(epoch.getValidators()),
+        "recovery plan file %s does not name each member of epoch %d exactly once",
+        file,
+        epoch.getNumber());
+    loss.checkConsent(plan);
     plan.checkTerm(Instant.now());
     return plan;
   }

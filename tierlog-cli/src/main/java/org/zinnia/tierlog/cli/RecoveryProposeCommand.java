@@ -29,15 +29,15 @@ final class RecoveryProposeCommand implements Callable<Integer> {
       description = "The plan file to create.")
   Path planFile = Path.of("");
 
-  @Mixin IgnoredMembersOption ignored = new IgnoredMembersOption();
+  @Mixin LossConsentOptions loss = new LossConsentOptions();
 
   @Override
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context, ignored.members);
+      RecoveryClient replicas = new RecoveryClient(client, context, loss.getIgnoredMembers());
       Epoch epoch = replicas.getEpoch();
 
-      RecoveryPlan plan = RecoveryPlan.draft(epoch, replicas.fetchReports(), Instant.now());
+      RecoveryPlan plan = replicas.createPlanner().draftPlan(loss.createConsent(), Instant.now());
       RecoveryPlanFile.FORMAT.write(
           planFile, new RecoveryPlanFile(epoch.getClusterId(), plan.toBytes()));
       RecoverySummary summary = RecoverySummary.create(plan, epoch);

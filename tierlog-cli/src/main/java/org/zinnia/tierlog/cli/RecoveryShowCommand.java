@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
         "Check a plan against the replicas, and print what it assumes and what could be lost.")
 final class RecoveryShowCommand implements Callable<Integer> {
   @Mixin ClientOptions client = new ClientOptions();
-  @Mixin IgnoredMembersOption ignored = new IgnoredMembersOption();
+  @Mixin LossConsentOptions loss = new LossConsentOptions();
   @Mixin Output output = new Output();
 
   @Parameters(paramLabel = "PLAN", description = "The plan file.")
@@ -27,10 +27,10 @@ final class RecoveryShowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context, ignored.members);
+      RecoveryClient replicas = new RecoveryClient(client, context, loss.getIgnoredMembers());
       Epoch epoch = replicas.getEpoch();
-      RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
-      plan.checkReports(epoch, replicas.fetchReports());
+      RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch, loss);
+      replicas.createPlanner().checkPlan(plan);
       RecoverySummary summary = RecoverySummary.create(plan, epoch);
       output.printResult(summary, summary::formatText);
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     description = "Approve a plan with a member's vote key.")
 final class RecoverySignCommand implements Callable<Integer> {
   @Mixin SignerOptions signer = new SignerOptions();
-  @Mixin IgnoredMembersOption ignored = new IgnoredMembersOption();
+  @Mixin LossConsentOptions loss = new LossConsentOptions();
   @Mixin Output output = new Output();
 
   @Parameters(paramLabel = "PLAN", description = "The plan file.")
@@ -27,8 +27,8 @@ final class RecoverySignCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Epoch epoch =
         signer.epochOptions.fetchLatestEpoch(
-            EpochOptions.createChain(signer.cluster.readGenesis()), ignored.members);
-    RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch);
+            EpochOptions.createChain(signer.cluster.readGenesis()), loss.getIgnoredMembers());
+    RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch, loss);
     RecoverySummary summary = RecoverySummary.create(plan, epoch);
     signer.writeSignature(epoch, Member::voteKey, epoch.getValidators().createMessage(plan));
     output.printResult(summary, () -> summary.formatText() + "signed as member " + signer.member);

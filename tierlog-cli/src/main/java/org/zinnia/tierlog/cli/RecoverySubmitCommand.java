@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 final class RecoverySubmitCommand extends QuorumSubmitCommand {
   record Result(int recoveredCount) {}
 
-  @Mixin IgnoredMembersOption ignored = new IgnoredMembersOption();
+  @Mixin LossConsentOptions loss = new LossConsentOptions();
 
   @Parameters(index = "0", paramLabel = "PLAN", description = "The plan file.")
   Path planFile = Path.of("");
@@ -35,11 +35,12 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context, ignored.members);
+      RecoveryClient replicas = new RecoveryClient(client, context, loss.getIgnoredMembers());
       Epoch epoch = replicas.getEpoch();
       RecoveryCertificate certificate =
-          assembleCertificate(epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch));
-      certificate.statement().checkReports(epoch, replicas.fetchReports());
+          assembleCertificate(
+              epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch, loss));
+      replicas.createPlanner().checkPlan(certificate.statement());
       Result result = new Result(submitUntilRecovered(replicas, certificate));
       output.printResult(
           result,
@@ -53,7 +54,11 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       throws IOException, InterruptedException {
     Epoch epoch = replicas.getEpoch();
     int quorum = epoch.getValidators().getQuorum();
-    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(client.timeoutS);
+    long delayS = RecoveryPlan.TERM_DELAY_MS / 1000;
+    long timeoutS = delayS + client.timeoutS;
+    output.printProgress(
+        "the replicas wait %d s, until no client accepts the previous log".formatted(delayS));
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);
     while (true) {
       int trustedCount =
           (int)
@@ -66,7 +71,7 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       if (System.nanoTime() - deadlineNs > 0) {
         throw new IOException(
             "%d replicas have a trusted disk after %d s, expected %d. The log may still resume; a replica that has restarted since the proposal needs a new plan"
-                .formatted(trustedCount, client.timeoutS, quorum));
+                .formatted(trustedCount, timeoutS, quorum));
       }
       Thread.sleep(epoch.getParameters().blockTimeoutMs());
     }

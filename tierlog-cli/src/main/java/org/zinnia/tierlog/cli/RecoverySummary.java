@@ -22,6 +22,7 @@ record RecoverySummary(
     List<Integer> intactMembers,
     List<Integer> lostMembers,
     List<Integer> absentMembers,
+    long maxDiscardedHeight,
     int toleratedLiarCount) {
   static RecoverySummary create(RecoveryPlan plan, Epoch epoch) {
     ValidatorSet validators = epoch.getValidators();
@@ -31,28 +32,29 @@ record RecoverySummary(
         Hash.compute(validators.createMessage(plan)).toHex(),
         plan.term(),
         epoch.getNumber(),
-        plan.certificate().getProposal().height(),
+        plan.getHeight(),
         plan.intactMembers(),
         lostMembers,
-        validators.getMembers().stream()
-            .filter(
-                member -> !plan.intactMembers().contains(member) && !lostMembers.contains(member))
-            .toList(),
+        plan.consent().ignoredMembers(),
+        plan.consent().maxDiscardedHeight(),
         plan.intactMembers().size() + validators.getQuorum() - validators.getSize() - 1);
   }
 
   String formatText() {
     String evidence =
-        toleratedLiarCount >= 0
-            ? "That is certain if at most %d of the intact members lie or were rolled back with their marks."
-                .formatted(toleratedLiarCount)
-            : "Too few members are intact to show that. Check that no receipt of yours has a greater height.";
+        maxDiscardedHeight > 0
+            ? "It GIVES UP any later blocks up to height %d, even committed ones."
+                .formatted(maxDiscardedHeight)
+            : toleratedLiarCount >= 0
+                ? "That is certain if at most %d of the intact members lie or were rolled back with their marks."
+                    .formatted(toleratedLiarCount)
+                : "Too few members are intact to show that. Check that no receipt of yours has a greater height.";
     return """
         recovery plan %s
         drafted at %s, which must be after any earlier plan
         intact disk: members %s
         empty or old disk: members %s
-        no answer: members %s
+        ignored, with whatever only they hold: members %s
         It resumes epoch %d from block %d, and assumes that no later block was committed.
         %s
         If it is wrong, the later instructions are lost, their indexes are used again, and a replica that holds them stops.

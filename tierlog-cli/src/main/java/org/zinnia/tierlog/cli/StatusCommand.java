@@ -14,6 +14,7 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +43,12 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterStatus status;
     try (ClientContext context = clientOptions.createContext()) {
-      TierlogClient client = clientOptions.newClient(context).createStatusClient();
+      TierlogClient client =
+          clientOptions
+              .newClient(context)
+              .setReadTimeoutMs(
+                  Math.min(clientOptions.timeoutS * 1000L, FreshnessProof.LEASE_DURATION_MS))
+              .createStatusClient();
       EpochChain epochs = context.getEpochs();
       clientOptions.epochOptions.bootstrapEpochs(epochs);
       // With too few answers, the status still lists who gave one.
@@ -55,10 +61,18 @@ final class StatusCommand implements Callable<Integer> {
           .anyMatch(answer -> answer.response().getEpoch() > askedEpoch.getNumber())) {
         BoundaryFetcher.fetchLatest(epochs);
       }
-      status = ClusterStatus.create(epochs.getLatestEpoch(), answers);
+      ClusterStatus reported = ClusterStatus.create(epochs.getLatestEpoch(), answers);
+      status =
+          reported.spareCount() < 0
+              ? reported
+              : client
+                  .refreshFloor()
+                  .thenApply(reported::withFreshCheckpoint)
+                  .exceptionally(_ -> reported)
+                  .join();
     }
     output.printResult(status, () -> formatStatus(status) + formatLearners(status.learners()));
-    return status.spareCount() >= 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    return status.height() != null ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
   static Map<Integer, ClusterStatus.Answer> fetchAnswers(

@@ -78,7 +78,8 @@ class ClusterStatusTest {
     }
     ClusterStatus status = ClusterStatus.create(EPOCH, answers);
 
-    assertThat(status.height()).isEqualTo(50);
+    assertThat(status.height()).as("no answer proves a height").isNull();
+    assertThat(status.withFreshCheckpoint(answers.get(2).checkpoint()).height()).isEqualTo(50);
     assertThat(status.lanes()).map(ClusterStatus.Lane::state).containsOnly("ok");
   }
 
@@ -133,7 +134,7 @@ class ClusterStatusTest {
 
     assertThat(status.height()).isNull();
     assertThat(status.topLayerRound()).isNull();
-    assertThat(status.logSize()).as("the log size, on which all three agree").isZero();
+    assertThat(status.logSize()).as("all three may hold a discarded log").isNull();
   }
 
   @Test

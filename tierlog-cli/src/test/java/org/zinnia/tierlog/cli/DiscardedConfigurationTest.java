@@ -56,6 +56,35 @@ class DiscardedConfigurationTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void showAndProposeFailWhileOnlyHoldersAnswer() throws Exception {
+    for (int member = HOLDER_COUNT; member < cluster.getGenesis().members().size(); member++) {
+      cluster.stopReplica(member);
+    }
+
+    Execution show = execute("governance show --genesis @genesis.json --json");
+
+    assertExit(show, 1, "too few replicas answer");
+    assertThat(show.parseJson().get("is_confirmed").asBoolean()).isFalse();
+    assertExit(
+        execute(
+            "governance propose --genesis @genesis.json --parameter bundle_linger_ms=51 --out @proposal.json"),
+        1,
+        "too few replicas answer");
+  }
+
+  @Test
+  void statusFailsIfReplicasThatClaimToBeActiveCommitNoNonce() {
+    cluster.restoreLog(cluster.copyLog(), 0);
+    cluster.stopLog();
+
+    Execution status =
+        execute("status --genesis @genesis.json --member 0 --key @client.key --timeout-s 5");
+
+    assertExit(status, 1, "height (unconfirmed)");
+    assertThat(status.out()).doesNotContain("NO QUORUM");
+  }
+
+  @Test
   void submitRefusesAChangeOfTheDiscardedConfiguration() throws Exception {
     cluster.replaceClientKey(2, FakeCluster.getClientSecret(10));
     GovernanceProposal proposal =

@@ -70,7 +70,7 @@ class GovernanceCommandsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "--ignore-member 2 "})
-  void aQuorumResumesTheLogAfterHalfOfTheDisksAreLost(String submitOptions) throws Exception {
+  void aQuorumResumesTheLogAfterHalfOfTheDisksAreLost(String lossOptions) throws Exception {
     TierlogClient client = connect(context, 0);
     Receipt first = pay(client, 0, 1).join();
     Path plan = directory.resolve("plan.json");
@@ -84,23 +84,27 @@ class GovernanceCommandsTest {
       cluster.startReplica(member);
     }
 
-    runRecovery("propose", 0, "client", "--out " + plan).assertSuccess();
-    assertThat(runRecovery("show", 1, "client", plan.toString()).out())
-        .contains("intact disk: members [0, 3]", "old disk: members [1, 2]", "at most 0 of");
+    runRecovery("propose", 0, "client", lossOptions + "--out " + plan).assertSuccess();
+    assertThat(runRecovery("show", 1, "client", lossOptions + plan).out())
+        .contains(
+            "intact disk: members [0, 3]",
+            lossOptions.isEmpty() ? "old disk: members [1, 2]" : "old disk: members [1]",
+            "at most 0 of");
     String files = plan.toString();
     for (int member = 0; member < 3; member++) {
       if (member == 2) {
-        assertThat(runRecovery("submit", 0, "client", files).err())
+        assertThat(runRecovery("submit", 0, "client", lossOptions + files).err())
             .contains("has 2 signatures, expected at least 3");
       }
       Path signature = directory.resolve("signature-" + member);
-      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      runRecovery("sign", member, "vote", lossOptions + "--out " + signature + " " + plan)
+          .assertSuccess();
       files += " " + signature;
     }
-    // Bug 181: each step must be able to disregard the answers that the draft did.
+    // Bug 181: each step disregards exactly the answers that the draft did.
     assertThat(runRecovery("show", 0, "client", "--ignore-member 3 " + plan).err())
-        .contains("member 3 does not confirm");
-    runRecovery("submit", 0, "client", submitOptions + files).assertSuccess();
+        .contains("but this command has --ignore-member 3");
+    runRecovery("submit", 0, "client", lossOptions + files).assertSuccess();
     cluster.applyChanges("--parameter bundle_linger_ms=51");
 
     Receipt last = pay(client, 0, 1).join();
@@ -153,14 +157,15 @@ class GovernanceCommandsTest {
     waitForHeight(1, discardedHeight + 2);
     swapDataDirectories(others);
     Path plan = directory.resolve("plan.json");
-    runRecovery("propose", 1, "client", "--out " + plan).assertSuccess();
+    runRecovery("propose", 1, "client", "--ignore-member 0 --out " + plan).assertSuccess();
     String files = plan.toString();
     for (int member : others) {
       Path signature = directory.resolve("plan-signature-" + member);
-      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      runRecovery("sign", member, "vote", "--ignore-member 0 --out " + signature + " " + plan)
+          .assertSuccess();
       files += " " + signature;
     }
-    runRecovery("submit", 1, "client", files).assertSuccess();
+    runRecovery("submit", 1, "client", "--ignore-member 0 " + files).assertSuccess();
     // Its process commits discarded blocks first, like one that was only paused.
     swapDataDirectories(others);
     cluster.startReplica(0);

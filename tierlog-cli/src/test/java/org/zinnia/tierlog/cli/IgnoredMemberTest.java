@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.FakeLog;
@@ -16,12 +17,34 @@ class IgnoredMemberTest extends ClientCommandsTestBase {
     FakeLog backup = cluster.copyLog();
     cluster.endEpoch();
     cluster.restoreLog(backup, 1);
-    String options = "--genesis @genesis.json --member 0 --key @client.key --ignore-member 0";
+    String options =
+        "--genesis @genesis.json --member 0 --key @client.key --ignore-member 0 --give-up-height 100";
 
     // The members that a command asks are random.
     for (int attempt = 0; attempt < 4; attempt++) {
       assertExit(execute("recovery propose " + options + " --out @plan-" + attempt), 0, "");
       assertExit(execute("recovery show " + options + " @plan-" + attempt), 0, "");
     }
+  }
+
+  /** Bug 333. */
+  @Test
+  void everyStepRefusesUnlessItNamesTheOfflineMember() throws Exception {
+    cluster.stopReplica(3);
+    String options = " --genesis @genesis.json --member 0 --key @client.key ";
+
+    assertExit(
+        execute("recovery propose" + options + "--out @plan"), 2, "members [3] do not answer");
+    assertExit(
+        execute("recovery propose" + options + "--ignore-member 3 --out @plan"), 0, "members [3]");
+
+    for (String command :
+        List.of("show%s@plan", "sign%s--out @signature @plan", "submit%s@plan @signature")) {
+      assertExit(
+          execute("recovery " + command.replace("%s", options)),
+          2,
+          "was proposed with --ignore-member 3");
+    }
+    assertExit(execute("recovery show" + options + "--ignore-member 3 @plan"), 0, "members [3]");
   }
 }

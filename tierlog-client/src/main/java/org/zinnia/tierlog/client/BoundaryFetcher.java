@@ -10,13 +10,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -77,32 +78,43 @@ public final class BoundaryFetcher {
 
   /** Like {@link #fetchLatest(EpochChain)}, as if {@code ignoredMembers} did not answer. */
   public static boolean fetchLatest(EpochChain epochs, Set<Integer> ignoredMembers) {
-    return fetchFromMembers(
-        epochs, ignoredMembers, memberCount -> Quorums.getFaultTolerance(memberCount) + 1);
+    return fetchFromMembers(epochs, ignoredMembers, /* needsQuorum= */ false);
   }
 
   /**
    * Asks random members until a quorum has answered, and returns false if fewer do. A quorum
-   * includes a correct member that has taken part in the latest recovery plan.
+   * includes a correct member that has taken part in the latest recovery plan. An answer counts
+   * only with its member's current TLS certificate.
    */
   public static boolean fetchFromQuorum(EpochChain epochs) {
-    return fetchFromMembers(epochs, Set.of(), Quorums::getQuorum);
+    return fetchFromMembers(epochs, Set.of(), /* needsQuorum= */ true);
   }
 
   private static boolean fetchFromMembers(
-      EpochChain epochs, Set<Integer> ignoredMembers, IntUnaryOperator requiredCountBySize) {
+      EpochChain epochs, Set<Integer> ignoredMembers, boolean needsQuorum) {
     Set<Address> asked = new HashSet<>();
+    Map<Address, Bytes> certificatesByAddress = new ConcurrentHashMap<>();
     Set<Address> answered = ConcurrentHashMap.newKeySet();
     while (true) {
       // Each group of answers may change the membership, and only its current members count.
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
       List<Address> addresses = shuffleAddresses(configuration, ignoredMembers);
+      if (needsQuorum) {
+        for (int id : configuration.listActiveMembers()) {
+          Member member = configuration.getMember(id);
+          if (!member.tlsCertificate().equals(certificatesByAddress.get(member.clientAddress()))) {
+            answered.remove(member.clientAddress());
+          }
+        }
+      }
       long answerCount = addresses.stream().filter(answered::contains).count();
       int memberCount = configuration.listVoters().size();
       long missingCount = Quorums.getQuorum(memberCount) - answerCount;
       addresses.removeAll(asked);
       if (missingCount <= 0 || addresses.isEmpty()) {
-        return answerCount >= requiredCountBySize.applyAsInt(memberCount);
+        return needsQuorum
+            ? missingCount <= 0
+            : answerCount > Quorums.getFaultTolerance(memberCount);
       }
       // The first member supplies most boundaries alone. Later groups grow with the failures, so
       // that silent members cost few timeouts in all.
@@ -112,7 +124,10 @@ public final class BoundaryFetcher {
           asked.add(address);
           threads.execute(
               () -> {
-                if (fetchBoundaries(epochs, address)) {
+                if (fetchBoundaries(
+                    epochs,
+                    address,
+                    certificate -> certificatesByAddress.put(address, certificate))) {
                   answered.add(address);
                 }
               });
@@ -201,10 +216,21 @@ public final class BoundaryFetcher {
    * fails or lies.
    */
   public static boolean fetchBoundaries(EpochChain epochs, Address clientAddress) {
+    return fetchBoundaries(epochs, clientAddress, _ -> {});
+  }
+
+  private static boolean fetchBoundaries(
+      EpochChain epochs, Address clientAddress, Consumer<Bytes> certificateListener) {
     if (!clientAddress.hasUriHost()) {
       return false;
     }
-    ManagedChannel channel = openChannel(clientAddress, _ -> true);
+    ManagedChannel channel =
+        openChannel(
+            clientAddress,
+            certificate -> {
+              certificateListener.accept(certificate);
+              return true;
+            });
     try {
       if (epochs.isReplaceable()) {
         BoundaryDownload download = new BoundaryDownload(epochs);

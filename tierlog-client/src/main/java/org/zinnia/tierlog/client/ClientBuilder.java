@@ -90,7 +90,7 @@ public final class ClientBuilder {
 
   /**
    * Creates a client for {@link TierlogClient#fetchReplicaStatus}, also while no replica is active.
-   * It has no streams, and its floor is 0, so its first read may be arbitrarily old.
+   * It has no streams, and its first verified read waits for a proof of freshness.
    */
   public TierlogClient createStatusClient() {
     return createClient();

@@ -8,13 +8,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
  * Limits for how long after a proof of freshness a client accepts answers. A log that a recovery
  * plan has discarded still has valid certificates, but commits no nonce. The event loop owns it.
  */
 final class FreshnessLease {
-  static final long DURATION_MS = 30_000;
+  static final long DURATION_MS = FreshnessProof.LEASE_DURATION_MS;
 
   /**
    * Both clocks count: the monotonic one stops with a suspended host, and the other can step back.
@@ -35,7 +36,7 @@ final class FreshnessLease {
 
   private @Nullable Function<Attempt, CompletableFuture<Checkpoint>> renewal;
 
-  /** When the latest proven nonce was drawn. A status client, which has none, needs no lease. */
+  /** When the latest proven nonce was drawn. */
   private @Nullable Reading start;
 
   FreshnessLease(ReplicaQueries queries, LongSupplier wallClock) {
@@ -48,7 +49,7 @@ final class FreshnessLease {
   }
 
   boolean coversOperation(Reading operationStart) {
-    return start == null || operationStart.isCoveredBy(start);
+    return start != null && operationStart.isCoveredBy(start);
   }
 
   /** Returns a {@link ReplicaQueries#createFreshnessQuery} whose success renews the lease. */

@@ -246,6 +246,11 @@ public final class FakeCluster implements AutoCloseable {
     replicas.stream().skip(holderCount).forEach(replica -> replica.log = backup);
   }
 
+  /** Makes the current log commit no further nonce. */
+  public void stopLog() {
+    log.isStopped = true;
+  }
+
   public void stopReplica(int member) throws InterruptedException {
     servers.get(member).shutdownNow().awaitTermination();
   }

@@ -210,6 +210,11 @@ public final class Engine {
     }
   }
 
+  /** Returns whether {@code proposal} carries the nonce of this validator's recovery. */
+  public boolean hasOwnNonce(Proposal proposal) {
+    return proposal.getNonces().contains(recovery.getNonce());
+  }
+
   public RecoveryReport createRecoveryReport() {
     return new RecoveryReport(
         recovery.getNonce(),
@@ -228,14 +233,28 @@ public final class Engine {
    * the lost safety state only if it names this incarnation.
    */
   public void onRecoveryPlan(RecoveryPlan plan) {
+    if (termChange == null || termChange.getRound() < View.createFirst(plan.term()).round()) {
+      termChange = new TermChange(config, safety, peers, clock, plan);
+    }
+    if (isGivenUp(highest)) {
+      highest = plan.certificate();
+    }
+    termChange.onKeptCertificate(highest);
+    if (highestCommit != null && isGivenUp(highestCommit)) {
+      highestCommit = null;
+    }
     if (plan.engine().equals(validators.getEngine()) && plan.containsNonce(recovery.getNonce())) {
       onVerifiedCertificate(plan.certificate());
       recovery.assumeCertificate(highest);
     }
     recovery.restrictAssumption(plan.term());
-    if (termChange == null || termChange.getRound() < View.createFirst(plan.term()).round()) {
-      termChange = new TermChange(config, safety, peers, clock, plan.term());
-    }
+  }
+
+  /**
+   * Returns whether the recovery plan that this validator follows has given up {@code certificate}.
+   */
+  public boolean isGivenUp(QuorumCertificate certificate) {
+    return termChange != null && termChange.isGivenUp(certificate);
   }
 
   /** Handles a vote that another replica attributes to {@code member}. */
@@ -288,7 +307,8 @@ public final class Engine {
       return false;
     }
     ViewCertificate viewCertificate = message.viewCertificate();
-    if (!peers.verify(sender, justify)
+    if (isGivenUp(justify)
+        || !peers.verify(sender, justify)
         || (viewCertificate != null && !peers.verify(sender, viewCertificate))) {
       return false;
     }
@@ -327,6 +347,7 @@ public final class Engine {
     boolean isValid =
         peers.isAccepted(sender)
             && isUsable(certificate.getView())
+            && !isGivenUp(certificate)
             && peers.verify(sender, certificate);
     if (isValid) {
       onVerifiedCertificate(certificate);
@@ -336,7 +357,7 @@ public final class Engine {
 
   /** Follows a certificate of this engine that is known to be valid. */
   public void onVerifiedCertificate(QuorumCertificate certificate) {
-    if (!isUsable(certificate.getView())) {
+    if (!isUsable(certificate.getView()) || isGivenUp(certificate)) {
       return;
     }
     peers.addVerified(certificate);
@@ -347,7 +368,9 @@ public final class Engine {
         pacemaker.onFirstCertificate(certificate.getView());
       }
       highest = certificate;
-
+      if (termChange != null) {
+        termChange.onKeptCertificate(certificate);
+      }
       clock.requestPoll();
     }
     if (isNewCommit(certificate)) {
@@ -542,13 +565,23 @@ public final class Engine {
         if (nextRepeatedAnswer.restartIfExpired(config.roundTripMs())) {
           voter.repeatAnswer();
         }
-      } else if ((safety.getState().lock().isAbove(base) || verifyCertificate(sender, base))
+      } else if ((isLockedAbove(base) || verifyCertificate(sender, base))
           && !getView().isAbove(view)) {
         enterView(view);
+        if (termChange != null
+            && view.round() > termChange.getRound()
+            && isGivenUp(safety.getState().lock())) {
+          safety.replaceLock(termChange.getBase());
+        }
         handover.onLeaderAlive();
         voter.onNewView(base);
       }
     }
+  }
+
+  private boolean isLockedAbove(QuorumCertificate base) {
+    QuorumCertificate lock = safety.getState().lock();
+    return lock.isAbove(base) && !isGivenUp(lock);
   }
 
   private void onViewAnswer(int sender, ViewAnswer answer) {

@@ -161,6 +161,13 @@ final class SafetyRules {
         () -> {});
   }
 
+  /**
+   * Lowers the lock to the base of a recovery plan that has given it up, once in the plan's term.
+   */
+  void replaceLock(QuorumCertificate base) {
+    update(new EngineState(state.view(), state.lastVoted(), base, state.complaints()), () -> {});
+  }
+
   /** Signs a complaint. It promises nothing, so nothing is stored first. */
   Bytes signComplaint(long round) {
     return sign(new ComplaintStatement(state.getEngine(), round));

@@ -93,6 +93,7 @@ public final class Replica {
   private final DiscardedLogFilter discardedLogFilter;
   private final OwnLogCheck ownLogCheck;
   private final TermExchange termExchange;
+  private final TermLease termLease;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
@@ -181,6 +182,7 @@ public final class Replica {
     this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
     this.ownLogCheck = new OwnLogCheck(context, discardedLogFilter);
     this.termExchange = new TermExchange(context, discardedLogFilter);
+    this.termLease = new TermLease(keys.member(), epochs, clock, outbox);
     this.governance = new GovernanceAdmission(context);
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, random);
     this.nextEpochProbe = context.createDeadline();
@@ -209,6 +211,7 @@ public final class Replica {
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = new EpochRuntime(context, start, counters, executedStates);
     runtime.restore(recovered);
+    termLease.onRestored(runtime.getTopLayer());
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(
@@ -346,7 +349,11 @@ public final class Replica {
     boolean isDiskTrusted = report.isDiskTrusted() && !diskVerifier.isDoubtUnanswered();
     if (!isRestoringTip) {
       return new RecoveryReport(
-          report.nonce(), isDiskTrusted, report.highest(), report.holdsProposal());
+          report.nonce(),
+          isDiskTrusted,
+          report.highest(),
+          report.highestHeld(),
+          report.logHeight());
     }
     // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
     // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
@@ -359,7 +366,8 @@ public final class Replica {
         report.nonce(),
         isDiskTrusted && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
         stored.map(EngineState::lock).orElse(report.highest()),
-        false);
+        null,
+        context.store().getCommittedHeight() + getTipLag());
   }
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
@@ -402,7 +410,7 @@ public final class Replica {
             && !engine.getHighestCertificate().isAbove(plan.certificate()))) {
       diskVerifier.onRecoveryPlan(plan);
     }
-    engine.onRecoveryPlan(plan);
+    runtime.getTopLayer().onRecoveryPlan(plan);
   }
 
   private void restartRecovery() {
@@ -447,9 +455,8 @@ public final class Replica {
       }
       followKnownBoundary();
       governance.poll();
-      if (termExchange.isTermConfirmed()) {
-        commitBlocks();
-      }
+      termLease.poll(runtime.getTopLayer());
+      commitBlocks();
       if (isHalted()) {
         clock.requestPoll();
         continue;
@@ -630,7 +637,7 @@ public final class Replica {
       // No leader tells a learner how far the log is ahead.
       snapshotFetcher.onLaterEpoch();
     }
-    if (termExchange.isTermConfirmed()) {
+    if (termLease.isValid()) {
       snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
     }
     if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
@@ -684,11 +691,13 @@ public final class Replica {
 
   private void commitBlocks() {
     for (int count = 0; count < MAX_COMMITS_PER_PASS; count++) {
-      CommittedBlock block = runtime.commitNextBlock();
+      CommittedBlock block =
+          termLease.mayCommitNextBlock(runtime.getTopLayer()) ? runtime.commitNextBlock() : null;
       if (block == null) {
         return;
       }
       lastBlock = block;
+      termLease.onCommitted();
       boolean isCurrent = !runtime.getTopLayer().isCatchingUp();
       if (isCurrent) {
         caughtUpAtMs = context.clockMonitor().getMonotonicMs();
@@ -796,7 +805,10 @@ public final class Replica {
     switch (check) {
       case PeerMessage.DiskQuery query -> diskVerifier.onQuery(sender, query);
       case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
-      case PeerMessage.TermNotice notice -> termExchange.onNotice(sender, notice);
+      case PeerMessage.TermNotice notice -> {
+        termExchange.onNotice(sender, notice);
+        termLease.onNotice(sender, notice);
+      }
       case PeerMessage.TermQuery query -> termExchange.sendBoundaries(sender, query.epoch());
     }
   }
@@ -845,6 +857,7 @@ public final class Replica {
    */
   private void onFutureMessage(Envelope envelope, long epochsAhead) {
     snapshotFetcher.onLaterEpoch();
+    termLease.onLaterEpoch();
     if (epochsAhead == 1) {
       earlyMessages.add(envelope);
     }

@@ -9,7 +9,6 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.DiskStatus;
 import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.flow.TokenBucket;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -17,13 +16,12 @@ import org.zinnia.tierlog.core.message.PeerMessage.TermNotice;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Tells peers of the latest term, and adopts a later one once its boundaries are verified. Before a
- * cluster's first recovery plan, only a replica that starts untrusted causes messages.
+ * cluster's first recovery plan, only a {@link TermLease} causes messages.
  *
  * <p>Two logs agree up to the first epoch that a plan has ended in either, so boundaries are
  * compared from there on.
@@ -39,12 +37,6 @@ final class TermExchange {
 
   /** The first resumed epoch of each peer that has announced a later term, in order of turns. */
   private final SequencedMap<Integer, Long> announcers = new LinkedHashMap<>();
-
-  /** The term that each peer has last announced, until {@link #isTermConfirmed}. */
-  private final Map<Integer, Long> termsByPeer = new HashMap<>();
-
-  private final Deadline nextTermQuery;
-  private boolean isTermConfirmed;
 
   private final Deadline answerDeadline;
   private @Nullable Comparison comparison;
@@ -68,16 +60,6 @@ final class TermExchange {
     this.epochs = context.epochs();
     this.filter = filter;
     this.answerDeadline = context.createDeadline();
-    this.nextTermQuery = context.createDeadline();
-    this.isTermConfirmed = context.diskTrust().getStatus() != DiskStatus.REPLACEMENT;
-  }
-
-  /**
-   * Returns whether the log may be extended. An untrusted disk may have forgotten a plan, so it
-   * waits for a quorum that knows of no later term. That overlaps the quorum of every plan.
-   */
-  boolean isTermConfirmed() {
-    return isTermConfirmed;
   }
 
   /**
@@ -124,9 +106,7 @@ final class TermExchange {
    * @throws IllegalStateException as {@link OwnLogCheck#startCheck} does
    */
   void onNotice(int sender, TermNotice notice) {
-    if (!isTermConfirmed) {
-      termsByPeer.put(sender, notice.term());
-    }
+
     if (notice.term() <= epochs.getLatestTerm() || context.hasMisbehaved(sender)) {
       return;
     }
@@ -150,31 +130,13 @@ final class TermExchange {
   }
 
   void poll() {
-    if (!isTermConfirmed) {
-      pollConfirmation();
-    }
+
     if (!announcers.isEmpty() && answerDeadline.hasExpired()) {
       Map.Entry<Integer, Long> announcer = announcers.pollFirstEntry();
       long first =
           getCommonEpoch(Math.min(announcer.getValue(), epochs.getLatestEpoch().getNumber()));
       comparison = new Comparison(announcer.getKey(), epochs.getEpoch(first), new ArrayList<>());
       sendQuery();
-    }
-  }
-
-  private void pollConfirmation() {
-    ValidatorSet validators = epochs.getLatestEpoch().getValidators();
-    List<Integer> missingPeers =
-        validators.getMembers().stream()
-            .filter(member -> member != context.getSelf())
-            .filter(
-                member -> termsByPeer.getOrDefault(member, Long.MAX_VALUE) > epochs.getLatestTerm())
-            .toList();
-    if (validators.getSize() - missingPeers.size() >= validators.getQuorum()) {
-      isTermConfirmed = true;
-      context.clock().requestPoll();
-    } else if (nextTermQuery.restartIfExpired(getTimeoutMs() / 2)) {
-      context.outbox().multicast(missingPeers, new PeerMessage.TermQuery(Limits.MAX_COUNTER));
     }
   }
 

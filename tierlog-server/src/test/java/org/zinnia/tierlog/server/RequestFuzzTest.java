@@ -40,8 +40,9 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
-import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.server.config.DataDirectory;
@@ -145,7 +146,9 @@ class RequestFuzzTest {
         "ProveFreshnessRequest.nonce", new Nonce(1, 2),
         "SubmitGovernanceRequest.record", new GovernanceRecord(proposal, signature),
         "RecoverRequest.certificate",
-            new RecoveryCertificate(RecoveryPlan.draft(epoch, reports, Instant.now()), signature));
+            new RecoveryCertificate(
+                new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),
+                signature));
   }
 
   private <Q, R> ClientCall<Q, R> startCall(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.core.context.EpochStart;
@@ -62,6 +63,16 @@ final class BlockChain implements Chain {
   public @Nullable Proposal getProposal(ProposalRef ref) {
     Node node = nodes.get(ref);
     return node == null ? null : node.proposal();
+  }
+
+  /** Returns the held blocks above the root. */
+  Stream<Proposal> streamProposals() {
+    return nodes.values().stream().map(Node::proposal);
+  }
+
+  /** Returns the height of the newest held block, or of the root. */
+  long getHeldHeight() {
+    return (nodes.isEmpty() ? root.ref() : nodes.lastEntry().getKey()).height();
   }
 
   HeldBlock getRootBlock() {

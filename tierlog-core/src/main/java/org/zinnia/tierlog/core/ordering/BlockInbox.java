@@ -166,6 +166,11 @@ final class BlockInbox {
     return List.of();
   }
 
+  /** Returns the received blocks that lead to the highest commit. They may not reach the root. */
+  List<Proposal> getLatestCommittedBlocks() {
+    return commits.isEmpty() ? List.of() : getPath(commits.lastEntry().getValue().getCommitted());
+  }
+
   /** Returns how many committed blocks are known to be missing from the log. */
   long getCommitLag() {
     return commits.isEmpty() ? 0 : commits.lastKey() - chain.getRoot().height();

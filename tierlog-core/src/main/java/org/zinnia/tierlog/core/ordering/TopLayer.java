@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.ordering;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -63,6 +65,10 @@ public final class TopLayer extends TierHost {
   /** The certificate in the last block that was committed at the start. */
   private final QuorumCertificate startJustify;
 
+  /** The stored lock, and then the engine's highest certificate whenever its block is held. */
+  private QuorumCertificate lastHeldCertificate;
+
+  private long restoredHeight;
   private LeaderLink link;
 
   private boolean isWorkOverdue;
@@ -127,6 +133,7 @@ public final class TopLayer extends TierHost {
         new BlockFetcher(
             context.clock(), context.outbox(), context.random(), epoch, flow, engine, chain, inbox);
     this.link = createLink();
+    this.lastHeldCertificate = engine.getHighestCertificate();
     CommittedBlock last = start.lastBlock();
     this.startJustify =
         last == null ? epoch.getValidators().getGenesisCertificate() : last.proposal().getJustify();
@@ -140,17 +147,40 @@ public final class TopLayer extends TierHost {
   }
 
   /**
-   * Returns the engine's report, unless the log has passed its highest certificate, as by a
-   * snapshot. No view can then start from this replica's blocks.
+   * Completes the engine's report. Its highest certificate may be of a block that no peer supplies,
+   * or of one that the log has passed, as by a snapshot. No view can start from either.
    */
   public RecoveryReport createRecoveryReport() {
     RecoveryReport report = engine.createRecoveryReport();
-    if (report.highest().getProposal().height() >= chain.getRoot().height()) {
-      return report;
+    return new RecoveryReport(
+        report.nonce(),
+        report.isDiskTrusted(),
+        startJustify.isAbove(report.highest()) ? startJustify : report.highest(),
+        Stream.concat(
+                Stream.of(report.highest(), lastHeldCertificate),
+                chain.streamProposals().map(Proposal::getJustify))
+            .filter(certificate -> chain.holds(certificate.getProposal()))
+            .max(Comparator.comparing(QuorumCertificate::getRank))
+            .orElse(null),
+        chain.getRoot().height());
+  }
+
+  /** Follows a verified plan, unless it gives up blocks that this replica holds. */
+  public void onRecoveryPlan(RecoveryPlan plan) {
+    if (plan.consent().maxDiscardedHeight() == 0 || !plan.omitsBlocksOf(createRecoveryReport())) {
+      engine.onRecoveryPlan(plan);
+      inbox.removeCommits(engine::isGivenUp);
     }
-    QuorumCertificate highest =
-        startJustify.isAbove(report.highest()) ? startJustify : report.highest();
-    return new RecoveryReport(report.nonce(), report.isDiskTrusted(), highest, false);
+  }
+
+  /** Returns the height of the newest block in the store, committed or not. */
+  public long getStoredHeight() {
+    return Math.max(restoredHeight, chain.getHeldHeight());
+  }
+
+  /** Returns the received blocks that lead to the highest commit that the log lacks. */
+  public List<Proposal> getLatestCommittedBlocks() {
+    return inbox.getLatestCommittedBlocks();
   }
 
   public Checkpoint getCheckpoint() {
@@ -173,6 +203,7 @@ public final class TopLayer extends TierHost {
   /** Puts back an uncommitted block that an earlier incarnation stored. */
   public void restoreBlock(Proposal proposal) {
     inbox.add(proposal, BlockInbox.Source.STORE);
+    restoredHeight = Math.max(restoredHeight, proposal.getHeight());
   }
 
   /** Returns the known uncommitted blocks above {@code height} that lead to {@code tip}. */
@@ -282,6 +313,9 @@ public final class TopLayer extends TierHost {
     }
     if (inbox.getLowestCommit() == null) {
       processor.validateBlocks(engine.getHighestCertificate().getProposal());
+    }
+    if (chain.holds(engine.getHighestCertificate().getProposal())) {
+      lastHeldCertificate = engine.getHighestCertificate();
     }
     isWorkOverdue = pollMonitor();
     engine.poll();

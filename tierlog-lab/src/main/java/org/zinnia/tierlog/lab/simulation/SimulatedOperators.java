@@ -22,8 +22,11 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 
 /** Does what docs/recovery.md asks of the members after a loss of disks, and only that. */
 final class SimulatedOperators {
@@ -52,6 +55,7 @@ final class SimulatedOperators {
     }
     if (needsPlan) {
       submitPlan(signPlan());
+      cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
     }
     if (!needsPlan || !waitUntilAll(ReplicaStatus::isActive)) {
       throw new ProgressResumes(cluster)
@@ -73,7 +77,12 @@ final class SimulatedOperators {
         .toList();
   }
 
+  /** Signs a plan that ignores the other members, and gives up no certificate. */
   RecoveryCertificate signPlan(List<Machine> reporters) {
+    return signPlan(reporters, 0);
+  }
+
+  RecoveryCertificate signPlan(List<Machine> reporters, long maxDiscardedHeight) {
     Epoch epoch =
         cluster.getEpoch(
             reporters.stream()
@@ -82,12 +91,24 @@ final class SimulatedOperators {
                         machine.createRecoveryReport().highest().statement().engine().epoch())
                 .max()
                 .orElseThrow());
+    Map<Integer, RecoveryReport> reports =
+        reporters.stream()
+            .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport));
+    List<Integer> absentMembers =
+        epoch.getValidators().getMembers().stream()
+            .filter(
+                member -> {
+                  RecoveryReport report = reports.get(member);
+                  return report == null
+                      || report.highest().statement().engine().epoch() < epoch.getNumber();
+                })
+            .toList();
     RecoveryPlan plan =
-        RecoveryPlan.draft(
-            epoch,
-            reporters.stream()
-                .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport)),
-            Instant.ofEpochMilli(Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs()));
+        new RecoveryPlanner(epoch, reports)
+            .draftPlan(
+                new LossConsent(absentMembers, maxDiscardedHeight),
+                Instant.ofEpochMilli(
+                    Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs()));
     return new RecoveryCertificate(
         plan, signMessage(epoch, epoch.getValidators().createMessage(plan)));
   }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.DiscardedLogException;
@@ -23,6 +22,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
@@ -175,32 +176,69 @@ class DiscardedLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 102: until a plan's first commit, a higher certificate takes precedence over it",
-      withExceptions = AssertionError.class)
   void aLiarThatShowsCertificatesWithoutBlocksDoesNotBlockAPlan() {
-    startCluster(
+    startClusterWithWithholdingLiar();
+    Runnable healPartition = restoreBackups(0);
+    healPartition.run();
+    cluster.getScheduler().runFor(3000);
+    long shownHeight = getSurvivor().createRecoveryReport().highest().getProposal().height();
+    assertThatThrownBy(() -> operators.signPlan(getHonestMachines()))
+        .hasMessageContaining("--give-up-height " + shownHeight);
+
+    submitPlan(operators.signPlan(getHonestMachines(), shownHeight));
+
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    assertInstructionsAreOrdered();
+  }
+
+  /** Bug 102: under the first plan, the replicas have locked on the liar's certificate. */
+  @Test
+  void aSecondPlanGivesUpTheCertificateThatHasBlockedTheFirst() {
+    startClusterWithWithholdingLiar();
+    Runnable healPartition = restoreBackups(0);
+    RecoveryCertificate first = operators.signPlan(getHonestMachines());
+    healPartition.run();
+    cluster.getScheduler().runFor(3000);
+    getHonestMachines().forEach(machine -> machine.submitRecoveryPlan(first));
+    cluster.getScheduler().runFor(TIMEOUT_MS);
+    assertThat(getHonestMachines()).noneMatch(machine -> machine.getStatus().isActive());
+
+    submitPlan(operators.signPlan(getHonestMachines(), 2L * DISCARDED_BLOCKS));
+
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    assertInstructionsAreOrdered();
+  }
+
+  private void startClusterWithWithholdingLiar() {
+    ServerHooks withholding =
         Fixtures.rewriteMessages(
             message ->
                 message.getTrafficClass() == TrafficClass.BULK
                     ? new PeerMessage.ReplyRequest(0)
-                    : message),
-        false);
-    Runnable healPartition = restoreBackups(0);
-    RecoveryCertificate plan = operators.signPlan(getHonestMachines());
-    healPartition.run();
-    cluster.getScheduler().runFor(3000);
+                    : message);
+    startCluster(
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            return withholding.decorateNetwork(network);
+          }
 
-    submitPlan(plan);
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return createLiarHooks().acceptMessage(sender, message);
+          }
+        },
+        false);
   }
 
   /** Bug 102: until its blocks arrive, this survivor sends what the liar above does. */
-  @Test
-  void aPlanKeepsTheBlocksOfASurvivorThatShowsCertificatesFirst() {
+  @ParameterizedTest(name = "maxDiscardedHeight={0}")
+  @ValueSource(ints = {0, DISCARDED_BLOCKS / 2})
+  void aPlanKeepsTheBlocksOfASurvivorThatShowsCertificatesFirst(int maxDiscardedHeight) {
     startCluster(ServerHooks.NONE, false);
     Runnable healPartition = restoreBackups(0);
     Proposal saved = getSurvivor().getLog().readBlock(DISCARDED_BLOCKS).proposal();
-    RecoveryCertificate plan = operators.signPlan(getHonestMachines());
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines(), maxDiscardedHeight);
     cluster
         .getNetwork()
         .stallConnections(
@@ -218,38 +256,47 @@ class DiscardedLogTest {
     assertThat(log.readBlock(DISCARDED_BLOCKS).proposal()).isEqualTo(saved);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 136: a trusted replica that missed the plan follows the only log that it finds",
-      withExceptions = DiscardedLogException.class)
-  void aTrustedReplicaThatMissedThePlanDoesNotFollowTheDiscardedLog() {
-    startTrustedReplicaBesideDiscardedLog().run();
-    cluster.getScheduler().runFor(5000);
-
-    assertLogIsComplete(getHonestMachines().getLast());
-  }
-
-  @Test
-  void aReplicaThatHasCopiedTheDiscardedLogStopsAndTheOthersContinue() {
-    Runnable healPartition = startTrustedReplicaBesideDiscardedLog();
+  /** Bug 136. */
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {true, false})
+  void aTrustedReplicaThatMissedThePlanDoesNotFollowTheDiscardedLog(boolean isRestarted) {
+    Runnable healPartition = startTrustedReplicaBesideDiscardedLog(isRestarted);
     Machine absent = getHonestMachines().getLast();
-    assertThat(absent.getLog().getCommittedHeight()).isGreaterThanOrEqualTo(DISCARDED_BLOCKS);
+    assertThat(absent.getLog().getCommittedHeight()).isLessThan(20);
 
     healPartition.run();
+    cluster.getScheduler().runFor(5000);
 
-    assertThatThrownBy(() -> cluster.getScheduler().runFor(5000))
-        .isInstanceOf(DiscardedLogException.class);
-    absent.killProcess();
+    assertLogIsComplete(absent);
     cluster.addClient(new StreamId(1, 1), 500, 0);
-    waitForInstructions(getHonestMachines().subList(0, 5));
+    waitForInstructions(getHonestMachines());
   }
 
-  private Runnable startTrustedReplicaBesideDiscardedLog() {
+  /** Bug 136. */
+  @Test
+  void aTermStartsOnlyAfterEveryLeaseOnTheDiscardedLogHasEnded() {
+    startCluster(ServerHooks.NONE, false);
+    restoreBackups(0);
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines());
+
+    getHonestMachines().forEach(machine -> machine.submitRecoveryPlan(plan));
+    cluster.getScheduler().runFor(FreshnessProof.LEASE_DURATION_MS);
+
+    assertThat(getHonestMachines())
+        .allMatch(machine -> machine.getLog().getCommittedHeight() <= plan.statement().getHeight());
+    submitPlan(plan);
+  }
+
+  private Runnable startTrustedReplicaBesideDiscardedLog(boolean isRestarted) {
     startCluster(createLiarHooks(), false);
     Machine absent = getHonestMachines().getLast();
     List<Machine> restored = getHonestMachines().subList(0, 5);
     waitUntil(() -> absent.getLog().getCommittedHeight() >= 10);
-    absent.killProcess();
+    if (isRestarted) {
+      absent.killProcess();
+    }
+    Runnable reconnectAbsent =
+        isRestarted ? absent::startProcess : Fixtures.partition(cluster, List.of(absent));
     waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= 20);
     restored.forEach(Machine::backUpDisk);
     waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= DISCARDED_BLOCKS);
@@ -261,7 +308,7 @@ class DiscardedLogTest {
     RecoveryCertificate plan = operators.signPlan(restored);
     restored.forEach(machine -> machine.submitRecoveryPlan(plan));
     waitUntil(() -> restored.stream().allMatch(machine -> machine.getStatus().isActive()));
-    absent.startProcess();
+    reconnectAbsent.run();
     cluster.getScheduler().runFor(20_000);
     return healPartition;
   }

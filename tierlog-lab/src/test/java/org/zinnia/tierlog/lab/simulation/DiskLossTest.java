@@ -33,8 +33,10 @@ import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.governance.DiskIdentity;
+import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -138,11 +140,14 @@ class DiskLossTest {
     Map<Integer, RecoveryReport> reports =
         cluster.getMachines().stream()
             .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport));
-    assertThatThrownBy(() -> RecoveryPlan.draft(cluster.getEpoch(0), reports, Instant.EPOCH))
+    assertThatThrownBy(
+            () ->
+                new RecoveryPlanner(cluster.getEpoch(0), reports)
+                    .draftPlan(LossConsent.NONE, Instant.EPOCH))
         .hasMessageContaining("member 0 reports epoch 1");
     RecoveryPlan plan = operators.signPlan(getMachines(1, 2, 3)).statement();
-    assertThatThrownBy(() -> plan.checkReports(cluster.getEpoch(0), reports))
-        .hasMessageContaining("member 0 reports epoch 1");
+    assertThatThrownBy(() -> new RecoveryPlanner(cluster.getEpoch(0), reports).checkPlan(plan))
+        .hasMessageContaining("member 0 has a higher certificate");
   }
 
   /** Bug 235. */
@@ -191,6 +196,7 @@ class DiskLossTest {
     damageLastCopyOfABatch(height);
 
     operators.submitPlan(operators.signPlan(getMachines(1, 2, 3)));
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
 
     assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
         .isInstanceOf(DiscardedLogException.class);

@@ -13,9 +13,13 @@ public record RecoveryCertificate(RecoveryPlan statement, AggregateSignature sig
         RecoveryPlan.decode(decoder), AggregateSignature.decode(decoder));
   }
 
-  /** Returns whether quorums of {@code validators} signed the plan and the certificate in it. */
+  /**
+   * Returns whether the plan names all {@code validators}, and quorums of them signed it and the
+   * certificate in it.
+   */
   public boolean verify(ValidatorSet validators) {
-    return validators.verifyCertificate(this)
+    return statement.namesEveryValidator(validators)
+        && validators.verifyCertificate(this)
         && validators.verifyCertificate(statement.certificate());
   }
 }

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.protocol.governance;
 
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -11,21 +14,42 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param nonce identifies the running process
  * @param highest the highest quorum certificate that it knows, which is at least its lock
- * @param holdsProposal whether it holds that certificate's block, with all data, and can extend it
+ * @param highestHeld the highest one whose block it holds, with all data, and can extend
+ * @param logHeight the height that its log has, or had before damage. Nothing proves it
  */
 public record RecoveryReport(
-    Nonce nonce, boolean isDiskTrusted, QuorumCertificate highest, boolean holdsProposal)
+    Nonce nonce,
+    boolean isDiskTrusted,
+    QuorumCertificate highest,
+    @Nullable QuorumCertificate highestHeld,
+    long logHeight)
     implements Encodable {
+  public RecoveryReport {
+    Checks.checkRange("logHeight", logHeight, 0, Limits.MAX_COUNTER);
+  }
+
+  /** Creates the report of an engine, which knows neither lower certificates nor the log. */
+  public RecoveryReport(
+      Nonce nonce, boolean isDiskTrusted, QuorumCertificate highest, boolean holdsProposal) {
+    this(nonce, isDiskTrusted, highest, holdsProposal ? highest : null, 0);
+  }
+
   public static RecoveryReport decode(Decoder decoder) {
     return new RecoveryReport(
         Nonce.decode(decoder),
         decoder.readBoolean(),
         QuorumCertificate.decode(decoder),
-        decoder.readBoolean());
+        decoder.readOptional(QuorumCertificate::decode),
+        decoder.readLong());
   }
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.write(nonce).writeBoolean(isDiskTrusted).write(highest).writeBoolean(holdsProposal);
+    encoder
+        .write(nonce)
+        .writeBoolean(isDiskTrusted)
+        .write(highest)
+        .writeOptional(highestHeld)
+        .writeLong(logHeight);
   }
 }

@@ -24,6 +24,12 @@ import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 public record FreshnessProof(MerkleProof noncePath, List<Proposal> blocks) implements Encodable {
   public static final int MAX_BLOCKS = 16;
 
+  /**
+   * For how long after its nonce was drawn a proof shows that no recovery plan has discarded the
+   * log.
+   */
+  public static final long LEASE_DURATION_MS = 30_000;
+
   public FreshnessProof {
     Checks.checkRange("number of blocks", blocks.size(), 1, MAX_BLOCKS);
     blocks = List.copyOf(blocks);

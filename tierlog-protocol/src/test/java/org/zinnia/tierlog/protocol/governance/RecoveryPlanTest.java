@@ -33,7 +33,9 @@ class RecoveryPlanTest {
     RecoveryReport forged = createReport(9, List.of(3));
 
     RecoveryPlan plan =
-        draftPlan(Map.of(0, createReport(6, List.of(0, 1, 2)), 1, highest, 2, lost, 3, forged));
+        draftPlan(
+            Map.of(0, createReport(6, List.of(0, 1, 2)), 1, highest, 2, lost, 3, forged),
+            new LossConsent(List.of(3), 0));
 
     assertThat(plan.certificate()).isEqualTo(highest.highest());
     assertThat(plan.intactMembers()).containsExactly(0, 1);
@@ -47,10 +49,64 @@ class RecoveryPlanTest {
     RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, lost, 2, lost));
 
     assertThatThrownBy(
-            () -> plan.checkReports(epoch, Map.of(0, intact, 3, createReport(7, List.of(1, 2, 3)))))
+            () -> checkPlan(plan, Map.of(0, intact, 3, createReport(7, List.of(1, 2, 3)))))
         .hasMessageContaining("member 3 has a higher certificate");
-    assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, lost)))
+    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, lost)))
         .hasMessageContaining("member 0 does not confirm");
+  }
+
+  /** Bug 333. */
+  @Test
+  void noPlanIsDraftedUnlessEveryAbsentMemberIsNamed() {
+    Map<Integer, RecoveryReport> reports = Map.of(0, lost, 1, lost, 2, lost);
+
+    assertThatThrownBy(() -> draftPlan(reports, LossConsent.NONE))
+        .hasMessageContaining("members [3] do not answer");
+    assertThatThrownBy(() -> draftPlan(reports, new LossConsent(List.of(3, 4), 0)))
+        .hasMessageContaining("does not vote");
+    assertThat(draftPlan(reports, new LossConsent(List.of(3), 0)).consent().ignoredMembers())
+        .containsExactly(3);
+  }
+
+  /** Bug 333: the check that replicas apply. */
+  @Test
+  void aSignedPlanThatOmitsAMemberIsInvalid() {
+    RecoveryPlan complete = draftPlan(Map.of(0, lost, 1, lost, 2, lost));
+    RecoveryPlan plan =
+        new RecoveryPlan(
+            complete.certificate(),
+            complete.term(),
+            List.of(),
+            complete.lostReplicas(),
+            LossConsent.NONE);
+
+    assertThat(
+            new RecoveryCertificate(plan, cluster.signAll(validators, plan, List.of(0, 1, 2)))
+                .verify(validators))
+        .isFalse();
+  }
+
+  /** Bug 333: the absent member returns before the plan is submitted. */
+  @Test
+  void theCertificateOfAnIgnoredMemberMustBeGivenUpByItsHeight() {
+    Map<Integer, RecoveryReport> reports =
+        Map.of(0, lost, 1, lost, 2, lost, 3, createReport(7, List.of(1, 2, 3)));
+
+    assertThatThrownBy(() -> draftPlan(reports, new LossConsent(List.of(3), 6)))
+        .hasMessageContaining("--give-up-height 7");
+    assertThat(draftPlan(reports, new LossConsent(List.of(3), 7)).getHeight()).isZero();
+  }
+
+  /** Bug 360: a replica that has copied blocks without voting has a lock below them. */
+  @Test
+  void noPlanIsDraftedBelowTheDetachedBlocksOfADamagedReplica() {
+    RecoveryReport damaged = new RecoveryReport(new Nonce(5, 6), true, lost.highest(), null, 40);
+    Map<Integer, RecoveryReport> reports = Map.of(0, lost, 1, lost, 2, lost, 3, damaged);
+
+    assertThatThrownBy(() -> draftPlan(reports, LossConsent.NONE))
+        .hasMessageContaining("--give-up-height 40");
+    assertThatThrownBy(() -> draftPlan(reports, new LossConsent(List.of(), 40)))
+        .hasMessageContaining("member 3 holds blocks above height 0");
   }
 
   /** Bug 8. */
@@ -58,7 +114,7 @@ class RecoveryPlanTest {
   void aReportWithoutACertificateOfTheEpochConfirmsNoIntactDisk() {
     RecoveryPlan plan = draftPlan(Map.of(0, createReport(6, List.of(0, 1, 2)), 1, lost, 2, lost));
 
-    assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, createReport(9, List.of(3)))))
+    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, createReport(9, List.of(3)))))
         .hasMessageContaining("member 0 does not confirm");
   }
 
@@ -68,8 +124,8 @@ class RecoveryPlanTest {
     RecoveryPlan plan = draftPlan(Map.of(0, lost, 1, lost, 2, lost, 3, lost));
     RecoveryReport restarted = new RecoveryReport(new Nonce(5, 6), false, lost.highest(), true);
 
-    plan.checkReports(epoch, Map.of(0, restarted, 1, lost));
-    assertThatThrownBy(() -> plan.checkReports(epoch, Map.of(0, restarted, 1, restarted)))
+    checkPlan(plan, Map.of(0, restarted, 1, lost));
+    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, restarted, 1, restarted)))
         .hasMessageContaining("members [0, 1] have another nonce");
   }
 
@@ -98,7 +154,20 @@ class RecoveryPlanTest {
   }
 
   private RecoveryPlan draftPlan(Map<Integer, RecoveryReport> reportsByMember) {
-    return RecoveryPlan.draft(epoch, reportsByMember, NOW);
+    List<Integer> absentMembers =
+        validators.getMembers().stream()
+            .filter(member -> !reportsByMember.containsKey(member))
+            .toList();
+    return draftPlan(reportsByMember, new LossConsent(absentMembers, 0));
+  }
+
+  private RecoveryPlan draftPlan(
+      Map<Integer, RecoveryReport> reportsByMember, LossConsent consent) {
+    return new RecoveryPlanner(epoch, reportsByMember).draftPlan(consent, NOW);
+  }
+
+  private void checkPlan(RecoveryPlan plan, Map<Integer, RecoveryReport> reportsByMember) {
+    new RecoveryPlanner(epoch, reportsByMember).checkPlan(plan);
   }
 
   private RecoveryReport createReport(long height, List<Integer> signers) {

@@ -1,0 +1,183 @@
+package org.zinnia.tierlog.protocol.governance;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan.LostReplica;
+
+/** Drafts a {@link RecoveryPlan} from the replicas' reports, and checks one against them. */
+public final class RecoveryPlanner {
+  private final Epoch epoch;
+  private final ValidatorSet validators;
+  private final Map<Integer, RecoveryReport> reportsByMember;
+
+  /** The reports whose certificates are valid in the epoch. Any other counts as no answer. */
+  private final Map<Integer, RecoveryReport> validReports;
+
+  public RecoveryPlanner(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+    this.epoch = epoch;
+    this.validators = epoch.getValidators();
+    this.reportsByMember = new TreeMap<>(reportsByMember);
+    this.reportsByMember.keySet().retainAll(validators.getMembers());
+    this.validReports = new TreeMap<>(this.reportsByMember);
+    validReports
+        .values()
+        .removeIf(
+            report ->
+                !Stream.concat(Stream.of(report.highest()), Stream.ofNullable(report.highestHeld()))
+                    .distinct()
+                    .allMatch(validators::verifyCertificate));
+  }
+
+  /**
+   * Drafts the plan that resumes from the highest certificate whose block a replica holds.
+   *
+   * @throws IllegalArgumentException if the cluster needs no plan, if none can succeed, or if it
+   *     would lose more than {@code consent} allows
+   */
+  public RecoveryPlan draftPlan(LossConsent consent, Instant now) {
+    Checks.checkArgument(
+        validators.getMembers().containsAll(consent.ignoredMembers()),
+        "the ignored members %s include one that does not vote in epoch %d",
+        consent.ignoredMembers(),
+        epoch.getNumber());
+    checkNoLaterEpoch(consent);
+    Map<Integer, RecoveryReport> reports = new TreeMap<>(validReports);
+    consent.ignoredMembers().forEach(reports::remove);
+    List<Integer> intactMembers = new ArrayList<>();
+    List<LostReplica> lostReplicas = new ArrayList<>();
+    reports.forEach(
+        (member, report) -> {
+          if (report.isDiskTrusted()) {
+            intactMembers.add(member);
+          } else {
+            lostReplicas.add(new LostReplica(member, report.nonce()));
+          }
+        });
+    Checks.checkArgument(
+        reports.size() >= validators.getQuorum(),
+        "%d replicas answer in epoch %d, expected at least %d: start the others first",
+        reports.size(),
+        epoch.getNumber(),
+        validators.getQuorum());
+    Checks.checkArgument(
+        intactMembers.size() < validators.getQuorum(),
+        "%d replicas have a trusted disk, which is a quorum: the cluster needs no recovery plan",
+        intactMembers.size());
+    List<Integer> absentMembers =
+        validators.getMembers().stream()
+            .filter(
+                member ->
+                    !reports.containsKey(member) && !consent.ignoredMembers().contains(member))
+            .toList();
+    Checks.checkArgument(
+        absentMembers.isEmpty(),
+        "members %s do not answer in epoch %d, and may hold the only copy of saved instructions: start their replicas, or give up their data with --ignore-member for each",
+        absentMembers,
+        epoch.getNumber());
+    QuorumCertificate base =
+        reports.values().stream()
+            .flatMap(report -> Stream.ofNullable(report.highestHeld()))
+            .max(Comparator.comparing(QuorumCertificate::getRank))
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "no replica that answers holds the certified block that its log needs next: restore another backup. A backup whose snapshot file is newer than its log must be restored without that file"));
+    RecoveryPlan plan =
+        new RecoveryPlan(
+            base, RecoveryPlan.selectTerm(base, now), intactMembers, lostReplicas, consent);
+    checkPlan(plan);
+    return plan;
+  }
+
+  /**
+   * Compares a plan with the reports, which need not be those of its proposer.
+   *
+   * @throws IllegalArgumentException if they do not confirm it
+   */
+  public void checkPlan(RecoveryPlan plan) {
+    checkNoLaterEpoch(plan.consent());
+    checkDiscardedHeight(plan);
+    reportsByMember.forEach(
+        (member, report) ->
+            Checks.checkArgument(
+                plan.consent().ignoredMembers().contains(member)
+                    || !(validReports.containsKey(member)
+                        ? plan.omitsBlocksOf(report)
+                        : report.logHeight() > plan.getHeight()),
+                "member %d holds blocks above height %d, where the recovery plan resumes: propose a new plan once the others have copied them, or give up its data with --ignore-member",
+                member,
+                plan.getHeight()));
+    for (int member : plan.intactMembers()) {
+      RecoveryReport report = validReports.get(member);
+      Checks.checkArgument(
+          report != null && report.isDiskTrusted(),
+          "member %d does not confirm the trusted disk that the recovery plan relies on",
+          member);
+    }
+    List<Integer> restartedMembers =
+        plan.lostReplicas().stream()
+            .filter(replica -> replica.isReplacedBy(reportsByMember.get(replica.member())))
+            .map(LostReplica::member)
+            .toList();
+    Checks.checkArgument(
+        restartedMembers.isEmpty()
+            || plan.intactMembers().size() + plan.lostReplicas().size() - restartedMembers.size()
+                >= validators.getQuorum(),
+        "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
+        restartedMembers);
+  }
+
+  /**
+   * Without its boundary, a later epoch's certificate cannot be verified, nor shown to be false.
+   */
+  private void checkNoLaterEpoch(LossConsent consent) {
+    reportsByMember.forEach(
+        (member, report) ->
+            Checks.checkArgument(
+                getEpochNumber(report) <= epoch.getNumber()
+                    || consent.ignoredMembers().contains(member),
+                "member %d reports epoch %d, expected at most %d: connect the others to a replica that holds the certified block at the boundary, restore a later backup, or give up that data with --ignore-member",
+                member,
+                getEpochNumber(report),
+                epoch.getNumber()));
+  }
+
+  private void checkDiscardedHeight(RecoveryPlan plan) {
+    NavigableMap<Long, Integer> membersByHeight = new TreeMap<>();
+    reportsByMember.forEach(
+        (member, report) -> {
+          if (report.logHeight() > plan.getHeight()) {
+            membersByHeight.put(report.logHeight(), member);
+          }
+          if (getEpochNumber(report) > epoch.getNumber()
+              || (validReports.containsKey(member)
+                  && report.highest().isAbove(plan.certificate()))) {
+            membersByHeight.put(report.highest().getProposal().height(), member);
+          }
+        });
+    Map.Entry<Long, Integer> highest = membersByHeight.lastEntry();
+    if (highest != null) {
+      Checks.checkArgument(
+          highest.getKey() <= plan.consent().maxDiscardedHeight(),
+          "member %d has a higher certificate than the recovery plan, which resumes at height %d, and no replica of the plan holds the certified block at height %d: let them copy it, or restore a later backup, and propose a new plan. A backup whose snapshot file is newer than its log must be restored without that file. To lose those blocks instead, propose with --give-up-height %d",
+          highest.getValue(),
+          plan.getHeight(),
+          highest.getKey(),
+          highest.getKey());
+    }
+  }
+
+  private static long getEpochNumber(RecoveryReport report) {
+    return report.highest().statement().engine().epoch();
+  }
+}
