@@ -52,3 +52,18 @@ With the readiness check, 600 seeds of `simulate --governance` held every invari
 - Once recovery became faster than starting the gRPC server, the event `started` was no longer the first in the log.
 - The production package first took its jars by name from the lab's class path, where Maven had chosen another
   version of one library. It now has its own resolution.
+
+## To protocol version 4
+
+The code that let gateways and plans of 0.2.0 run beside a later build was deleted. A review had named three preconditions for that, which operators were to meet first.
+
+| Precondition | What became of it |
+|---|---|
+| Protocol version 3 is active | Governance raises the version only by one, and a replica checks a staged build's version. Both refuse with the expected number |
+| One retention on 0.3.0, so that no key of 0.2.0 is live | Neither needed nor enough, since undated keys are now permanent. The old key mapping stays, for look-ups only |
+| A new client key, to revoke old gateways' bundles | Not needed: version 4 orders no bundle of the earlier format |
+
+Two allowances for 0.1.0 were to go as well, but stored data needs both. A replica that replays history pulls its batches through `MessageReader`, and those of 0.1.0 may exceed
+the bundle limit. A directory of 0.1.0 may end with a certified boundary that `BlockProcessor` would otherwise refuse. The other mentions of earlier releases are decoders of stored files.
+
+`lab up` activates the missing versions itself. A lab has no operators to do so, and its gateways would answer 503 for good.

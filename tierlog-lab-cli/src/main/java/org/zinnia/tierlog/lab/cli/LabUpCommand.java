@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.cluster.LabCreator;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
+import org.zinnia.tierlog.lab.cluster.LabUpgrade;
 import org.zinnia.tierlog.lab.cluster.LaunchOptions;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -86,6 +87,9 @@ final class LabUpCommand implements Callable<Integer> {
                 usesAotCache,
                 timeoutS == null ? null : Duration.ofSeconds(timeoutS),
                 monitoringPort));
+    if (host == null) {
+      LabUpgrade.activateLatestVersion(lab, output::printProgress);
+    }
     LabSummary summary = LabSummary.create(lab);
     output.printResult(
         summary, () -> (host == null ? "up: " : "up on " + host + ": ") + summary.formatText());

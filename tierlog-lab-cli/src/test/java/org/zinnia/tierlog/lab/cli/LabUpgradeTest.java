@@ -1,0 +1,58 @@
+package org.zinnia.tierlog.lab.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.lab.cluster.LabCreator;
+import org.zinnia.tierlog.lab.cluster.LabDirectory;
+import org.zinnia.tierlog.lab.cluster.LabOptions;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class LabUpgradeTest {
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopLab() {
+    runCommand("lab down --dir %s", directory);
+  }
+
+  @Test
+  void labUpActivatesEachMissingProtocolVersionOnce() throws IOException {
+    LabDirectory lab =
+        LabCreator.createLab(directory, LabOptions.createLocal(4, 1, NetworkProfile.LOCAL));
+    Genesis genesis = lab.getGenesis();
+    Files.delete(lab.getGenesisFile());
+    GenesisFile.write(
+        lab.getGenesisFile(),
+        new Genesis(
+            genesis.name(),
+            genesis.seed(),
+            1,
+            genesis.parameters(),
+            genesis.members(),
+            ProtocolVersion.FIRST));
+
+    assertThat(runCommand("lab up --dir %s", directory).assertSuccess().err())
+        .containsSubsequence(
+            "activated protocol version 2", "activated protocol version " + ProtocolVersion.LATEST);
+
+    assertThat(runCommand("lab up --dir %s", directory).assertSuccess().err())
+        .doesNotContain("activated");
+    runCommand(
+            "submit --lab %s --member 0 --from 0:0 --to 1:0 --amount 5 --wait-outcome --receipts %s",
+            directory, directory.resolve("receipts"))
+        .assertSuccess();
+  }
+}
