@@ -24,6 +24,10 @@ are down leaves three of five. It now asks for a quorum of the next configuratio
 
 **Found on real processes.** The promoted member was drawn as its lane's first leader, and lost that view. It now has the last turn, like a member that a record has changed.
 
+**Found under load.** The first version asked for its promotion whenever it knew of at most 16 missing blocks, which also holds at the end of each long answer.
+In simulations of 28 and 31 members at 48 MB/s on the continental network, it was promoted while 38 and 62 blocks behind. It now also requires that the latest answer
+was short, and was then at most 8 blocks behind in the first one-second sample after its promotion (28, 31 and 34 members). These were single runs, and no test in the repository repeats them.
+
 **The remainder of bug 61.** Five members tolerate one liar. If three could commit, the quorums {a, b, x} and {c, d, x} could each commit while the other pair is cut off, and a lying x would
 fork the log. Neither side can tell that run from one in which the other pair has crashed. So four must sign, and the log waits while two are silent. No condition on the promotion helps, since a replica can meet any and then crash.
 `LearnerTest.theLogWaitsAndLosesNothingIfAPromotedMemberCrashesWhileAnotherIsDown` shows the wait, and that either replica's return ends it.

@@ -585,8 +585,7 @@ public final class Replica {
       return topLayer.getEngine().isActive() ? ReplicaLifecycle.VOTER : ReplicaLifecycle.SYNCING;
     }
     boolean isFollowing =
-        caughtUpAtMs != Long.MIN_VALUE
-            && !topLayer.isCatchingUp()
+        topLayer.isNearTip()
             && getEpoch().getNumber() == context.getLatestEpoch().getNumber()
             && getEpoch().getConfiguration().isLearner(context.getSelf());
     return isFollowing ? ReplicaLifecycle.LEARNER : ReplicaLifecycle.SYNCING;

@@ -34,6 +34,8 @@ final class BlockFetcher {
   /** The highest block that is needed and has not been received. */
   private @Nullable ProposalRef target;
 
+  private boolean isNearTip;
+
   BlockFetcher(
       StepClock clock,
       Outbox outbox,
@@ -88,6 +90,7 @@ final class BlockFetcher {
     boolean isComplete = target == null;
     if (tip != null && inbox.addChain(response.blocks(), tip)) {
       fetcher.onProgress(sender);
+      isNearTip = inbox.getCommitLag() <= TopLayer.CATCH_UP_BLOCKS;
       isComplete = tip.height() >= getKnownHeight();
     }
     fetcher.onAnswerEnd(sender, isComplete);
@@ -108,6 +111,14 @@ final class BlockFetcher {
       fetcher.sendRequest(
           List.of(voters.get(random.nextInt(voters.size()))), engine.getLeader(), createRequest());
     }
+  }
+
+  /**
+   * Returns whether the latest answer with new blocks left few to commit. The end of a long answer
+   * shows nothing, since the log has grown during its replay.
+   */
+  boolean isNearTip() {
+    return isNearTip;
   }
 
   void poll(boolean isLeaderSilent) {

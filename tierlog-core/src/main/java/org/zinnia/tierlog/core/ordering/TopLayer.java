@@ -305,6 +305,11 @@ public final class TopLayer extends TierHost {
     return epoch.getValidators().contains(context.getSelf());
   }
 
+  /** Returns whether a replica that only pulls blocks keeps up with the log. */
+  public boolean isNearTip() {
+    return fetcher.isNearTip() && !isCatchingUp();
+  }
+
   public void poll() {
     if (!isVoter()) {
       // The engine only verifies the certificates of the pulled blocks.
