@@ -1,5 +1,9 @@
 # Bug 17: a message was encrypted for replaced keys
 
+**Closed in 0.4.0, as a limit.** Decryption needs only the ciphertext and the key. A signed bundle has left the gateway, so a liar may hold a copy, and no later record changes either input.
+Releasing a message's key only after its payment is ordered would not end that either: the released key is itself a ciphertext on its way when the revocation is ordered.
+`IsoEncryptionTest.letsARevokedKeyDecryptOnlyWhatWasSignedBeforeItsRevocation` tests the bound. Gateways pay only under protocol version 4, where such a payment does not settle unless the payee can read it.
+
 **Found by** independent model testers. A gateway that was paused across a governance record settled payments that a new member, and one with a new key,
 could never read, while the revoked key could. A key with the same first four bytes as another also hid a message.
 

@@ -1,4 +1,11 @@
-# Bug 286: a pacs.008 got another answer after the upgrade (partly open)
+# Bug 286: a pacs.008 got another answer after the upgrade
+
+**Closed in 0.4.0.** The fix below is deleted, because it caused [bug 324](bug-324-invalid-header-rejects-finally.md). Every invalid file gets 400, whose text says that an earlier request may have settled its transactions.
+The corrected file repeats their statuses. A rejection by 0.2.0 left no record, so no build can repeat it; that is an upgrade step.
+Test: `IsoRetryTest.refusesInvalidFilesThatWereSettledAndReplaysTheirCorrections`.
+
+The plan was also to delete the key `MsgId#position` and the digest forms of 0.2.0, after one retention on 0.3.0. That is wrong once keys are kept for good: those payments never expire.
+Without the look-up, a settled transaction would get `RJCT FF01`, its sender would add a `UETR`, and it would be paid twice. So those few lines stay, as readers of stored data.
 
 **Found by** an independent model tester. Files that 0.2.0 had settled despite a wrong total, or without `SttlmInf`, got 400 from an upgraded gateway (6 of 6).
 Valid transactions that 0.2.0 had rejected by mistake settled when they were sent again (4 of 4).

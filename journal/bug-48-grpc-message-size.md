@@ -2,6 +2,9 @@
 
 **How the SDK's part ended.** Outcomes come in pages; see `ReadTest.readsOutcomesThatExceedOneMessage`.
 
+**The gateway's part ended in 0.4.0.** A unary response above 4 MiB fails with `INVALID_ARGUMENT` and names its streaming form. A default client used to report `RESOURCE_EXHAUSTED`, which the docs
+tell it to retry. The refusal goes by the actual size, so only a client that had raised its limit must change. Test: `GrpcApiTest.streamsFeedsAndStatesBeyondTheLimitOfOneMessage`.
+
 **Found by** independent model testers. Feeds failed at the same index on every resume, after many fillers or one bulk file.
 `GetPayments` of 100,000 keys and `GetStatement` of 200,000 accounts failed too.
 

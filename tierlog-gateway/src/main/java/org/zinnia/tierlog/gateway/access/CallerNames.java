@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.access;
 
+import com.google.common.collect.ImmutableMap;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -11,7 +12,9 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x500.style.IETFUtils;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.zinnia.tierlog.protocol.Checks;
@@ -20,6 +23,28 @@ import org.zinnia.tierlog.protocol.Checks;
  * The names by which the roles file lists a caller: a subject, DNS:name, URI:name or UID:number.
  */
 final class CallerNames {
+  private static final ImmutableMap<String, String> OPENSSL_ALIASES =
+      ImmutableMap.of(
+          "gn",
+          "givenName",
+          "title",
+          "t",
+          "jurisdictionc",
+          "jurisdictionCountry",
+          "jurisdictionst",
+          "jurisdictionState",
+          "jurisdictionl",
+          "jurisdictionLocality");
+
+  private static final BCStyle SUBJECT_STYLE =
+      new BCStyle() {
+        @Override
+        public ASN1ObjectIdentifier attrNameToOID(String name) {
+          return super.attrNameToOID(
+              OPENSSL_ALIASES.getOrDefault(name.toLowerCase(Locale.ROOT), name));
+        }
+      };
+
   private CallerNames() {}
 
   static String formatUser(long userId) {
@@ -68,7 +93,7 @@ final class CallerNames {
     Checks.checkArgument(!subject.isBlank(), "it is empty");
     // LdapName decodes OpenSSL's escapes within quotes, and X500Name knows the attributes' aliases.
     String unquoted = new LdapName(new LdapName(subject.strip()).getRdns()).toString();
-    return Arrays.stream(new X500Name(unquoted).getRDNs())
+    return Arrays.stream(new X500Name(SUBJECT_STYLE, unquoted).getRDNs())
         .flatMap(component -> Arrays.stream(component.getTypesAndValues()))
         .map(
             attribute ->

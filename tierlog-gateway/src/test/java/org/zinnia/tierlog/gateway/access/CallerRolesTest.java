@@ -53,6 +53,16 @@ class CallerRolesTest {
   }
 
   @Test
+  void readsTheAttributeNamesOfOpenssl() {
+    assertThat(
+            CallerNames.normalizeName(
+                "GN = a, title = b, jurisdictionC = DE, jurisdictionST = c, jurisdictionL = d"))
+        .isEqualTo(
+            CallerNames.normalizeName(
+                "GIVENNAME=a,T=b,jurisdictionCountry=DE,jurisdictionState=c,jurisdictionLocality=d"));
+  }
+
+  @Test
   void takesNoValueForFurtherAttributes() {
     assertThat(
             Stream.of(
