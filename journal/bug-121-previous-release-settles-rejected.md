@@ -1,5 +1,7 @@
 # Bug 121: a gateway of 0.2.0 settled what a new one had rejected
 
+**How it ended.** Protocol version 4 orders no bundle of an older gateway, so the code that stopped those gateways is deleted. See [bundle-revocation.md](bundle-revocation.md).
+
 **Found by** an independent model tester. A request waited at a paused gateway of 0.2.0, and its retry got `RJCT` from an upgraded one. The first resumed, and both transactions settled.
 
 **Cause.** 0.2.0 accepts transactions that this version rejects, and knows no rejection records. The new writer took its messages unchecked, and

@@ -1,5 +1,7 @@
 # Bug 170: a gateway that ran through a recovery plan paid a key twice
 
+**How it ended.** Under protocol version 4 every bundle signs its term, and gateways run under no earlier version. See [bundle-revocation.md](bundle-revocation.md).
+
 **Found by** a model developer, who followed a lead about key tables after a plan. On four replicas, a payment was pending when the log stopped. The plan dropped two of the gateway's
 takeovers. The caller's retry settled, and four payments later the first attempt settled too.
 

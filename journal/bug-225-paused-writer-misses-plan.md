@@ -1,5 +1,7 @@
 # Bug 225: a paused writer missed a plan
 
+**How it ended.** The signed term prevents the second payment, and the pause detection is deleted. The late confirmation is a limit of every protocol. See [bundle-revocation.md](bundle-revocation.md).
+
 **Found by** an independent model tester, who tried to break the fix of bug 175. The writer confirmed a dropped payment, and paid another twice.
 
 **Cause.** A plan of 0.2.0 replicas starts no term, so the writer reads its last record again after an outage. It counted an outage in maintenance rounds, and a paused process runs none.

@@ -117,6 +117,22 @@ final class ReleasedCluster implements AutoCloseable {
     return GenesisFile.read(config.genesisFile()).computeClusterId();
   }
 
+  /** Activates the next protocol version by governance. */
+  void activateVersion(int version) {
+    Path proposal = directory.resolve("upgrade-" + version + ".json");
+    runJsonCommand(
+        "governance propose --protocol-version %d --out %s".formatted(version, proposal));
+    StringBuilder submit = new StringBuilder("governance submit " + proposal);
+    for (int member = 0; member < MEMBER_COUNT; member++) {
+      String signature = proposal + "." + member;
+      runJsonCommand(
+          "governance sign --member %d --key %s/bank-%d/keys/vote.key --out %s %s"
+              .formatted(member, directory, member, signature, proposal));
+      submit.append(' ').append(signature);
+    }
+    runClient(submit.toString());
+  }
+
   JsonNode runClient(String command) {
     return runJsonCommand(
         command + " --member 0 --key " + directory.resolve("bank-0/keys/client.key"));

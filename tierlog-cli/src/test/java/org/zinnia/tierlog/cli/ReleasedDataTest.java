@@ -28,6 +28,7 @@ import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -188,10 +189,7 @@ class ReleasedDataTest {
             .redirectOutput(log.toFile())
             .start();
     try (HttpClient client = HttpClient.newHttpClient()) {
-      Polling.waitUntil(
-          ReleasedCluster.TIMEOUT,
-          () -> !gateway.isAlive() || Files.readString(log).contains("ready: "));
-      assertThat(log).content().contains("ready: ");
+      waitForLogText(gateway, log, "activates version 4");
       HttpRequest retry =
           HttpRequest.newBuilder(URI.create("http://" + GATEWAY_ADDRESS + "/v1/payments"))
               .headers("Idempotency-Key", "invoice-1", "Content-Type", "application/json")
@@ -200,6 +198,21 @@ class ReleasedDataTest {
                       """
               {"from": "0:1", "to": "3:2", "amount": 70, "attachment": "PHgvPg=="}"""))
               .build();
+      assertThat(
+              Polling.waitUntil(
+                  ReleasedCluster.TIMEOUT,
+                  () -> {
+                    var response =
+                        client.sendAsync(retry, HttpResponse.BodyHandlers.ofString()).join();
+                    return response.statusCode() == 503
+                        && response.body().contains("runs protocol version 1");
+                  }))
+          .as("the gateway names the cause of its refusal")
+          .isTrue();
+      for (int version = 2; version <= ProtocolVersion.LATEST; version++) {
+        cluster.activateVersion(version);
+      }
+      waitForLogText(gateway, log, "ready: ");
       assertContains(
           Json.MAPPER.readTree(client.send(retry, HttpResponse.BodyHandlers.ofString()).body()),
           readExpected("payment").asObject().put("status", "replayed").without("outcome"));
@@ -207,6 +220,13 @@ class ReleasedDataTest {
       gateway.destroy();
       gateway.waitFor();
     }
+  }
+
+  private static void waitForLogText(Process gateway, Path log, String text)
+      throws IOException, InterruptedException {
+    Polling.waitUntil(
+        ReleasedCluster.TIMEOUT, () -> !gateway.isAlive() || Files.readString(log).contains(text));
+    assertThat(log).content().contains(text);
   }
 
   /** A later release may add fields to an object. */

@@ -117,7 +117,7 @@ public final class FakeCluster implements AutoCloseable {
         new Parameters(1000, 1000, 1000, 20_000, 20_000, 60_000, 500, 8 << 20, 3_600_000, ""));
   }
 
-  static FakeCluster createWithVersion(int protocolVersion)
+  public static FakeCluster createWithVersion(int protocolVersion)
       throws IOException, GeneralSecurityException {
     return new FakeCluster(
         new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""), protocolVersion);
@@ -188,7 +188,7 @@ public final class FakeCluster implements AutoCloseable {
     commitProposal(proposal);
   }
 
-  void activateNextVersion() {
+  public void activateNextVersion() {
     Configuration current = log.getLatest().epoch.getConfiguration();
     commitProposal(
         new GovernanceProposal(

@@ -138,7 +138,9 @@ public final class FakeLog {
     for (Bundle bundle : bundles) {
       BundleHeader header = VerifiedBundle.verify(bundle, epoch).getHeader();
       long next = getNextSequence(header.stream());
-      if (header.firstSequence() <= next && next < header.getEndSequence()) {
+      if (header.firstSequence() <= next
+          && next < header.getEndSequence()
+          && header.matchesGeneration(this::getNextSequence)) {
         runs.add(
             new OrderedRun(new Run(header, (int) (next - header.firstSequence()), index), bundle));
         index = runs.getLast().run().getEndIndex();

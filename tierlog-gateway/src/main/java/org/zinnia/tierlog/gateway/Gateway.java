@@ -102,7 +102,8 @@ public final class Gateway implements AutoCloseable {
             election.close();
           });
       termination = election.getTermination();
-      CompletableFuture.anyOf(election.getTerm(), termination).join();
+      admission.setStartFailure(election::findFailure);
+      CompletableFuture.anyOf(election.getWriter(), termination).join();
       admission.open(
           new GatewayService(
               identity,

@@ -16,9 +16,9 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
+import org.zinnia.tierlog.gateway.payment.WriterGeneration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
@@ -36,7 +36,7 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   private final TierlogClient client;
   private final ClientContext context;
   private volatile boolean isClosed;
-  private volatile long generation;
+
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
@@ -47,17 +47,17 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   @Override
   public CompletableFuture<List<LogEntry>> submitBundle(
-      InstructionId firstId, List<Bytes> instructions, long logTerm) {
+      InstructionId firstId, List<Bytes> instructions, WriterGeneration generation) {
     List<CompletableFuture<Receipt>> receipts =
-        client.submitBundle(new RetryToken(firstId, generation), instructions, logTerm).stream()
+        client
+            .submitBundle(
+                new RetryToken(firstId, generation.number()), instructions, generation.logTerm())
+            .stream()
             .map(receipt -> receipt.exceptionally(SdkLogAccess::getWinner))
             .toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> {
-              if (firstId.stream() == StreamId.GENERATION_STREAM) {
-                generation = firstId.sequence() + instructions.size();
-              }
               observeTime(receipts.getLast().join().getCheckpoint().timestampMs());
               return receipts.stream().map(receipt -> receipt.join().getEntry()).toList();
             });

@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
@@ -23,6 +25,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** Member 0's gateway on free loopback ports, in front of a cluster whose transfers all settle. */
 final class GatewayFixture implements AutoCloseable {
@@ -118,6 +121,16 @@ final class GatewayFixture implements AutoCloseable {
 
   /** Orders member 0's encrypted payment to member 1 without any check, and returns its index. */
   long orderMessage(int stream, String key, long amount, String message) {
+    try (TierlogClient client = connectClient(0)) {
+      long generation =
+          client.getNextSequences(List.of(StreamId.GENERATION_STREAM)).join().getFirst();
+      return submitMessage(client, generation, stream, key, amount, message).join().getIndex();
+    }
+  }
+
+  /** Submits such a payment as a writer of {@code generation}. */
+  CompletableFuture<Receipt> submitMessage(
+      TierlogClient client, long generation, int stream, String key, long amount, String message) {
     Transfer transfer =
         new Transfer(new AccountId(0, 0), new AccountId(1, 0), amount, Bytes.encodeUtf8(message));
     Bytes attachment =
@@ -130,16 +143,12 @@ final class GatewayFixture implements AutoCloseable {
                     .encryptAttachment(
                         transfer, context.getEpochs().getLatestEpoch().getConfiguration()))
             .toBytes();
-    try (TierlogClient client = connectClient(0)) {
-      long sequence = client.getNextSequences(List.of(stream)).join().getFirst();
-      return client
-          .submitBundle(
-              new RetryToken(new InstructionId(0, stream, sequence), 0),
-              List.of(transfer.withAttachment(attachment).toBytes()))
-          .getFirst()
-          .join()
-          .getIndex();
-    }
+    long sequence = client.getNextSequences(List.of(stream)).join().getFirst();
+    return client
+        .submitBundle(
+            new RetryToken(new InstructionId(0, stream, sequence), generation),
+            List.of(transfer.withAttachment(attachment).toBytes()))
+        .getFirst();
   }
 
   @Override

@@ -26,8 +26,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
@@ -284,17 +285,23 @@ class IsoRetryTest {
     }
   }
 
+  /** Bug 121: a writer that was paused during its takeover ignored a later rejection. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 121: a gateway of 0.2.0 that was paused during its takeover ignores rejections",
-      withExceptions = AssertionError.class)
-  void keepsARejectionThatAWriterOfThePreviousVersionIgnores() throws Exception {
+  void keepsARejectionThatAWriterOfAnEarlierGenerationIgnores() throws Exception {
     String file =
         createFile("run", createKeyedTransaction("key", "").replace("BBBBFRPP", "CCCCFRPP"));
     assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "CCCCFRPP");
     fixture.gateway.close();
 
-    fixture.orderMessage(256, "key", 1250, file.replace("\n", ""));
+    try (TierlogClient paused = fixture.connectClient(0)) {
+      var payment = fixture.submitMessage(paused, 0, 256, "key", 1250, file.replace("\n", ""));
+      // The replica handles a call's bundles in order, so it has sequenced the payment by then.
+      paused
+          .submitBundle(new RetryToken(new InstructionId(0, 0, 0), 0), List.of(Bytes.EMPTY))
+          .getFirst()
+          .get();
+      assertThat(payment).isNotDone();
+    }
 
     try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
       assertThat(postFile(upgraded, file).getFirst().getTxSts()).isEqualTo("RJCT");

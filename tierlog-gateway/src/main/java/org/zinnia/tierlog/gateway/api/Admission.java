@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.api;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the requests of both listeners, once the gateway is ready and within one memory bound. */
@@ -23,8 +24,7 @@ public final class Admission {
   private final Quota requestBytes =
       new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress");
   private volatile @Nullable GatewayService service;
-  private volatile String closedReason =
-      "the gateway is connecting to the log and recovering its idempotency keys";
+  private volatile Supplier<Optional<String>> closedReason = Optional::empty;
   private final GatewayMetrics metrics = new GatewayMetrics(() -> Optional.ofNullable(service));
 
   /** An admitted request. */
@@ -37,13 +37,18 @@ public final class Admission {
     return metrics;
   }
 
+  /** Makes the refusals before {@link #open} name the result of {@code failure}, if it has one. */
+  public void setStartFailure(Supplier<Optional<String>> failure) {
+    closedReason = failure;
+  }
+
   public void open(GatewayService readyService) {
     service = readyService;
   }
 
   /** Refuses new requests. Those in progress continue. */
   public void close() {
-    closedReason = "the gateway is stopping";
+    closedReason = () -> Optional.of("the gateway is stopping");
     service = null;
   }
 
@@ -56,7 +61,11 @@ public final class Admission {
   public void runRequest(Request request) {
     GatewayService current = service;
     if (current == null) {
-      throw new ApiException(ApiException.Kind.UNAVAILABLE, closedReason);
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          closedReason
+              .get()
+              .orElse("the gateway is connecting to the log and recovering its idempotency keys"));
     }
     try (Quota.Lease lease = requestBytes.acquireLease(REQUEST_OVERHEAD_BYTES)) {
       request.run(current, lease::acquireMore);

@@ -94,7 +94,7 @@ public final class FileSettlement {
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Runnable termCheck = termGuard.createTermCheck();
       caller.checkRole();
-      router.checkExpiries(file.listPayments());
+
       ApiException.runAfterSubmission(
           () -> {
             StatusReport report =

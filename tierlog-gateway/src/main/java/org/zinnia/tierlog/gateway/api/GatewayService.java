@@ -85,8 +85,7 @@ public final class GatewayService {
     this.termGuard = new LogTermGuard(logTerm);
     this.floorRefreshes = new CoalescedRead<>(client::refreshFloor);
     this.election = election;
-    this.router =
-        new WriterRouter(election, client::getFloor, identity, metrics, WRITER_RETRY_DELAY);
+    this.router = new WriterRouter(election, client::getFloor, metrics, WRITER_RETRY_DELAY);
 
     this.files =
         participants == null
@@ -106,7 +105,7 @@ public final class GatewayService {
 
   /** Returns why a payment could not be saved now, or empty if it could. */
   public Optional<String> findUnreadyReason() {
-    return election.getTerm().isDone()
+    return election.getWriter().isDone()
         ? election.findFailure()
         : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
   }

@@ -21,41 +21,34 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
-import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
-import org.zinnia.tierlog.gateway.writer.TermSource;
-import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
-import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.gateway.writer.WriterSource;
 
 /**
  * Calls the member's writer, and repeats a call on its successor. A writer may have lost its
  * streams unnoticed, so no answer comes from its key table alone. It blocks. Thread-safe.
  */
 public final class WriterRouter {
-  private final TermSource terms;
+  private final WriterSource writers;
   private final LongSupplier floor;
-  private final MemberIdentity identity;
+
   private final GatewayMetrics metrics;
   private final Duration retryDelay;
 
   /** {@code floor} returns a size that the log has reached. */
   public WriterRouter(
-      TermSource terms,
-      LongSupplier floor,
-      MemberIdentity identity,
-      GatewayMetrics metrics,
-      Duration retryDelay) {
-    this.terms = terms;
+      WriterSource writers, LongSupplier floor, GatewayMetrics metrics, Duration retryDelay) {
+
+    this.writers = writers;
     this.floor = floor;
-    this.identity = identity;
+
     this.metrics = metrics;
     this.retryDelay = retryDelay;
   }
 
   /** Fails as {@code INVALID} or {@code OVERLOADED} only if it has submitted nothing. */
   public List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
-    checkExpiries(payments);
+
     Submission submission = new Submission(payments.size(), () -> payments, deadlineNs);
     List<SubmitResult> results = submission.fetchResults();
     if (submission.hasAmbiguousReplay) {
@@ -69,7 +62,7 @@ public final class WriterRouter {
 
   /**
    * Like {@link #submitPayments}, but waits while the writer is overloaded, and may report a
-   * payment that it has saved as replayed. The caller has called {@link #checkExpiries}.
+   * payment that it has saved as replayed.
    *
    * @param payments returns the same {@code count} payments for each attempt, perhaps encrypted
    *     anew
@@ -131,24 +124,12 @@ public final class WriterRouter {
         deadlineNs);
   }
 
-  /** An older ledger would take an expiring transfer for malformed, and its key would be spent. */
-  void checkExpiries(List<Payment> payments) {
-    int version = identity.getConfiguration().version();
-    Checks.checkArgument(
-        version >= ProtocolVersion.TRANSFER_EXPIRY
-            || payments.stream()
-                .allMatch(payment -> payment.transfer().expiresAtMs() == Transfer.NO_EXPIRY),
-        "an expiry needs protocol version %d, but the cluster has version %d",
-        ProtocolVersion.TRANSFER_EXPIRY,
-        version);
-  }
-
   private <T> T callWriter(Function<PaymentStore, T> call, long deadlineNs) {
     while (true) {
       try {
-        return call.apply(awaitResult(terms.getTerm(), deadlineNs).store());
+        return call.apply(awaitResult(writers.getWriter(), deadlineNs).store());
       } catch (ApiException e) {
-        if (e.getKind() != ApiException.Kind.UNAVAILABLE || terms.getTermination().isDone()) {
+        if (e.getKind() != ApiException.Kind.UNAVAILABLE || writers.getTermination().isDone()) {
           throw e;
         }
         awaitResult(

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import java.security.SecureRandom;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -26,11 +25,10 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 public record GatewayRecord(
     Kind kind, long timestampMs, @Nullable Payment payment, @Nullable RejectionRecord rejection) {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
-  private static final int NONCE_BYTES = 16;
-  private static final int MAX_ENVELOPE_AND_KEY_BYTES = 17 + Payment.MAX_KEY_LENGTH;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** What a record means to {@link StreamFence} and {@link KeyRecovery}. */
+  private static final int MAX_ENVELOPE_AND_KEY_BYTES = 17 + Payment.MAX_KEY_LENGTH;
+
+  /** What a record means to {@link KeyRecovery}. */
   public enum Kind {
     PAYMENT('P'),
     /** A payment whose attachment is an encrypted pacs.008. */
@@ -39,11 +37,11 @@ public record GatewayRecord(
     REJECTION('X'),
     /** The member's gateways forget, and refuse, the {@link DatedKeys} below its timestamp. */
     CUTOFF('T'),
-    /** A process starts to write the stream. */
+    /** Releases before 0.4.0 fenced a stream with the last three kinds, which hold no key. */
     CLAIM('C'),
-    /** Occupies a sequence for which a predecessor may have signed a payment. */
+
     FILLER('F'),
-    /** The process has nothing in flight on the stream, and signs nothing more. */
+
     RELEASE('R');
 
     private final char code;
@@ -82,23 +80,6 @@ public record GatewayRecord(
     return writeEnvelope(new Encoder(), Kind.CUTOFF, cutoffMs).toBytes();
   }
 
-  /** The nonce keeps two processes from both taking one claim for their own. */
-  static Bytes encodeClaim(long timestampMs) {
-    byte[] nonce = new byte[NONCE_BYTES];
-    RANDOM.nextBytes(nonce);
-    return writeEnvelope(new Encoder(), Kind.CLAIM, timestampMs)
-        .writeFixedBytes(Bytes.wrap(nonce))
-        .toBytes();
-  }
-
-  static Bytes encodeFiller(long timestampMs) {
-    return writeEnvelope(new Encoder(), Kind.FILLER, timestampMs).toBytes();
-  }
-
-  static Bytes encodeRelease(long timestampMs) {
-    return writeEnvelope(new Encoder(), Kind.RELEASE, timestampMs).toBytes();
-  }
-
   /** Returns empty for an instruction that no gateway wrote. */
   public static Optional<GatewayRecord> parse(Bytes instruction) {
     try {
@@ -123,10 +104,6 @@ public record GatewayRecord(
             .filter(parsed -> parsed.kind() == Kind.CUTOFF)
             .map(GatewayRecord::timestampMs)
         : Optional.empty();
-  }
-
-  static boolean hasKind(Bytes instruction, Kind kind) {
-    return parse(instruction).filter(parsed -> parsed.kind() == kind).isPresent();
   }
 
   private static GatewayRecord decode(Bytes bytes, @Nullable Transfer transfer) {

@@ -59,9 +59,9 @@ public final class KeyIndex {
     long logTerm = log.getLogTerm();
     StreamSet streams = StreamSet.createReserved(member);
     Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);
-    if (nextSequences.getOrDefault(StreamSet.ELECTION_STREAM - 1, 0L) == 0) {
+    if (nextSequences.getOrDefault(StreamSet.GENERATION_STREAM - 1, 0L) == 0) {
       // Only an instance that also claimed the stream below can have saved keys on this one.
-      nextSequences.remove(StreamSet.ELECTION_STREAM);
+      nextSequences.remove(StreamSet.GENERATION_STREAM);
     }
     // A view, which has every used stream again once the table is cleared.
     Map<Integer, Long> endSequences =
@@ -96,32 +96,19 @@ public final class KeyIndex {
   }
 
   /**
-   * Fences the streams that the instances of earlier versions wrote, each with its own keys, so
-   * that none of their payments can be ordered after the table has read them.
+   * Completes the table and returns a writer, which owns it until {@code executor} has ended. The
+   * receipt of the generation's record has raised the floor above every payment of a predecessor.
    *
-   * @param termCount the election stream's next sequence when the caller found no writer there. A
-   *     later value could count another gateway's first announcement, which must not be fenced. If
-   *     0 is stale, the caller's announcement at sequence 0 loses, and it reads the stream again.
+   * @param generation one that the caller has {@link WriterGeneration#tryStart started}
+   * @param tableUpdate completes when no other thread uses the table
    */
-  public void retireStreams(long termCount) {
+  public PaymentWriter startWriter(
+      WriterGeneration generation, CompletableFuture<?> tableUpdate, Executor executor) {
+    tableUpdate.join();
+    // This makes the update verify the table, even if the sequences have not changed.
     isUpToDate = false;
-    StreamSet streams = StreamSet.createReserved(member);
-    Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);
-    StreamSet.createWritable(member).getStreams().forEach(nextSequences::remove);
-    nextSequences.put(StreamSet.ELECTION_STREAM, termCount);
-    nextSequences.values().removeIf(sequence -> sequence == 0);
-    StreamFence.retireStreams(log, streams, List.copyOf(nextSequences.keySet()));
-  }
-
-  /** Like {@link PaymentWriter#start}. The writer owns the table until its executor has ended. */
-  public PaymentWriter startWriter(CompletableFuture<?> tableUpdate, Executor executor) {
-    prepareTable(tableUpdate);
-    try {
-      return PaymentWriter.start(
-          log, writableStreams, table, tableUpdate, cipher, cutoffs, executor);
-    } catch (RuntimeException e) {
-      isUpToDate = false;
-      throw e;
-    }
+    updateTable();
+    TableAnchor.checkTerm(log, generation.logTerm());
+    return new PaymentWriter(log, writableStreams, generation, table, cutoffs, executor);
   }
 }

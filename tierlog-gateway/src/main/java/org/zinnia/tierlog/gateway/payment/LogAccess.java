@@ -15,12 +15,10 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
 public interface LogAccess {
   /**
    * Signs one bundle, and completes with the entries that hold its identifiers, whoever wrote them.
-   * Once signed, any suffix of the bundle may be ordered at any later time of {@code logTerm}.
-   *
-   * @param logTerm the {@link #getLogTerm term} before the reads on which the bundle relies
+   * Once signed, any suffix of the bundle may be ordered until {@code generation} ends.
    */
   CompletableFuture<List<LogEntry>> submitBundle(
-      InstructionId firstId, List<Bytes> instructions, long logTerm);
+      InstructionId firstId, List<Bytes> instructions, WriterGeneration generation);
 
   /** Stops sending the undecided bundles, and fails their futures. */
   void cancelBundles();
@@ -30,7 +28,8 @@ public interface LogAccess {
 
   /**
    * Returns, for each stream, a sequence that is never above the next one, and follows everything
-   * that was saved before the last {@link #refreshFloor}.
+   * that was saved before the last {@link #refreshFloor}, or ordered before an entry that {@link
+   * #submitBundle} has returned.
    */
   CompletableFuture<List<Long>> getNextSequences(List<Integer> streams);
 

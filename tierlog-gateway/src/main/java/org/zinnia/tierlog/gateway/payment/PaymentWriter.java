@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.Checks;
@@ -22,7 +20,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 /**
  * Signs each idempotency key once. A key is in {@code pendingPayments} from its acceptance until
  * the task that adds it to the table, so no retry can miss it. Not thread-safe: unless it says
- * otherwise, a method must run on the executor that {@link #start} was given.
+ * otherwise, a method must run on the executor that it was created with.
  */
 public final class PaymentWriter {
   /** Bounds the payments that are not yet saved. */
@@ -35,12 +33,6 @@ public final class PaymentWriter {
 
   /** This much is sent at once, without waiting for the end of the linger period. */
   private static final int SEND_THRESHOLD_BYTES = 256 << 10;
-
-  /** Sending is suspended after this many calls of {@link #runMaintenance} without a proof. */
-  static final int MAX_UNPROVEN_ROUNDS = 8;
-
-  /** No recovery plan is drafted, signed and applied within this time. */
-  private static final long MIN_OUTAGE_MS = 8000;
 
   /** The result of {@link #preparePayments}. */
   public static final class PreparedPayments {
@@ -66,7 +58,7 @@ public final class PaymentWriter {
     final int stream;
     final ArrayDeque<SentBundle> sentBundles = new ArrayDeque<>();
 
-    /** Every sequence below it is verified, and none since the fence is another process's. */
+    /** Every sequence below it is verified, and none of this generation is another program's. */
     long verifiedSequence;
 
     int inFlightCount;
@@ -87,9 +79,7 @@ public final class PaymentWriter {
   private final KeyLookUps lookUps;
   private final CutoffPolicy cutoffs;
   private final Executor executor;
-  private final long logTerm;
-  private long lastActivityMs;
-  private int pauseCount;
+  private final WriterGeneration generation;
   private final List<StreamState> streamStates = new ArrayList<>();
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
@@ -97,48 +87,31 @@ public final class PaymentWriter {
   private final KeyWaiters waiters = new KeyWaiters();
   private long pendingBytes;
   private long unsentBytes;
-  private int unprovenRoundCount;
+
   private boolean isStopping;
 
-  private PaymentWriter(
-      LogAccess log, StreamSet streams, KeyTable table, CutoffPolicy cutoffs, Executor executor) {
+  /** {@code table} must cover everything that was ordered before {@code generation} started. */
+  PaymentWriter(
+      LogAccess log,
+      StreamSet streams,
+      WriterGeneration generation,
+      KeyTable table,
+      CutoffPolicy cutoffs,
+      Executor executor) {
     this.log = log;
     this.streams = streams;
     this.table = table;
     this.lookUps = new KeyLookUps(table);
     this.cutoffs = cutoffs;
     this.executor = executor;
-    this.logTerm = log.getLogTerm();
-    this.lastActivityMs = log.estimateTimeMs();
+    this.generation = generation;
+    streams
+        .getStreams()
+        .forEach(
+            stream -> streamStates.add(new StreamState(stream, table.getNextSequence(stream))));
   }
 
-  /**
-   * Fences earlier processes and completes {@code table}, blocking meanwhile. The caller may be any
-   * thread.
-   *
-   * @param tableUpdate completes when no other thread uses {@code table}
-   */
-  static PaymentWriter start(
-      LogAccess log,
-      StreamSet streams,
-      KeyTable table,
-      CompletableFuture<?> tableUpdate,
-      MessageCipher cipher,
-      CutoffPolicy cutoffs,
-      Executor executor) {
-    PaymentWriter writer = new PaymentWriter(log, streams, table, cutoffs, executor);
-    Map<Integer, Long> firstSequences =
-        StreamFence.acquireStreams(log, streams, tableUpdate, writer.logTerm);
-    Checks.checkState(
-        TableCheck.matchesLog(log, table, Maps.transformValues(firstSequences, first -> first - 1)),
-        "the key table is of another log");
-    new KeyRecovery(log, streams, table, cipher, firstSequences, writer.logTerm).recoverKeys();
-    firstSequences.forEach(
-        (stream, sequence) -> writer.streamStates.add(new StreamState(stream, sequence)));
-    return writer;
-  }
-
-  /** Completes once the streams are released, and fails with the cause of any other end. */
+  /** Completes after {@link #stopAfterDrain}, and fails with the cause of any other end. */
   public CompletableFuture<Void> getTermination() {
     return termination;
   }
@@ -190,8 +163,7 @@ public final class PaymentWriter {
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
-    suspendAfterPause();
-    while (!unsentPayments.isEmpty() && !termination.isDone() && !isSuspended()) {
+    while (!unsentPayments.isEmpty() && !termination.isDone()) {
       StreamState state =
           Collections.min(streamStates, Comparator.comparingInt(other -> other.inFlightCount));
       int maxCount = streams.window() - state.inFlightCount;
@@ -203,19 +175,13 @@ public final class PaymentWriter {
   }
 
   /**
-   * Advances the cutoff, and fails if a successor has claimed a stream, which an idle process would
-   * not notice otherwise. Called every few seconds.
-   *
-   * <p>After a long outage it sends nothing until it has proven its ownership again. A recovery
-   * plan may have set a stream back so far that no fence covers the bundles in flight.
+   * Advances the cutoff, and fails if the generation has ended, which a refused bundle does not
+   * prove. Called every few seconds.
    */
   public void runMaintenance() {
     waiters.removeAbandoned();
-    if (++unprovenRoundCount == MAX_UNPROVEN_ROUNDS) {
-      log.cancelBundles();
-    }
-    suspendAfterPause();
-    startOwnershipProof();
+    // Replicas that do not answer show nothing, so a failure of the read is ignored.
+    var _ = proveOwnership();
     if (!isStopping && !termination.isDone()) {
       // This write lets an idle writer notice a disk that hangs.
       table.addRows(List.of(), Map.of());
@@ -224,8 +190,8 @@ public final class PaymentWriter {
   }
 
   /**
-   * Succeeds only if no other process had saved a payment on the streams before this call, so that
-   * a later look-up misses none. It waits for one commit. The caller may be any thread.
+   * Succeeds only if the generation had not ended before this call, so that a later look-up misses
+   * no saved payment. It waits for one commit. The caller may be any thread.
    */
   public CompletableFuture<Void> proveOwnership() {
     return log.refreshFloor().thenCompose(_ -> checkOwnership());
@@ -238,23 +204,19 @@ public final class PaymentWriter {
             states -> {
               List<Long> verifiedSequences =
                   states.stream().map(state -> state.verifiedSequence).toList();
-              return log.getNextSequences(streams.getStreams())
+              List<Integer> readStreams = new ArrayList<>(streams.getStreams());
+              readStreams.add(StreamSet.GENERATION_STREAM);
+              return log.getNextSequences(readStreams)
                   .thenAcceptAsync(
                       nextSequences -> onNextSequences(verifiedSequences, nextSequences), executor);
             },
             executor);
   }
 
-  /** Accepts nothing more, saves what is pending and then releases the streams. */
-  public void releaseStreams() {
-    if (!isStopping) {
-      suspendAfterPause();
-      isStopping = true;
-      if (isSuspended()) {
-        fail(new IllegalStateException("the writer has no recent proof that it owns its streams"));
-      }
-      sendReleasesIfDrained();
-    }
+  /** Accepts nothing more, saves what is pending and then terminates. */
+  public void stopAfterDrain() {
+    isStopping = true;
+    terminateIfDrained();
   }
 
   /** Signs nothing more and fails the pending payments, which may still be ordered. */
@@ -264,47 +226,6 @@ public final class PaymentWriter {
     }
     waiters.failAll(cause);
     pendingPayments.values().forEach(pending -> pending.saved().completeExceptionally(cause));
-  }
-
-  private boolean isSuspended() {
-    return unprovenRoundCount >= MAX_UNPROVEN_ROUNDS;
-  }
-
-  /**
-   * A paused process counts no rounds. A plan may have dropped the payments whose receipts it
-   * holds, and one that starts no term revokes none of its bundles.
-   */
-  private void suspendAfterPause() {
-    long previousMs = lastActivityMs;
-    lastActivityMs = log.estimateTimeMs();
-    if (Math.abs(lastActivityMs - previousMs) >= MIN_OUTAGE_MS && !termination.isDone()) {
-      pauseCount++;
-      unprovenRoundCount = MAX_UNPROVEN_ROUNDS;
-      log.cancelBundles();
-      startOwnershipProof();
-    }
-  }
-
-  /** Replicas that do not answer show nothing, so a failure of the read is ignored. */
-  private void startOwnershipProof() {
-    int startPauseCount = pauseCount;
-    var _ = proveOwnership().thenRunAsync(() -> onOwnershipProven(startPauseCount), executor);
-  }
-
-  private void onOwnershipProven(int startPauseCount) {
-    suspendAfterPause();
-    if (pauseCount != startPauseCount) {
-      return;
-    }
-    if (isSuspended() && !termination.isDone()) {
-      for (StreamState state : streamStates) {
-        List<SentBundle> cancelled = List.copyOf(state.sentBundles);
-        state.sentBundles.clear();
-        state.inFlightCount = 0;
-        cancelled.forEach(bundle -> sendBundle(state, bundle.payments()));
-      }
-    }
-    unprovenRoundCount = 0;
   }
 
   private void checkRunning() {
@@ -404,7 +325,7 @@ public final class PaymentWriter {
         log.submitBundle(
             streams.createId(state.stream, state.getNextSequence()),
             payments.stream().map(pending -> pending.payment().instruction()).toList(),
-            logTerm);
+            generation);
     state.inFlightCount += payments.size();
     state.sentBundles.add(new SentBundle(payments, entries));
     var _ = entries.whenCompleteAsync((_, _) -> recordResults(state), executor);
@@ -413,13 +334,12 @@ public final class PaymentWriter {
   /** Takes results in the order of sequence, so that the table covers a prefix of the stream. */
   private void recordResults(StreamState state) {
     try {
-      suspendAfterPause();
+
       while (!termination.isDone()
-          && !isSuspended()
           && !state.sentBundles.isEmpty()
           && state.sentBundles.element().entries().isDone()) {
         recordBundle(state, state.sentBundles.remove());
-        sendReleasesIfDrained();
+        terminateIfDrained();
       }
     } catch (RuntimeException e) {
       fail(e);
@@ -433,12 +353,12 @@ public final class PaymentWriter {
       EncodedPayment payment = bundle.payments().get(i).payment();
       LogEntry entry = entries.get(i);
       if (!entry.instruction().equals(payment.instruction())) {
-        throw new FencedException(state.stream);
+        throw new FencedException("another writer has taken identifier " + entry.id());
       }
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.digest());
       rows.add(new KeyTable.Row(payment.key(), saved, payment.isMessage()));
     }
-    TableAnchor anchor = TableAnchor.createNext(log, logTerm, entries.getLast());
+    TableAnchor anchor = TableAnchor.createNext(log, generation.logTerm(), entries.getLast());
     state.verifiedSequence += rows.size();
     state.inFlightCount -= rows.size();
     for (int i = 0; i < rows.size(); i++) {
@@ -458,18 +378,25 @@ public final class PaymentWriter {
   }
 
   /**
-   * A successor's payments start a window above its claim, and so above all that is in flight. A
-   * sequence below one that was verified before the read shows that the log has dropped blocks.
+   * {@code nextSequences} ends with that of the generation stream. A sequence below one that was
+   * verified before the read shows that the log has dropped blocks.
    */
   private void onNextSequences(List<Long> verifiedSequences, List<Long> nextSequences) {
     checkRunning();
     try {
-      TableAnchor.checkTerm(log, logTerm);
+      TableAnchor.checkTerm(log, generation.logTerm());
+      if (nextSequences.getLast() != generation.number()) {
+        throw new FencedException(
+            "the log is in writer generation %d, expected %d"
+                .formatted(nextSequences.getLast(), generation.number()));
+      }
       for (int i = 0; i < streamStates.size(); i++) {
         long nextSequence = nextSequences.get(i);
         if (nextSequence < verifiedSequences.get(i)
             || nextSequence > streamStates.get(i).getNextSequence()) {
-          throw new FencedException(streamStates.get(i).stream);
+          throw new FencedException(
+              "stream %d continues at sequence %d, which does not match the writer's records"
+                  .formatted(streamStates.get(i).stream, nextSequence));
         }
       }
     } catch (RuntimeException e) {
@@ -478,28 +405,9 @@ public final class PaymentWriter {
     }
   }
 
-  /** Spares the next start a read of the release, whose block may be lost by then. */
-  private void recordRelease(List<LogEntry> entries) {
-    InstructionId id = entries.getFirst().id();
-    if (GatewayRecord.hasKind(entries.getFirst().instruction(), GatewayRecord.Kind.RELEASE)) {
-      table.addRows(List.of(), Map.of(id.stream(), id.sequence() + 1));
-    }
-  }
-
-  /** A release promises that nothing is in flight, so it follows the last verified sequence. */
-  private void sendReleasesIfDrained() {
-    if (isStopping && pendingPayments.isEmpty() && !termination.isDone()) {
-      List<Bytes> release = List.of(GatewayRecord.encodeRelease(log.estimateTimeMs()));
-      var _ =
-          CompletableFuture.allOf(
-                  streamStates.stream()
-                      .map(state -> streams.createId(state.stream, state.verifiedSequence))
-                      .map(
-                          id ->
-                              log.submitBundle(id, release, logTerm)
-                                  .thenAcceptAsync(this::recordRelease, executor))
-                      .toArray(CompletableFuture[]::new))
-              .thenRun(() -> termination.complete(null));
+  private void terminateIfDrained() {
+    if (isStopping && pendingPayments.isEmpty()) {
+      termination.complete(null);
     }
   }
 }

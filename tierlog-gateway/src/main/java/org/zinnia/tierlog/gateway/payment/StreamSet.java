@@ -10,13 +10,11 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 /**
  * Consecutive streams of a member's gateways.
  *
- * @param window a process signs sequence {@code s} of a stream only when it has verified all
- *     sequences up to {@code s - window}. {@link StreamFence} relies on every predecessor having
- *     used the same value, so it is part of the record format.
+ * @param window how many payments the writer keeps in flight on each stream at most
  */
 public record StreamSet(int member, int firstStream, int streamCount, int window) {
   /** The last stream that is reserved for gateways. Its last record names the writer. */
-  public static final int ELECTION_STREAM = StreamId.LAST_GATEWAY_STREAM;
+  public static final int GENERATION_STREAM = StreamId.GENERATION_STREAM;
 
   private static final int FIRST_GATEWAY_STREAM = StreamId.FIRST_GATEWAY_STREAM;
   private static final int WRITABLE_STREAM_COUNT = 8;
@@ -36,7 +34,7 @@ public record StreamSet(int member, int firstStream, int streamCount, int window
   /** Returns all streams that can hold the member's idempotency keys. */
   static StreamSet createReserved(int member) {
     return new StreamSet(
-        member, FIRST_GATEWAY_STREAM, ELECTION_STREAM + 1 - FIRST_GATEWAY_STREAM, WINDOW);
+        member, FIRST_GATEWAY_STREAM, GENERATION_STREAM + 1 - FIRST_GATEWAY_STREAM, WINDOW);
   }
 
   List<Integer> getStreams() {

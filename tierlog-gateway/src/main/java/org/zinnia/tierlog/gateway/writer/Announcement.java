@@ -11,29 +11,22 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
- * The record with which a gateway becomes its member's writer. Its sequence in the election stream
- * is the number of the writer's <em>term</em>.
+ * The content of the record that starts a writer generation: where standbys reach the writer.
  *
  * @param instance the gateway's name in logs
  * @param certificateHash of the certificate at {@code address}, which is new in each process
- * @param requiresUpgrade whether it stops the member's gateways of 0.2.0, which would settle
- *     rejected pacs.008 transactions
  */
-record Announcement(int instance, Address address, Hash certificateHash, boolean requiresUpgrade)
-    implements Encodable {
+record Announcement(int instance, Address address, Hash certificateHash) implements Encodable {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLW1");
 
-  /**
-   * Precedes the host if {@link #requiresUpgrade}. A gateway of 0.2.0 replaces an announcement of
-   * an unknown format, but it exits, and prints the host, if that is invalid in a URI.
-   */
+  /** Release 0.3.0 wrote this before the host, to stop gateways of 0.2.0. */
   private static final String UPGRADE_PREFIX = "upgrade this gateway; the writer is at ";
 
-  /** Returns empty for any other instruction. */
+  /** Returns empty for any other instruction. It ignores the nonce that may follow. */
   static Optional<Announcement> parse(Bytes instruction) {
     try {
-      return Optional.of(Decoder.decodeAll(instruction, Announcement::decode));
-    } catch (DecodeException _) {
+      return Optional.of(decode(new Decoder(instruction)));
+    } catch (DecodeException | IllegalArgumentException _) {
       return Optional.empty();
     }
   }
@@ -43,21 +36,15 @@ record Announcement(int instance, Address address, Hash certificateHash, boolean
     Checks.checkArgument(magic.equals(MAGIC), "magic is %s, expected %s", magic, MAGIC);
     int instance = decoder.readInt();
     Address encoded = Address.decode(decoder);
-    boolean requiresUpgrade = encoded.host().startsWith(UPGRADE_PREFIX);
-    String host = encoded.host().substring(requiresUpgrade ? UPGRADE_PREFIX.length() : 0);
-    return new Announcement(
-        instance, new Address(host, encoded.port()), Hash.decode(decoder), requiresUpgrade);
-  }
-
-  Announcement withRequiredUpgrade() {
-    return new Announcement(instance, address, certificateHash, true);
+    boolean hasPrefix = encoded.host().startsWith(UPGRADE_PREFIX);
+    String host = encoded.host().substring(hasPrefix ? UPGRADE_PREFIX.length() : 0);
+    return new Announcement(instance, new Address(host, encoded.port()), Hash.decode(decoder));
   }
 
   @Override
   public void encode(Encoder encoder) {
-    Address encoded =
-        requiresUpgrade ? new Address(UPGRADE_PREFIX + address.host(), address.port()) : address;
-    encoder.writeFixedBytes(MAGIC).writeInt(instance).write(encoded).write(certificateHash);
+
+    encoder.writeFixedBytes(MAGIC).writeInt(instance).write(address).write(certificateHash);
   }
 
   @Override

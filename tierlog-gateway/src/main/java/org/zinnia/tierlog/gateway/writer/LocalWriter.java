@@ -25,12 +25,13 @@ import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.payment.WriterGeneration;
 import org.zinnia.tierlog.protocol.Checks;
 
-/** Runs a {@link PaymentWriter} on a thread of its own, for one term. */
+/** Runs a {@link PaymentWriter} on a thread of its own, for one generation. */
 final class LocalWriter implements PaymentStore {
   private static final Logger LOGGER = System.getLogger(LocalWriter.class.getName());
-  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -48,10 +49,14 @@ final class LocalWriter implements PaymentStore {
   private final CoalescedRead<Void> ownershipProofs;
   private final CoalescedRead<Void> ownershipChecks;
 
-  /** Blocks until earlier writers are fenced and the key table is complete. */
-  LocalWriter(KeyIndex keys, CompletableFuture<?> tableUpdate, Duration linger) {
+  /** Blocks until the key table is complete. */
+  LocalWriter(
+      KeyIndex keys,
+      WriterGeneration generation,
+      CompletableFuture<?> tableUpdate,
+      Duration linger) {
     keyIndex = keys;
-    writer = keys.startWriter(tableUpdate, thread);
+    writer = keys.startWriter(generation, tableUpdate, thread);
     ownershipProofs = new CoalescedRead<>(writer::proveOwnership);
     ownershipChecks = new CoalescedRead<>(writer::checkOwnership);
     var _ =
@@ -104,17 +109,18 @@ final class LocalWriter implements PaymentStore {
   }
 
   /**
-   * Saves the pending payments and releases the streams, unless the writer has failed or its disk
-   * hangs. The result completes when the key table is unused.
+   * Saves the pending payments, unless the writer has failed or its disk hangs. The result
+   * completes when the key table is unused.
    */
   CompletableFuture<Void> stopWriter() {
-    thread.execute(writer::releaseStreams);
+    thread.execute(writer::stopAfterDrain);
     RuntimeException stopped = new IllegalStateException("the writer has stopped");
     try {
-      Duration timeout = keyIndex.findStall().isPresent() ? Duration.ZERO : RELEASE_TIMEOUT;
+      Duration timeout = keyIndex.findStall().isPresent() ? Duration.ZERO : DRAIN_TIMEOUT;
       getTermination().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException | InterruptedException _) {
-      LOGGER.log(Logger.Level.WARNING, "the writer stops without releasing its streams");
+      LOGGER.log(
+          Logger.Level.WARNING, "the writer stops without a result for any pending payments");
       thread.execute(() -> writer.fail(stopped));
     }
     lookUpThreads.shutdown();

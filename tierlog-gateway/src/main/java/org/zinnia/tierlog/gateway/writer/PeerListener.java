@@ -78,7 +78,7 @@ final class PeerListener implements ServerInterceptor, AutoCloseable {
   }
 
   Announcement createAnnouncement(int instance) {
-    return new Announcement(instance, new Address(host, server.getPort()), certificateHash, false);
+    return new Announcement(instance, new Address(host, server.getPort()), certificateHash);
   }
 
   @Override

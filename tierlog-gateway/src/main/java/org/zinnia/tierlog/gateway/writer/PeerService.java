@@ -26,8 +26,6 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   /** Null on a standby, and incomplete while the process is becoming the writer. */
   private volatile @Nullable CompletableFuture<PaymentStore> writer;
 
-  private volatile boolean requiresUpgrade;
-
   PeerService(Supplier<Optional<String>> unreadyReason) {
     this.unreadyReason = unreadyReason;
   }
@@ -36,14 +34,9 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     this.writer = writer;
   }
 
-  /** Makes standbys of 0.2.0, whose pings are empty, read the last announcement again. */
-  void requireUpgrade() {
-    requiresUpgrade = true;
-  }
-
   @Override
   public void ping(BytesValue request, StreamObserver<BytesValue> responses) {
-    boolean isWriter = writer != null && !(requiresUpgrade && request.getValue().isEmpty());
+    boolean isWriter = writer != null;
     Optional<String> reason = unreadyReason.get();
     if (isWriter && reason.isPresent()) {
       responses.onError(Status.FAILED_PRECONDITION.withDescription(reason.get()).asException());
@@ -67,8 +60,8 @@ final class PeerService extends WriterGrpc.WriterImplBase {
                     && payment.isEncrypted()
                     && payment.rejectionId() == null)) {
       responses.onError(
-          Status.UNAVAILABLE
-              .withDescription("upgrade the standby to 0.3.0 before it forwards ISO 20022 messages")
+          Status.INVALID_ARGUMENT
+              .withDescription("an ISO 20022 message has no rejection id")
               .asException());
       return;
     }

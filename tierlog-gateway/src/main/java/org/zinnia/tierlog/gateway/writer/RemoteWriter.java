@@ -32,9 +32,6 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
   /** A writer that is silent for this long is replaced. A closed port is noticed at once. */
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Not empty, unlike that of version 0.2.0. */
-  private static final BytesValue PING = encodeList(List.<String>of(), Encoder::writeString);
-
   private final ManagedChannel channel;
   private final WriterGrpc.WriterFutureStub stub;
 
@@ -58,7 +55,9 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
   }
 
   CompletableFuture<BytesValue> sendPing() {
-    return adaptFuture(stub.withDeadlineAfter(PING_TIMEOUT).ping(PING), response -> response);
+    return adaptFuture(
+        stub.withDeadlineAfter(PING_TIMEOUT).ping(BytesValue.getDefaultInstance()),
+        response -> response);
   }
 
   /** Completes with whether the writer is ready. Any other failure of the ping fails it. */

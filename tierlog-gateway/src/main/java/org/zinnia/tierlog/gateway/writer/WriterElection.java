@@ -14,7 +14,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.client.InstructionId;
@@ -23,15 +22,16 @@ import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.KeyTableException;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.gateway.payment.StreamSet;
-import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.gateway.payment.WriterGeneration;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 
 /**
  * Decides whether this gateway is the writer or a standby. The last {@link Announcement} names the
  * writer. Each gateway that cannot reach it submits its own at the next sequence, and the log
- * orders one of them. A term only routes requests: the fence decides who owns the streams.
- * Thread-safe.
+ * orders one of them. That record starts a {@link WriterGeneration}, and so also revokes the
+ * bundles of every earlier writer. Thread-safe.
  */
-public final class WriterElection implements TermSource, AutoCloseable {
+public final class WriterElection implements WriterSource, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(WriterElection.class.getName());
   private static final Duration PING_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
@@ -46,9 +46,6 @@ public final class WriterElection implements TermSource, AutoCloseable {
    */
   private static final Duration READINESS_TIMEOUT = LogProbe.INTERVAL.multipliedBy(2);
 
-  /** One gateway's period as the writer. */
-  public record Term(long number, PaymentStore store) {}
-
   private final LogAccess log;
   private final LogProbe probe;
   private final MemberIdentity identity;
@@ -58,20 +55,14 @@ public final class WriterElection implements TermSource, AutoCloseable {
   private final PeerListener peerListener;
   private final Announcement ownAnnouncement;
   private final Thread thread =
-      Thread.ofPlatform().name("gateway-election").unstarted(this::runTerms);
+      Thread.ofPlatform().name("gateway-election").unstarted(this::runElections);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  /** Completes on {@link #requireUpgrade}. */
-  private final CompletableFuture<Void> upgradeRequest = new CompletableFuture<>();
+  /** Incomplete between generations. */
+  private volatile CompletableFuture<Writer> currentWriter = new CompletableFuture<>();
 
-  /** Completes when this gateway first serves a term that stops gateways of 0.2.0. */
-  private final CompletableFuture<Void> upgradeEnforcement = new CompletableFuture<>();
-
-  /** Incomplete between terms. */
-  private volatile CompletableFuture<Term> currentTerm = new CompletableFuture<>();
-
-  /** Incomplete while a local writer holds the streams. */
-  private volatile CompletableFuture<Void> streamRelease = CompletableFuture.completedFuture(null);
+  /** Incomplete while a local writer runs. */
+  private volatile CompletableFuture<Void> writerEnd = CompletableFuture.completedFuture(null);
 
   /**
    * Incomplete while an update or a former writer uses the key table, which must not delay pings.
@@ -99,30 +90,33 @@ public final class WriterElection implements TermSource, AutoCloseable {
     this.peerService = new PeerService(this::findFailure);
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
-    var _ = upgradeEnforcement.thenRun(peerService::requireUpgrade);
+
     thread.start();
   }
 
   @Override
-  public CompletableFuture<Term> getTerm() {
-    return currentTerm;
+  public CompletableFuture<Writer> getWriter() {
+    return currentWriter;
   }
 
   /**
    * Returns why this gateway cannot reach the log, its own disk or its callers, or empty if it can.
    */
   public Optional<String> findFailure() {
-    return keys.findStall().or(listenerFailure).or(probe::getFailure);
+    return keys.findStall().or(listenerFailure).or(this::findVersionFailure).or(probe::getFailure);
   }
 
-  /** Completes once the member's gateways of 0.2.0 are fenced, and can win no further term. */
-  public CompletableFuture<Void> requireUpgrade() {
-    upgradeRequest.complete(null);
-    return upgradeEnforcement.copy();
+  private Optional<String> findVersionFailure() {
+    int version = identity.getConfiguration().version();
+    return version >= ProtocolVersion.BUNDLE_REVOCATION
+        ? Optional.empty()
+        : Optional.of(
+            "the cluster runs protocol version %d, and the gateway waits until governance activates version %d"
+                .formatted(version, ProtocolVersion.BUNDLE_REVOCATION));
   }
 
   public boolean isWriter() {
-    return !streamRelease.isDone();
+    return !writerEnd.isDone();
   }
 
   @Override
@@ -130,10 +124,12 @@ public final class WriterElection implements TermSource, AutoCloseable {
     return termination;
   }
 
-  /** Starts no further term, and blocks until a local writer has saved its pending payments. */
+  /**
+   * Starts no further generation, and blocks until a local writer has saved its pending payments.
+   */
   public void resignWriter() {
     termination.complete(null);
-    streamRelease.join();
+    writerEnd.join();
   }
 
   /** Blocks until the key table is unused. The caller has resigned, and closed the log access. */
@@ -144,10 +140,10 @@ public final class WriterElection implements TermSource, AutoCloseable {
     tableUpdate.join();
   }
 
-  private void runTerms() {
+  private void runElections() {
     while (!termination.isDone()) {
       try {
-        runTerm();
+        runElection();
       } catch (SSLException | RuntimeException e) {
         handleFailure(e);
         waitForEvent(RETRY_DELAY, termination);
@@ -155,14 +151,25 @@ public final class WriterElection implements TermSource, AutoCloseable {
     }
   }
 
-  private void runTerm() throws SSLException {
+  private void runElection() throws SSLException {
     long logTerm = log.getLogTerm();
-    long termCount = fetchTermCount().join();
-    // An announcement whose block is lost is replaced. The fence makes that safe.
+    // Under an earlier version, a generation record would revoke nothing.
+    Optional<String> versionFailure = findVersionFailure();
+    if (versionFailure.isPresent()) {
+      LOGGER.log(Logger.Level.WARNING, "not ready, because " + versionFailure.get());
+      while (!termination.isDone() && findVersionFailure().isPresent()) {
+        waitForEvent(PING_INTERVAL, termination);
+      }
+      return;
+    }
+    long generation = fetchGeneration().join();
+    // An announcement whose block is lost is replaced.
     Optional<Announcement> writer =
-        termCount == 0
+        generation == 0
             ? Optional.empty()
-            : log.findEntry(createId(termCount - 1))
+            : log.findEntry(
+                    new InstructionId(
+                        identity.member(), StreamSet.GENERATION_STREAM, generation - 1))
                 .join()
                 .map(LogEntry::instruction)
                 .flatMap(Announcement::parse);
@@ -175,7 +182,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
             "the last writer, " + writer.get() + ", had this gateway's --peer address");
       }
     } else if (writer.isPresent() && writer.get().address().hasUriHost()) {
-      hasReachedWriter = runStandby(termCount - 1, writer.get());
+      hasReachedWriter = runStandby(generation, writer.get());
     }
     if (termination.isDone()) {
       return;
@@ -185,29 +192,16 @@ public final class WriterElection implements TermSource, AutoCloseable {
       waitForEvent(RETRY_DELAY, termination);
       return;
     }
-    if (writer.isEmpty()) {
-      if (termCount > 0 && fetchTermCount().join() != termCount) {
-        return;
-      }
-      keys.retireStreams(termCount);
-      // The election stream may itself have been among the retired ones.
-      termCount = termCount == 0 ? 0 : fetchTermCount().join();
-    }
+
     // Other gateways can serve while this one rebuilds its table.
     keys.prepareTable(tableUpdate);
-    if (!termination.isDone() && fetchTermCount().join() == termCount) {
-      // Rejections outlive their term, so each announcement inherits the requirement.
-      boolean requiresUpgrade =
-          upgradeRequest.isDone() || writer.map(Announcement::requiresUpgrade).orElse(true);
-      runCandidate(
-          termCount,
-          requiresUpgrade ? ownAnnouncement.withRequiredUpgrade() : ownAnnouncement,
-          logTerm);
+    if (!termination.isDone() && fetchGeneration().join() == generation) {
+      runCandidate(new WriterGeneration(logTerm, generation + 1));
     }
   }
 
   /** Blocks until {@code writer} is unusable, and returns whether it had answered a ping. */
-  private boolean runStandby(long termNumber, Announcement writer) throws SSLException {
+  private boolean runStandby(long generation, Announcement writer) throws SSLException {
     boolean hasReachedWriter = false;
     long readinessDeadlineNs = createReadinessDeadlineNs();
     try (RemoteWriter remote = new RemoteWriter(writer, identity)) {
@@ -226,14 +220,12 @@ public final class WriterElection implements TermSource, AutoCloseable {
                   + ", cannot reach the log or its disk, or has unusable TLS files");
           break;
         }
-        if (isWriterReady && !currentTerm.isDone() && firstAnswer.isDone()) {
+        if (isWriterReady && !currentWriter.isDone() && firstAnswer.isDone()) {
           firstAnswer.join();
-          LOGGER.log(Logger.Level.INFO, "standby in term " + termNumber + " of " + writer);
-          startTerm(new Term(termNumber, remote), writer);
+          LOGGER.log(Logger.Level.INFO, "standby in generation " + generation + " of " + writer);
+          currentWriter.complete(new Writer(generation, remote));
         }
-        if (needsNewTerm(writer) && keys.isUpToDate()) {
-          break;
-        }
+
         updateTableIfDue();
         waitForEvent(PING_INTERVAL, termination);
       }
@@ -245,7 +237,7 @@ public final class WriterElection implements TermSource, AutoCloseable {
               + " (its --peer address): "
               + Throwables.getRootCause(e).getMessage());
     } finally {
-      endTerm();
+      clearWriter();
     }
     return hasReachedWriter;
   }
@@ -271,17 +263,15 @@ public final class WriterElection implements TermSource, AutoCloseable {
     }
   }
 
-  /** Returns at once if another gateway wins the term, and otherwise when the term ends. */
-  private void runCandidate(long termNumber, Announcement candidate, long logTerm) {
+  /** Returns at once if another gateway starts {@code generation}, and otherwise when it ends. */
+  private void runCandidate(WriterGeneration generation) {
     CompletableFuture<PaymentStore> store = new CompletableFuture<>();
     peerService.setWriter(store);
     try {
-      Bytes announcement = candidate.toBytes();
-      LogEntry winner =
-          log.submitBundle(createId(termNumber), List.of(announcement), logTerm).join().getFirst();
-      if (winner.instruction().equals(announcement)) {
-        LOGGER.log(Logger.Level.INFO, "taking over the streams for term " + termNumber);
-        runWriter(termNumber, candidate, store, logTerm);
+      if (generation.tryStart(log, identity.member(), ownAnnouncement.toBytes())) {
+        LOGGER.log(
+            Logger.Level.INFO, "taking over the streams for generation " + generation.number());
+        runWriter(generation, store);
       }
     } finally {
       peerService.setWriter(null);
@@ -289,77 +279,48 @@ public final class WriterElection implements TermSource, AutoCloseable {
     }
   }
 
-  private void runWriter(
-      long termNumber,
-      Announcement announcement,
-      CompletableFuture<PaymentStore> store,
-      long logTerm) {
+  private void runWriter(WriterGeneration generation, CompletableFuture<PaymentStore> store) {
     Duration linger =
         Duration.ofMillis(
             Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
-    LocalWriter writer = new LocalWriter(keys, tableUpdate, linger);
+    LocalWriter writer = new LocalWriter(keys, generation, tableUpdate, linger);
     try {
-      streamRelease = new CompletableFuture<>();
-      LOGGER.log(Logger.Level.INFO, "writer in term " + termNumber + " as " + ownAnnouncement);
+      writerEnd = new CompletableFuture<>();
+      LOGGER.log(
+          Logger.Level.INFO,
+          "writer in generation " + generation.number() + " as " + ownAnnouncement);
       store.complete(writer);
-      startTerm(new Term(termNumber, writer), announcement);
-      CompletableFuture<Object> termEnd =
+      currentWriter.complete(new Writer(generation.number(), writer));
+      CompletableFuture<Object> generationEnd =
           CompletableFuture.anyOf(termination, writer.getTermination());
-      AtomicLong lastOwnTerm = new AtomicLong(termNumber);
-      while (!termEnd.isDone()) {
-        if (needsNewTerm(announcement) && lastOwnTerm.compareAndSet(termNumber, termNumber + 1)) {
-          announceRequiredUpgrade(termNumber + 1, termEnd, logTerm);
-        }
+
+      while (!generationEnd.isDone()) {
+
         writer.runMaintenance();
+        // A writer whose disk hangs cannot notice its successor by itself.
         var _ =
-            fetchTermCount()
+            fetchGeneration()
                 .thenAccept(
-                    termCount -> {
-                      if (termCount > lastOwnTerm.get() + 1) {
-                        termEnd.complete(termCount);
+                    number -> {
+                      if (number > generation.number()) {
+                        generationEnd.complete(number);
                       }
                     });
-        waitForEvent(MAINTENANCE_INTERVAL, termEnd);
+
+        waitForEvent(MAINTENANCE_INTERVAL, generationEnd);
       }
-      termEnd.join();
+      generationEnd.join();
     } finally {
       tableUpdate = writer.stopWriter();
-      endTerm();
-      streamRelease.complete(null);
+      clearWriter();
+      writerEnd.complete(null);
       earliestCandidacyNs = System.nanoTime() + MIN_STANDBY_PERIOD.toNanos();
     }
   }
 
-  /** The writer keeps its streams, because a release would let a standby of 0.2.0 take over. */
-  private void announceRequiredUpgrade(
-      long termNumber, CompletableFuture<Object> termEnd, long logTerm) {
-    Bytes announcement = ownAnnouncement.withRequiredUpgrade().toBytes();
-    var _ =
-        log.submitBundle(createId(termNumber), List.of(announcement), logTerm)
-            .whenComplete(
-                (entries, failure) -> {
-                  if (failure == null && entries.getFirst().instruction().equals(announcement)) {
-                    upgradeEnforcement.complete(null);
-                  } else {
-                    termEnd.complete(termNumber);
-                  }
-                });
-  }
-
-  private boolean needsNewTerm(Announcement writer) {
-    return upgradeRequest.isDone() && !writer.requiresUpgrade();
-  }
-
-  private void startTerm(Term term, Announcement writer) {
-    currentTerm.complete(term);
-    if (writer.requiresUpgrade()) {
-      upgradeEnforcement.complete(null);
-    }
-  }
-
-  private void endTerm() {
-    if (currentTerm.isDone()) {
-      currentTerm = new CompletableFuture<>();
+  private void clearWriter() {
+    if (currentWriter.isDone()) {
+      currentWriter = new CompletableFuture<>();
     }
   }
 
@@ -376,12 +337,8 @@ public final class WriterElection implements TermSource, AutoCloseable {
     }
   }
 
-  private CompletableFuture<Long> fetchTermCount() {
-    return log.getNextSequences(List.of(StreamSet.ELECTION_STREAM)).thenApply(List::getFirst);
-  }
-
-  private InstructionId createId(long termNumber) {
-    return new InstructionId(identity.member(), StreamSet.ELECTION_STREAM, termNumber);
+  private CompletableFuture<Long> fetchGeneration() {
+    return log.getNextSequences(List.of(StreamSet.GENERATION_STREAM)).thenApply(List::getFirst);
   }
 
   /** Returns when {@code event} completes or fails, or after {@code timeout}. */

@@ -8,51 +8,31 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
-import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
-import org.zinnia.tierlog.gateway.writer.TermSource;
-import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.gateway.writer.WriterSource;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 @Timeout(60)
 class WriterRouterTest {
-  private static final Crypto CRYPTO = Crypto.createNative();
+
   private static final long FLOOR = 10;
   private static final Payment PAYMENT =
       new Payment("a", new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY));
 
   private final ScriptedWriter writer = new ScriptedWriter();
-  private WriterRouter router;
-
-  @BeforeEach
-  void createRouter() throws Exception {
-    try (FakeCluster cluster = new FakeCluster()) {
-      MemberIdentity identity =
-          new MemberIdentity(
-              new EpochChain(Epoch.createFirst(cluster.getGenesis(), CRYPTO)),
-              0,
-              CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(0)));
-      router =
-          new WriterRouter(
-              writer, () -> FLOOR, identity, new Admission().getMetrics(), Duration.ZERO);
-    }
-  }
+  private final WriterRouter router =
+      new WriterRouter(writer, () -> FLOOR, new Admission().getMetrics(), Duration.ZERO);
 
   @Test
   void reportsARefusalOfTheFirstAttempt() {
@@ -110,7 +90,7 @@ class WriterRouterTest {
   }
 
   /** Answers submissions from a queue. The gateway stops when the queue is empty. */
-  private static final class ScriptedWriter implements TermSource, PaymentStore {
+  private static final class ScriptedWriter implements WriterSource, PaymentStore {
     private final ArrayDeque<CompletableFuture<List<SubmitResult>>> answers = new ArrayDeque<>();
 
     void addFailure(Exception failure) {
@@ -124,8 +104,8 @@ class WriterRouterTest {
     }
 
     @Override
-    public CompletableFuture<WriterElection.Term> getTerm() {
-      return CompletableFuture.completedFuture(new WriterElection.Term(0, this));
+    public CompletableFuture<WriterSource.Writer> getWriter() {
+      return CompletableFuture.completedFuture(new WriterSource.Writer(0, this));
     }
 
     @Override

@@ -118,6 +118,8 @@ final class AnswerChecker {
   }
 
   private static Payment parsePayment(LogEntry entry) {
-    return GatewayRecord.parse(entry.instruction()).orElseThrow().payment();
+    return entry.id().stream() == StreamSet.GENERATION_STREAM
+        ? null
+        : GatewayRecord.parse(entry.instruction()).orElseThrow().payment();
   }
 }

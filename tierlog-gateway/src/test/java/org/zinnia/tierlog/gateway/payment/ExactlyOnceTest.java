@@ -88,7 +88,7 @@ class ExactlyOnceTest {
       if (choice < 8) {
         running.remove(process);
       } else if (choice < 10) {
-        process.writer.releaseStreams();
+        process.writer.stopAfterDrain();
       } else if (choice < 13) {
         process.writer.runMaintenance();
       } else if (choice < 17) {

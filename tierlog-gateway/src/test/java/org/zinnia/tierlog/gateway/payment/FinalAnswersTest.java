@@ -22,23 +22,18 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.GatewayMetrics;
 import org.zinnia.tierlog.gateway.api.WriterRouter;
-import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
-import org.zinnia.tierlog.gateway.writer.TermSource;
-import org.zinnia.tierlog.gateway.writer.WriterElection.Term;
 import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
+import org.zinnia.tierlog.gateway.writer.WriterSource;
+import org.zinnia.tierlog.gateway.writer.WriterSource.Writer;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Seeded runs of several gateways that are paused between any two steps, killed, stopped, restarted
@@ -54,18 +49,10 @@ class FinalAnswersTest {
 
   private final GatewayMetrics metrics = new Admission().getMetrics();
   private final Multiset<String> answerCounts = HashMultiset.create();
-  private MemberIdentity identity;
 
   @Test
   void givesOnlyFinalAnswersThatTheLogBearsOut() throws Exception {
-    try (FakeCluster cluster = new FakeCluster()) {
-      Crypto crypto = Crypto.createNative();
-      identity =
-          new MemberIdentity(
-              new EpochChain(Epoch.createFirst(cluster.getGenesis(), crypto)),
-              ModelLog.MEMBER,
-              crypto.ed25519().createSigner(FakeCluster.getClientSecret(ModelLog.MEMBER)));
-    }
+
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed * 0x9E3779B97F4A7C15L);
       try (ModelScheduler scheduler = new ModelScheduler(random)) {
@@ -217,13 +204,14 @@ class FinalAnswersTest {
     }
 
     /** The real router, key index and writer of one process. */
-    private final class ModelGateway implements TermSource {
+    private final class ModelGateway implements WriterSource {
       final ModelScheduler.Host host = scheduler.new Host();
       final MemoryKeyTable table;
       final List<CompletableFuture<?>> calls = new ArrayList<>();
       boolean isUsingTable;
       int requestCount;
 
+      private final LogAccess access;
       private final KeyIndex keys;
       private final WriterRouter router;
       private final Executor writerThread = host.createExecutor();
@@ -234,22 +222,22 @@ class FinalAnswersTest {
 
       ModelGateway(MemoryKeyTable table) {
         this.table = table;
+        access = createLogAccess();
         keys =
-            new KeyIndex(
-                createLogAccess(), streams, table, Payments.CIPHER, Duration.ofMillis(retentionMs));
-        router = new WriterRouter(this, () -> floor, identity, metrics, Duration.ZERO);
+            new KeyIndex(access, streams, table, Payments.CIPHER, Duration.ofMillis(retentionMs));
+        router = new WriterRouter(this, () -> floor, metrics, Duration.ZERO);
       }
 
       /** Returns any process that takes itself for the writer. */
       @Override
-      public CompletableFuture<Term> getTerm() {
+      public CompletableFuture<Writer> getWriter() {
         return host.deliverResult(CompletableFuture.allOf())
             .thenApply(
                 _ -> {
                   List<ModelGateway> writers =
                       gateways.stream().filter(gateway -> gateway.writer != null).toList();
                   Checks.checkState(!writers.isEmpty(), "no gateway is the writer");
-                  return new Term(
+                  return new Writer(
                       0, new ModelStore(this, writers.get(random.nextInt(writers.size()))));
                 });
       }
@@ -262,14 +250,14 @@ class FinalAnswersTest {
       void stopGateway() {
         termination.complete(null);
         if (writer != null) {
-          executor.execute(writer::releaseStreams);
+          executor.execute(writer::stopAfterDrain);
         }
       }
 
       void takeOver() {
         useTable(
             () -> {
-              writer = keys.startWriter(CompletableFuture.allOf(), executor);
+              writer = ModelProcess.takeOver(access, keys, executor);
               host.deliverResult(writer.getTermination()).join();
             });
       }
@@ -370,16 +358,18 @@ class FinalAnswersTest {
               if (method.getName().equals("submitBundle")) {
                 return submitBundle(
                     (InstructionId) arguments[0],
-                    ((List<?>) arguments[1]).stream().map(Bytes.class::cast).toList());
+                    ((List<?>) arguments[1]).stream().map(Bytes.class::cast).toList(),
+                    (WriterGeneration) arguments[2]);
               }
               return host.deliverResult((CompletableFuture<?>) method.invoke(process, arguments));
             });
       }
 
       private CompletableFuture<List<LogEntry>> submitBundle(
-          InstructionId firstId, List<Bytes> instructions) {
+          InstructionId firstId, List<Bytes> instructions, WriterGeneration generation) {
         submissions.add(
-            Map.entry(log.signBundle(firstId, instructions), new CompletableFuture<>()));
+            Map.entry(
+                log.signBundle(firstId, instructions, generation), new CompletableFuture<>()));
         return host.deliverResult(submissions.getLast().getValue());
       }
     }

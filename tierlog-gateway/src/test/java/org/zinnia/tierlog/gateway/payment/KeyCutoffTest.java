@@ -7,7 +7,6 @@ import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -240,9 +239,7 @@ class KeyCutoffTest {
     ModelProcess started = new ModelProcess(log, disk, new Random(1));
     started.hasExactSequences = true;
     started.clockErrorMs = clockErrorMs;
-    started.writer =
-        new KeyIndex(started, STREAMS, disk, Payments.CIPHER, retention)
-            .startWriter(CompletableFuture.allOf(), Runnable::run);
+    started.start(new KeyIndex(started, STREAMS, disk, Payments.CIPHER, retention));
     return started;
   }
 }

@@ -7,7 +7,6 @@ import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -204,9 +203,7 @@ class KeyIndexTest {
   private ModelProcess startProcess(MemoryKeyTable disk) {
     ModelProcess process = new ModelProcess(log, disk, new Random(1));
     process.hasExactSequences = true;
-    process.writer =
-        new KeyIndex(process, STREAMS, disk, Payments.CIPHER, RETENTION)
-            .startWriter(CompletableFuture.allOf(), Runnable::run);
+    process.start(new KeyIndex(process, STREAMS, disk, Payments.CIPHER, RETENTION));
     return process;
   }
 
@@ -214,7 +211,7 @@ class KeyIndexTest {
     ModelProcess process = startProcess(table);
     long index = savePayment(process, key);
     log.timeMs++;
-    process.writer.releaseStreams();
+    process.writer.stopAfterDrain();
     process.drainSubmissions();
     return index;
   }

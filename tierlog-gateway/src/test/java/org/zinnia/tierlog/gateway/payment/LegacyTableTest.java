@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,9 +147,7 @@ class LegacyTableTest {
   /** Runs a writer from its start to its release, and returns the index of each key. */
   private Map<String, Long> savePayments(KeyTable table, String... keys) {
     ModelProcess process = createProcess();
-    process.writer =
-        new KeyIndex(process, STREAMS, table, Payments.CIPHER, Duration.ofHours(1))
-            .startWriter(CompletableFuture.allOf(), Runnable::run);
+    process.start(new KeyIndex(process, STREAMS, table, Payments.CIPHER, Duration.ofHours(1)));
     Map<String, Long> indexes = new HashMap<>();
     for (String key : keys) {
       var results = process.trySubmit(List.of(createPayment(key, 1))).orElseThrow();
@@ -158,7 +155,7 @@ class LegacyTableTest {
       assertThat(results.getFirst().join().status()).isNotEqualTo(SubmitResult.Status.CONFLICT);
       indexes.put(key, results.getFirst().join().index());
     }
-    process.writer.releaseStreams();
+    process.writer.stopAfterDrain();
     process.drainSubmissions();
     log.timeMs += 60_000;
     return indexes;

@@ -12,7 +12,8 @@ import java.util.function.LongPredicate;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
@@ -20,16 +21,24 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
 final class ModelLog {
   static final int MEMBER = 0;
 
-  record SignedBundle(InstructionId firstId, List<Bytes> instructions, long logTerm) {
+  record SignedBundle(
+      InstructionId firstId, List<Bytes> instructions, WriterGeneration generation) {
     long getEndSequence() {
       return firstId.sequence() + instructions.size();
     }
 
     boolean isRevokedIn(long term) {
-      StreamId stream = new StreamId(MEMBER, firstId.stream());
-      return term > 0
-          && Bundle.createHeader(stream, -1, firstId.sequence(), logTerm, instructions)
-              .isRevokedIn(term);
+      return createHeader().isRevokedIn(term);
+    }
+
+    BundleHeader createHeader() {
+      return new BundleHeader(
+          new StreamId(MEMBER, firstId.stream()),
+          generation.logTerm(),
+          firstId.sequence(),
+          generation.number(),
+          instructions.size(),
+          Hash.ZERO);
     }
   }
 
@@ -57,12 +66,22 @@ final class ModelLog {
   }
 
   SignedBundle signBundle(InstructionId firstId, List<Bytes> instructions) {
-    return signBundle(firstId, instructions, term);
+    return signBundle(firstId, instructions, new WriterGeneration(term, getGeneration()));
   }
 
-  SignedBundle signBundle(InstructionId firstId, List<Bytes> instructions, long logTerm) {
-    signedBundles.add(new SignedBundle(firstId, instructions, logTerm));
+  SignedBundle signBundle(
+      InstructionId firstId, List<Bytes> instructions, WriterGeneration generation) {
+    signedBundles.add(new SignedBundle(firstId, instructions, generation));
     return signedBundles.getLast();
+  }
+
+  int getGeneration() {
+    return getStream(StreamSet.GENERATION_STREAM).size();
+  }
+
+  private boolean isValid(SignedBundle bundle) {
+    return !bundle.isRevokedIn(term)
+        && bundle.createHeader().matchesGeneration(id -> getStream(id.stream()).size());
   }
 
   boolean isDecided(SignedBundle bundle) {
@@ -79,6 +98,7 @@ final class ModelLog {
   List<SignedBundle> findOrderableBundles() {
     signedBundles.removeIf(this::isDecided);
     return signedBundles.stream()
+        .filter(this::isValid)
         .filter(
             bundle -> bundle.firstId().sequence() <= getStream(bundle.firstId().stream()).size())
         .toList();
@@ -86,7 +106,7 @@ final class ModelLog {
 
   /** Trims the bundle's duplicates, or drops it if it follows a gap or is revoked. */
   void orderBundle(SignedBundle bundle) {
-    if (bundle.isRevokedIn(term)) {
+    if (!isValid(bundle)) {
       return;
     }
     InstructionId firstId = bundle.firstId();

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -53,15 +55,24 @@ final class ModelProcess implements LogAccess {
   }
 
   void start(StreamSet streams, Duration retention) {
-    writer =
-        PaymentWriter.start(
-            this,
-            streams,
-            table,
-            CompletableFuture.allOf(),
-            Payments.CIPHER,
-            new CutoffPolicy(retention),
-            Runnable::run);
+    start(new KeyIndex(this, streams, table, Payments.CIPHER, retention));
+  }
+
+  void start(KeyIndex keys) {
+    writer = takeOver(this, keys, Runnable::run);
+  }
+
+  /** Takes the steps of a candidate of the election, and fails if another one wins. */
+  static PaymentWriter takeOver(LogAccess log, KeyIndex keys, Executor executor) {
+    long logTerm = log.getLogTerm();
+    log.refreshFloor().join();
+    keys.prepareTable(CompletableFuture.allOf());
+    long number = log.getNextSequences(List.of(StreamSet.GENERATION_STREAM)).join().getFirst() + 1;
+    WriterGeneration generation = new WriterGeneration(logTerm, number);
+    if (!generation.tryStart(log, ModelLog.MEMBER, Bytes.EMPTY)) {
+      throw new CompletionException(new FencedException("generation " + number + " is taken"));
+    }
+    return keys.startWriter(generation, CompletableFuture.allOf(), executor);
   }
 
   Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {
@@ -98,17 +109,21 @@ final class ModelProcess implements LogAccess {
     while (!submissions.isEmpty()) {
       submissions.forEach(submission -> log.orderBundle(submission.bundle()));
       deliverResults(1);
+      if (submissions.stream()
+          .anyMatch(sent -> sent.bundle().generation().number() != log.getGeneration())) {
+        writer.runMaintenance();
+      }
       writer.sendPayments();
     }
   }
 
   @Override
   public CompletableFuture<List<LogEntry>> submitBundle(
-      InstructionId firstId, List<Bytes> instructions, long logTerm) {
+      InstructionId firstId, List<Bytes> instructions, WriterGeneration generation) {
     if (isKilled) {
       return CompletableFuture.failedFuture(new KilledException());
     }
-    ModelLog.SignedBundle bundle = log.signBundle(firstId, instructions, logTerm);
+    ModelLog.SignedBundle bundle = log.signBundle(firstId, instructions, generation);
     if (writer != null) {
       submissions.add(new Submission(bundle, new CompletableFuture<>()));
       return submissions.getLast().result();
@@ -118,6 +133,7 @@ final class ModelProcess implements LogAccess {
       return CompletableFuture.failedFuture(new KilledException());
     }
     log.orderBundle(bundle);
+    floor = log.entries.size();
     return CompletableFuture.completedFuture(log.getWinners(bundle));
   }
 

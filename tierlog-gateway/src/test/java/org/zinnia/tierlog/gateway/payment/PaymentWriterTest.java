@@ -6,16 +6,17 @@ import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
 
 import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 class PaymentWriterTest {
   private static final int STREAM = 256;
@@ -40,7 +41,7 @@ class PaymentWriterTest {
     assertThat(results)
         .extracting(result -> result.join().status())
         .containsExactly(Status.SAVED, Status.REPLAYED, Status.CONFLICT);
-    assertThat(results).extracting(result -> result.join().index()).containsOnly(2L);
+    assertThat(results).extracting(result -> result.join().index()).containsOnly(1L);
   }
 
   @ParameterizedTest
@@ -86,7 +87,7 @@ class PaymentWriterTest {
     List<Payment> payments = List.of(createPayment("a", 1), createPayment("b", 1));
     assertThat(first.trySubmit(payments)).isPresent();
     log.orderBundle(
-        log.signBundle(STREAMS.createId(STREAM, 2), List.of(Bytes.encodeUtf8("foreign"))));
+        log.signBundle(STREAMS.createId(STREAM, 0), List.of(Bytes.encodeUtf8("foreign"))));
     first.drainSubmissions();
     assertThat(first.writer.getTermination()).isCompletedExceptionally();
 
@@ -100,17 +101,18 @@ class PaymentWriterTest {
   }
 
   @Test
-  void writesFillersAfterACrashButNotAfterARelease() {
-    assertThat(log.entries).hasSize(2);
-    first.writer.releaseStreams();
-    first.drainSubmissions();
+  void takesOverWithOneRecordAfterAStopAndAfterACrash() {
+    assertThat(log.entries).hasSize(1);
+    first.writer.stopAfterDrain();
     assertThat(first.writer.getTermination()).isCompleted();
 
-    startProcess(first.table);
-    assertThat(log.entries).hasSize(5);
+    assertThat(startProcess(first.table).trySubmit(List.of(createPayment("a", 1)))).isPresent();
+    assertThat(log.entries).hasSize(2);
+    assertThat(log.findOrderableBundles()).hasSize(1);
 
     startProcess(first.table);
-    assertThat(log.entries).hasSize(6 + WINDOW);
+    assertThat(log.entries).hasSize(3);
+    assertThat(log.findOrderableBundles()).isEmpty();
   }
 
   @Test
@@ -142,19 +144,13 @@ class PaymentWriterTest {
   }
 
   @Test
-  void aStartFailsWhenASuccessorClaimsAmongItsFillersInTheSameMillisecond() {
+  void onlyOneOfTwoEqualAnnouncementsStartsAGeneration() {
     ModelProcess second = new ModelProcess(log, new MemoryKeyTable(), random);
-    Bytes successorClaim = GatewayRecord.encodeClaim(log.timeMs);
-    second.onStartBundleSigned =
-        () -> {
-          if (log.entries.size() == 3) {
-            log.orderBundle(log.signBundle(STREAMS.createId(STREAM, 3), List.of(successorClaim)));
-          }
-        };
+    second.onStartBundleSigned = () -> startProcess(new MemoryKeyTable());
 
     assertThatThrownBy(() -> second.start(STREAMS, RETENTION))
         .hasCauseInstanceOf(FencedException.class);
-    assertThat(log.entries.get(2).instruction()).isNotEqualTo(successorClaim);
+    assertThat(log.getGeneration()).isEqualTo(2);
   }
 
   @Test
@@ -174,11 +170,18 @@ class PaymentWriterTest {
   }
 
   @Test
-  void rebuildsAPaymentThatPrecedesDelayedFillersOlderThanTheRetention() {
+  void rebuildsAPaymentThatPrecedesDelayedFenceRecordsOfAnEarlierRelease() {
     ModelLog.SignedBundle fillers =
         log.signBundle(
-            STREAMS.createId(STREAM, 2),
-            Collections.nCopies(WINDOW - 1, GatewayRecord.encodeFiller(log.timeMs)));
+            STREAMS.createId(STREAM, 1),
+            Stream.of("TLG1C", "TLG1F", "TLG1R")
+                .map(
+                    magic ->
+                        new Encoder()
+                            .writeFixedBytes(Bytes.encodeUtf8(magic))
+                            .writeLong(log.timeMs)
+                            .toBytes())
+                .toList());
     log.timeMs += RETENTION.toMillis() + 1;
     savePayments(first, List.of(createPayment("recent", 1)));
     log.orderBundle(fillers);
@@ -187,12 +190,12 @@ class PaymentWriterTest {
   }
 
   @Test
-  void rejectsATableThatIsAheadOfTheLog() {
+  void rebuildsATableThatIsAheadOfTheLog() {
     savePayments(first, List.of(createPayment("a", 1)));
     ModelProcess other = new ModelProcess(new ModelLog(), first.table, random);
 
-    assertThatThrownBy(() -> other.start(STREAMS, RETENTION))
-        .hasMessageContaining("the key table is of another log");
+    other.start(STREAMS, RETENTION);
+    assertThat(other.writer.findPayment("a")).isEmpty();
   }
 
   @Test
@@ -207,11 +210,10 @@ class PaymentWriterTest {
     KeyIndex keys =
         new KeyIndex(successor, ModelLog.MEMBER, successor.table, Payments.CIPHER, RETENTION);
 
-    keys.retireStreams(log.getStream(StreamSet.ELECTION_STREAM).size());
+    successor.start(keys);
 
     assertThat(log.findOrderableBundles()).isEmpty();
-    assertThat(keys.startWriter(CompletableFuture.allOf(), Runnable::run).findPayment("saved"))
-        .isPresent();
+    assertThat(successor.writer.findPayment("saved")).isPresent();
   }
 
   private ModelProcess startProcess(MemoryKeyTable table) {

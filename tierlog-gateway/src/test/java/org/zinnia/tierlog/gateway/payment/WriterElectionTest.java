@@ -1,10 +1,8 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,7 +32,6 @@ import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -46,7 +43,7 @@ class WriterElectionTest {
 
   private final ModelLog log = new ModelLog();
   private final List<ModelGateway> runningGateways = new ArrayList<>();
-  private boolean isFirstTermCountStale;
+  private boolean isFirstGenerationStale;
   private FakeCluster cluster;
   private ClientContext context;
 
@@ -64,51 +61,51 @@ class WriterElectionTest {
   }
 
   @Test
-  void keepsAWriterThatWasAnnouncedAfterTheTermCountWasRead() throws Exception {
-    new ModelGateway().waitForTerm(0);
-    isFirstTermCountStale = true;
+  void keepsAWriterThatWasAnnouncedAfterTheGenerationWasRead() throws Exception {
+    new ModelGateway().waitForGeneration(1);
+    isFirstGenerationStale = true;
 
-    new ModelGateway().waitForTerm(0);
+    new ModelGateway().waitForGeneration(1);
 
-    assertThat(getTermCount()).isEqualTo(1);
+    assertThat(getGeneration()).isEqualTo(1);
   }
 
   @Test
-  void fencesAnEarlierVersionOnTheElectionStreamDespiteAStaleTermCount() throws Exception {
-    InstructionId id = new InstructionId(ModelLog.MEMBER, StreamSet.ELECTION_STREAM, 0);
-    log.orderBundle(log.signBundle(id, List.of(GatewayRecord.encodeClaim(log.timeMs))));
-    isFirstTermCountStale = true;
+  void followsARecordOfAnEarlierReleaseDespiteAStaleGeneration() throws Exception {
+    InstructionId id = new InstructionId(ModelLog.MEMBER, StreamSet.GENERATION_STREAM, 0);
+    log.orderBundle(log.signBundle(id, List.of(Bytes.encodeUtf8("TLG1C"))));
+    isFirstGenerationStale = true;
 
-    long termNumber = new ModelGateway().election.getTerm().get().number();
+    long generation = new ModelGateway().election.getWriter().get().generation();
 
-    assertThat(termNumber).isEqualTo(1 + StreamSet.createReserved(ModelLog.MEMBER).window());
+    assertThat(generation).isEqualTo(2);
   }
 
   /** Bug 339. */
   @Test
   void replacesAWriterThatNoCallerCanUseWhichTakesOverOnlyWhenOneCan() throws Exception {
     ModelGateway first = new ModelGateway();
-    first.waitForTerm(0);
+    first.waitForGeneration(1);
     ModelGateway second = new ModelGateway();
-    second.waitForTerm(0);
+    second.waitForGeneration(1);
 
     first.listenerFailure = Optional.of("the certificate has expired");
-    second.waitForTerm(1);
-    first.waitForTerm(1);
+    second.waitForGeneration(2);
+    first.waitForGeneration(2);
     second.stopGateway();
     Thread.sleep(Duration.ofSeconds(3));
 
-    assertThat(getTermCount()).isEqualTo(2);
+    assertThat(getGeneration()).isEqualTo(2);
     first.listenerFailure = Optional.empty();
-    first.waitForTerm(2);
+    first.waitForGeneration(3);
   }
 
   @Test
   void keepsTheWriterWhileNoGatewayReachesTheLog() throws Exception {
     ModelGateway writer = new ModelGateway();
-    writer.waitForTerm(0);
+    writer.waitForGeneration(1);
     ModelGateway standby = new ModelGateway();
-    standby.waitForTerm(0);
+    standby.waitForGeneration(1);
 
     writer.setLogReachable(false);
     standby.setLogReachable(false);
@@ -116,45 +113,42 @@ class WriterElectionTest {
     standby.setLogReachable(true);
     writer.setLogReachable(true);
 
-    assertThat(getTermCount()).isEqualTo(1);
+    assertThat(getGeneration()).isEqualTo(1);
   }
 
   @Test
   void replacesAnIsolatedWriterWhichTakesOverAgainWhenItsSuccessorStops() throws Exception {
     ModelGateway first = new ModelGateway();
-    first.waitForTerm(0);
+    first.waitForGeneration(1);
     ModelGateway second = new ModelGateway();
-    second.waitForTerm(0);
+    second.waitForGeneration(1);
 
     first.setLogReachable(false);
-    second.waitForTerm(1);
+    second.waitForGeneration(2);
     first.isLogReachable = true;
-    first.waitForTerm(1);
+    first.waitForGeneration(2);
     second.stopGateway();
 
     // The deadline precedes the end of WriterElection.MIN_STANDBY_PERIOD.
     long deadlineNs = System.nanoTime() + Duration.ofSeconds(8).toNanos();
-    while (getTermCount() < 3 && System.nanoTime() - deadlineNs < 0) {
+    while (getGeneration() < 3 && System.nanoTime() - deadlineNs < 0) {
       Thread.sleep(10);
     }
-    assertThat(getTermCount()).isEqualTo(3);
-    first.waitForTerm(2);
+    assertThat(getGeneration()).isEqualTo(3);
+    first.waitForGeneration(3);
   }
 
   /**
-   * Bug 5: the writer of the latest term denied a key that a process of an earlier term had saved.
+   * Bug 5: the writer of the latest generation denied a key that a process of an earlier one had
+   * saved.
    */
   @Test
-  void deniesNoKeyAfterAFenceThatNoAnnouncementShows() throws Exception {
+  void deniesNoKeyAfterATakeoverThatItHasNotNoticed() throws Exception {
     ModelGateway gateway = new ModelGateway();
-    gateway.waitForTerm(0);
+    gateway.waitForGeneration(1);
     WriterRouter router =
         new WriterRouter(
-            gateway.election,
-            () -> 0,
-            createIdentity(),
-            new Admission().getMetrics(),
-            Duration.ofMillis(10));
+            gateway.election, () -> 0, new Admission().getMetrics(), Duration.ofMillis(10));
     assertThat(
             router.findPayments(List.of("a"), System.nanoTime() + Duration.ofMinutes(1).toNanos()))
         .isEmpty();
@@ -190,43 +184,16 @@ class WriterElectionTest {
     log.timeMs += Duration.ofMinutes(90).toMillis();
     earlier.writer.runMaintenance();
     earlier.drainSubmissions();
-    new ModelGateway().waitForTerm(0);
+    new ModelGateway().waitForGeneration(1);
 
     ModelGateway longer = new ModelGateway(Duration.ofHours(2), InetAddress.getLoopbackAddress());
 
-    PaymentStore store = longer.election.getTerm().get().store();
+    PaymentStore store = longer.election.getWriter().get().store();
     assertThat(longer.election.isWriter()).isFalse();
     assertThat(store.submitPayments(payments).get())
         .extracting(SubmitResult::status)
         .containsExactly(SubmitResult.Status.REPLAYED, SubmitResult.Status.OUTCOME_UNKNOWN);
     assertThat(store.findPayments(List.of(datedKey)).get().isOutcomeUnknown(datedKey)).isTrue();
-  }
-
-  /**
-   * Bug 121: a gateway of 0.2.0 replaced an upgraded writer, and settled what that had rejected.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stopsGatewaysOfThePreviousVersionOnRequest(boolean isRequestedByStandby) throws Exception {
-    orderFirstAnnouncement();
-    ModelGateway first = new ModelGateway();
-    first.waitForTerm(1);
-    ModelGateway requester = isRequestedByStandby ? new ModelGateway() : first;
-    requester.waitForTerm(1);
-    connectAsPreviousVersion(1);
-
-    requester.election.requireUpgrade().get();
-
-    assertThat(getTermCount()).isEqualTo(3);
-    ModelGateway successor = isRequestedByStandby ? first : new ModelGateway();
-    successor.waitForTerm(2);
-    requester.stopGateway();
-    successor.waitForTerm(3);
-    for (int termNumber : List.of(2, 3)) {
-      assertThatThrownBy(() -> connectAsPreviousVersion(termNumber))
-          .isInstanceOf(IllegalArgumentException.class)
-          .hasMessageContaining("upgrade this gateway");
-    }
   }
 
   /** Bug 44: gRPC throws on a host name with an underscore. */
@@ -235,9 +202,9 @@ class WriterElectionTest {
     new ModelGateway(
             Duration.ofHours(1),
             InetAddress.getByAddress("gateway_1", InetAddress.getLoopbackAddress().getAddress()))
-        .waitForTerm(0);
+        .waitForGeneration(1);
 
-    assertThat(new ModelGateway().election.getTerm().get().number()).isZero();
+    assertThat(new ModelGateway().election.getWriter().get().generation()).isOne();
   }
 
   /**
@@ -251,16 +218,16 @@ class WriterElectionTest {
       log.lostIndexes.add(0L);
     }
 
-    assertThat(new ModelGateway().election.getTerm().get().number()).isPositive();
+    assertThat(new ModelGateway().election.getWriter().get().generation()).isPositive();
   }
 
   /** Bug 45: a writer whose disk hung stayed ready, and kept all requests waiting. */
   @Test
   void replacesAWriterWhoseDiskHangsAndFailsItsCalls() throws Exception {
     ModelGateway first = new ModelGateway();
-    PaymentStore store = first.election.getTerm().get().store();
+    PaymentStore store = first.election.getWriter().get().store();
     ModelGateway second = new ModelGateway();
-    second.waitForTerm(0);
+    second.waitForGeneration(1);
     CompletableFuture<Void> hang = new CompletableFuture<>();
     CompletableFuture<Void> repair = new CompletableFuture<>();
     first.table.onUpdate =
@@ -272,8 +239,8 @@ class WriterElectionTest {
       hang.get();
       CompletableFuture<?> call = store.findPayments(List.of("a"));
 
-      second.waitForTerm(1);
-      first.waitForTerm(1);
+      second.waitForGeneration(2);
+      first.waitForGeneration(2);
 
       assertThat(second.election.isWriter()).isTrue();
       assertThat(first.election.findFailure().orElseThrow()).contains("disk");
@@ -290,20 +257,6 @@ class WriterElectionTest {
         CRYPTO.ed25519().createSigner(FakeCluster.getClientSecret(ModelLog.MEMBER)));
   }
 
-  /** Version 0.2.0 does this before each candidacy, and exits on an IllegalArgumentException. */
-  private void connectAsPreviousVersion(int termNumber) {
-    synchronized (log) {
-      Decoder decoder =
-          new Decoder(log.getStream(StreamSet.ELECTION_STREAM).get(termNumber).instruction());
-      assertThat(decoder.readFixedBytes(4)).isEqualTo(Bytes.encodeUtf8("TLW1"));
-      decoder.readInt();
-      Address address = Address.decode(decoder);
-      var _ = Hash.decode(decoder);
-      assertThat(decoder.hasRemaining()).isFalse();
-      var _ = NettyChannelBuilder.forAddress(address.host(), address.port());
-    }
-  }
-
   /** Its host is unusable, so the next gateway replaces it. */
   private void orderFirstAnnouncement() {
     Bytes announcement =
@@ -315,21 +268,21 @@ class WriterElectionTest {
             .toBytes();
     log.orderBundle(
         log.signBundle(
-            new InstructionId(ModelLog.MEMBER, StreamSet.ELECTION_STREAM, 0),
+            new InstructionId(ModelLog.MEMBER, StreamSet.GENERATION_STREAM, 0),
             List.of(announcement)));
   }
 
-  private int getTermCount() {
+  private int getGeneration() {
     synchronized (log) {
-      return log.getStream(StreamSet.ELECTION_STREAM).size();
+      return log.getStream(StreamSet.GENERATION_STREAM).size();
     }
   }
 
-  /** Returns thread-safe access to the log. An election's first read is the term count. */
+  /** Returns thread-safe access to the log. An election's first read is the generation. */
   private LogAccess createLogAccess(MemoryKeyTable table) {
     ModelProcess process = new ModelProcess(log, table, new Random(1));
     process.hasExactSequences = true;
-    AtomicBoolean isStale = new AtomicBoolean(isFirstTermCountStale);
+    AtomicBoolean isStale = new AtomicBoolean(isFirstGenerationStale);
     return Reflection.newProxy(
         LogAccess.class,
         (_, method, arguments) -> {
@@ -374,8 +327,8 @@ class WriterElectionTest {
       runningGateways.add(this);
     }
 
-    void waitForTerm(long minTermNumber) throws Exception {
-      while (election.getTerm().get().number() < minTermNumber) {
+    void waitForGeneration(long minGeneration) throws Exception {
+      while (election.getWriter().get().generation() < minGeneration) {
         Thread.sleep(10);
       }
     }

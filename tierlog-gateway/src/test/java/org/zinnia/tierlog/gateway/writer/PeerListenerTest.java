@@ -51,7 +51,7 @@ class PeerListenerTest {
         assertThatThrownBy(() -> sendPing(writer, createIdentity(context, 1)))
             .hasMessageContaining("not signed by a client key of member 0");
         assertThatThrownBy(
-                () -> sendPing(new Announcement(0, writer.address(), Hash.ZERO, false), identity))
+                () -> sendPing(new Announcement(0, writer.address(), Hash.ZERO), identity))
             .hasRootCauseInstanceOf(CertificateException.class);
         isLogReachable.set(false);
         assertThatThrownBy(() -> sendPing(writer, identity))
@@ -110,7 +110,7 @@ class PeerListenerTest {
         RemoteWriter standby =
             new RemoteWriter(listener.createAnnouncement(0), createIdentity(context, 0))) {
       assertThatThrownBy(standby.submitPayments(List.of(message))::join)
-          .hasMessageContaining("upgrade the standby");
+          .hasMessageContaining("no rejection id");
     }
   }
 
