@@ -19,7 +19,9 @@
 
   <!-- A module may depend only on modules listed before it; see allowed.modules. -->
   <modules>
+    <module>tierlog-application</module>
     <module>tierlog-protocol</module>
+    <module>tierlog-runtime</module>
     <module>tierlog-consensus</module>
     <module>tierlog-core</module>
     <module>tierlog-storage</module>
@@ -103,7 +105,17 @@
 
       <dependency>
         <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-application</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
         <artifactId>tierlog-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-runtime</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -389,8 +401,8 @@
                   <excludes>
                     <exclude>org.zinnia.tierlog</exclude>
                   </excludes>
-                  <includes>${allowed.modules}</includes>
-                  <message>${project.artifactId} may depend only on these modules: ${allowed.modules}</message>
+                  <includes>*:tierlog-application,${allowed.modules}</includes>
+                  <message>${project.artifactId} may depend only on tierlog-application and these modules: ${allowed.modules}</message>
                 </bannedDependencies>
               </rules>
             </configuration>

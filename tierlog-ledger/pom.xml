@@ -14,10 +14,14 @@
   <description>The settlement state machine.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-runtime</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-core</artifactId>

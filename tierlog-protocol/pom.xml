@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-application</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tech.pegasys</groupId>
       <artifactId>jblst</artifactId>
     </dependency>

@@ -9,7 +9,9 @@ public enum LeafKind {
   RUN(2),
   OUTCOMES(3),
   STATE_PAGE(4),
-  CLIENT_NONCE(5);
+  CLIENT_NONCE(5),
+  ROW_PAGE(16),
+  FEED_BATCH(17);
 
   private final byte prefix;
 

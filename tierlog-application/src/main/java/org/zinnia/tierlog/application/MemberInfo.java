@@ -1,0 +1,21 @@
+package org.zinnia.tierlog.application;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A member, as governance describes it.
+ *
+ * @param isActive false once the member has been removed
+ * @param clientKeys the Ed25519 public keys that may sign its instructions, in lowercase hex
+ * @param attributes the application's settings for this member, which iterate in key order
+ */
+public record MemberInfo(
+    String name, boolean isActive, List<String> clientKeys, Map<String, String> attributes) {
+  public MemberInfo {
+    clientKeys = List.copyOf(clientKeys);
+    attributes = Collections.unmodifiableSortedMap(new TreeMap<>(attributes));
+  }
+}

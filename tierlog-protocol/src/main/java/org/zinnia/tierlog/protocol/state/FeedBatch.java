@@ -1,0 +1,50 @@
+package org.zinnia.tierlog.protocol.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.tierlog.application.Schema;
+import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.merkle.LeafKind;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+
+/**
+ * The events of one block, or of one change of the configuration, for one member.
+ *
+ * <p>A member's batches are the leaves of its own {@link MerkleAccumulator}, which is a row of the
+ * certified state. Consecutive leaf indexes up to the certified leaf count therefore prove that no
+ * event is missing, at a cost that does not depend on other members' traffic.
+ *
+ * @param encodedEvents the concatenated {@link FeedEvent}s
+ */
+public record FeedBatch(int member, long timestampMs, Bytes encodedEvents) implements Encodable {
+  /** Each member's encoded accumulator. A member without events has no row. */
+  public static final Table ACCUMULATORS = new Table(Schema.MAX_ID + 2, "feeds", Integer.BYTES + 1);
+
+  /** The constant last byte gives each accumulator a page of its own. */
+  public static byte[] createAccumulatorKey(int member) {
+    return ByteBuffer.allocate(ACCUMULATORS.keyBytes()).putInt(member).array();
+  }
+
+  public List<FeedEvent> decodeEvents() {
+    List<FeedEvent> events = new ArrayList<>();
+    for (Decoder decoder = new Decoder(encodedEvents); decoder.hasRemaining(); ) {
+      events.add(FeedEvent.decode(decoder));
+    }
+    return events;
+  }
+
+  public Hash computeLeafHash() {
+    return LeafKind.FEED_BATCH.hashLeaf(toBytes());
+  }
+
+  @Override
+  public void encode(Encoder encoder) {
+    encoder.writeInt(member).writeLong(timestampMs).writeBytes(encodedEvents);
+  }
+}

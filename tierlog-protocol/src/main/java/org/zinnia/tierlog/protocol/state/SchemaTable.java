@@ -1,0 +1,73 @@
+package org.zinnia.tierlog.protocol.state;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.tierlog.application.EventType;
+import org.zinnia.tierlog.application.OutcomeCode;
+import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.application.Schema;
+import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+
+/**
+ * The table in which the runtime certifies an application's {@link Schema}. An upgrade adds and
+ * replaces rows but removes none, so old outcomes and events keep their names.
+ *
+ * <pre>
+ * key:   kind (1) | id (1)
+ * value: a table's key length, 1 for a rejection, or else 0 (1) | name in ASCII
+ * </pre>
+ */
+public final class SchemaTable {
+  public static final Table TABLE = new Table(Schema.MAX_ID + 1, "schema", 2);
+
+  private static final byte OUTCOME_KIND = 0;
+  private static final byte EVENT_KIND = 1;
+  private static final byte TABLE_KIND = 2;
+
+  private SchemaTable() {}
+
+  public static List<Row> encodeRows(Schema schema) {
+    List<Row> rows = new ArrayList<>();
+    for (OutcomeCode outcome : schema.outcomes()) {
+      rows.add(
+          encodeRow(OUTCOME_KIND, outcome.code(), outcome.isRejection() ? 1 : 0, outcome.name()));
+    }
+    for (EventType type : schema.eventTypes()) {
+      rows.add(encodeRow(EVENT_KIND, type.id(), 0, type.name()));
+    }
+    for (Table table : schema.tables()) {
+      rows.add(encodeRow(TABLE_KIND, table.id(), table.keyBytes(), table.name()));
+    }
+    return rows;
+  }
+
+  private static Row encodeRow(byte kind, int id, int parameter, String name) {
+    Bytes value =
+        new Encoder().writeByte(parameter).writeFixedBytes(Bytes.encodeUtf8(name)).toBytes();
+    return new Row(new byte[] {kind, (byte) id}, value.toArray());
+  }
+
+  /** Decodes all rows of the table, which the caller has verified. */
+  public static Schema decodeRows(List<Row> rows) {
+    List<OutcomeCode> outcomes = new ArrayList<>();
+    List<EventType> eventTypes = new ArrayList<>();
+    List<Table> tables = new ArrayList<>();
+    for (Row row : rows) {
+      byte kind = row.getKey()[0];
+      int id = Byte.toUnsignedInt(row.getKey()[1]);
+      byte[] value = row.getValue();
+      String name = new String(value, 1, value.length - 1, StandardCharsets.US_ASCII);
+      switch (kind) {
+        case OUTCOME_KIND -> outcomes.add(new OutcomeCode(id, name, value[0] == 1));
+        case EVENT_KIND -> eventTypes.add(new EventType(id, name));
+        case TABLE_KIND -> tables.add(new Table(id, name, value[0]));
+        default -> throw new DecodeException("schema row kind is " + kind + ", expected 0 to 2");
+      }
+    }
+    return new Schema(outcomes, eventTypes, tables);
+  }
+}

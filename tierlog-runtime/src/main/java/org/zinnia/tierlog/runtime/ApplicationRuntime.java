@@ -1,0 +1,209 @@
+package org.zinnia.tierlog.runtime;
+
+import java.nio.ByteOrder;
+import java.util.List;
+import org.zinnia.tierlog.application.Application;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.application.ApplicationFactory;
+import org.zinnia.tierlog.application.Instruction;
+import org.zinnia.tierlog.application.OutcomeCode;
+import org.zinnia.tierlog.application.Prefetcher;
+import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.SchemaTable;
+import org.zinnia.tierlog.runtime.state.MerkleState;
+import org.zinnia.tierlog.runtime.state.StateSnapshot;
+
+/**
+ * Runs an {@link Application} on a {@link MerkleState}. One thread makes every call except {@link
+ * #abortExecution}.
+ *
+ * <p>A call that throws leaves a partly written state, which other replicas may not have. Every
+ * later call therefore throws too, and the caller continues from a snapshot with a new runtime.
+ */
+public final class ApplicationRuntime {
+  /** Enough to overlap memory latency, and few enough for the rows to stay in the L1 cache. */
+  private static final int PREFETCH_INSTRUCTION_COUNT = 32;
+
+  /** Bounds the search through an exception's causes, which may form a cycle. */
+  private static final int MAX_CAUSE_DEPTH = 64;
+
+  /** Receives the exceptions that a rollback has absorbed, for the operator's log. */
+  @FunctionalInterface
+  public interface ExceptionListener {
+    /** {@code index} is {@link FeedEvent#NO_INDEX} for the end-of-block hook. */
+    void onException(long index, RuntimeException exception);
+  }
+
+  /** Everything that depends on the configuration. */
+  private record Instance(
+      Application application,
+      DeclarationIndex declarations,
+      FeedWriter feeds,
+      TransactionContext context) {}
+
+  private final ApplicationFactory factory;
+  private final ExceptionListener exceptionListener;
+  private final MerkleState state;
+  private final Prefetcher prefetcher;
+  private final AbortSignal abortSignal = new AbortSignal();
+  private Instance instance;
+  private long timestampMs;
+
+  /** Stays true after a call that has thrown. */
+  private boolean hasUnfinishedCall;
+
+  /**
+   * Resumes from {@code snapshot}, without changing it. At the genesis, where it is {@link
+   * StateSnapshot#EMPTY}, and after a change of {@code factory}, call {@link #applyConfiguration}
+   * next.
+   */
+  public ApplicationRuntime(
+      ApplicationFactory factory,
+      ApplicationConfiguration configuration,
+      StateSnapshot snapshot,
+      ExceptionListener exceptionListener) {
+    this.factory = factory;
+    this.exceptionListener = exceptionListener;
+    this.state = new MerkleState(snapshot);
+    this.prefetcher = state::addPrefetch;
+    this.instance = createInstance(configuration);
+  }
+
+  private Instance createInstance(ApplicationConfiguration configuration) {
+    Application application = factory.createApplication(configuration);
+    DeclarationIndex declarations = new DeclarationIndex(application.getSchema());
+    FeedWriter feeds = new FeedWriter(configuration.members().size());
+    return new Instance(
+        application,
+        declarations,
+        feeds,
+        new TransactionContext(state, declarations, feeds, abortSignal));
+  }
+
+  /** Puts a configuration into effect at the latest block's time, and returns its events. */
+  public List<FeedBatch> applyConfiguration(ApplicationConfiguration configuration) {
+    beginCall();
+    instance = createInstance(configuration);
+    for (Row row : SchemaTable.encodeRows(instance.application.getSchema())) {
+      state.replaceValue(SchemaTable.TABLE, row.getKey(), row.getValue());
+    }
+    instance.context.beginTransaction(timestampMs, FeedEvent.NO_INDEX, /* canRollBack= */ false);
+    instance.application.applyConfiguration(instance.context);
+    instance.context.commitTransaction();
+    List<FeedBatch> batches = instance.feeds.flushBatches(timestampMs, state);
+    endCall();
+    return batches;
+  }
+
+  public void beginBlock(long blockTimestampMs) {
+    timestampMs = blockTimestampMs;
+  }
+
+  /** Executes each instruction as one transaction, in order, and returns their outcome codes. */
+  public byte[] executeInstructions(List<Instruction> instructions) {
+    beginCall();
+    byte[] codes = new byte[instructions.size()];
+    for (int start = 0; start < codes.length; start += PREFETCH_INSTRUCTION_COUNT) {
+      int end = Math.min(codes.length, start + PREFETCH_INSTRUCTION_COUNT);
+      for (int index = start; index < end; index++) {
+        prefetchRows(instructions.get(index));
+      }
+      state.loadPrefetches();
+      for (int index = start; index < end; index++) {
+        codes[index] = (byte) executeInstruction(instructions.get(index)).code();
+      }
+    }
+    endCall();
+    return codes;
+  }
+
+  private void prefetchRows(Instruction instruction) {
+    int length = instruction.payload().limit();
+    try {
+      instance.application.prefetchRows(instruction, prefetcher);
+    } catch (RuntimeException _) {
+      // A hint cannot affect an outcome, and execution reports the same fault.
+    }
+    instruction.payload().clear().limit(length).order(ByteOrder.BIG_ENDIAN);
+  }
+
+  private OutcomeCode executeInstruction(Instruction instruction) {
+    TransactionContext context = instance.context;
+    context.beginTransaction(timestampMs, instruction.index(), /* canRollBack= */ true);
+    OutcomeCode outcome;
+    try {
+      outcome = instance.application.executeInstruction(instruction, context);
+      instance.declarations.checkOutcome(outcome);
+    } catch (RuntimeException e) {
+      reportException(instruction.index(), e);
+      outcome = OutcomeCode.APPLICATION_ERROR;
+    }
+    if (outcome.isRejection()) {
+      context.rollBackTransaction();
+    } else {
+      context.commitTransaction();
+    }
+    return outcome;
+  }
+
+  /** Runs the end-of-block hook as one transaction, and returns the events of the block. */
+  public List<FeedBatch> endBlock() {
+    beginCall();
+    TransactionContext context = instance.context;
+    context.beginTransaction(timestampMs, FeedEvent.NO_INDEX, /* canRollBack= */ true);
+    try {
+      instance.application.endBlock(context);
+      context.commitTransaction();
+    } catch (RuntimeException e) {
+      reportException(FeedEvent.NO_INDEX, e);
+      context.rollBackTransaction();
+    }
+    List<FeedBatch> batches = instance.feeds.flushBatches(timestampMs, state);
+    endCall();
+    return batches;
+  }
+
+  /** Captures the state between two blocks. */
+  public StateSnapshot createSnapshot() {
+    beginCall();
+    StateSnapshot snapshot = state.createSnapshot();
+    endCall();
+    return snapshot;
+  }
+
+  /**
+   * Makes the current call throw {@link ExecutionAbortedError} at its next access to the state, or
+   * when it returns. Any thread may call it, such as a watchdog on a timeout. A loop that never
+   * accesses the state cannot be ended in Java, so the caller must be able to abandon the thread.
+   */
+  public void abortExecution(String reason) {
+    abortSignal.raise(reason);
+  }
+
+  /** Reflection and futures wrap an {@link Error}, which must stop execution all the same. */
+  private void reportException(long index, RuntimeException exception) {
+    Throwable cause = exception;
+    for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
+      if (cause instanceof Error error) {
+        throw error;
+      }
+      cause = cause.getCause();
+    }
+    exceptionListener.onException(index, exception);
+  }
+
+  private void beginCall() {
+    abortSignal.throwIfRaised();
+    if (hasUnfinishedCall) {
+      throw new IllegalStateException("execution has stopped, because an earlier call failed");
+    }
+    hasUnfinishedCall = true;
+  }
+
+  private void endCall() {
+    abortSignal.throwIfRaised();
+    hasUnfinishedCall = false;
+  }
+}

@@ -1,0 +1,124 @@
+package org.zinnia.tierlog.runtime;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.BlockContext;
+import org.zinnia.tierlog.application.EventType;
+import org.zinnia.tierlog.application.LongCodec;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.application.State;
+import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.runtime.state.MerkleState;
+
+/** What an application sees during a call. It records the call's effects for a rollback. */
+final class TransactionContext implements BlockContext, State {
+  private final MerkleState state;
+  private final DeclarationIndex declarations;
+  private final FeedWriter feeds;
+  private final AbortSignal abortSignal;
+  private final UndoLog undoLog = new UndoLog();
+  private long timestampMs;
+  private long index;
+  private boolean canRollBack;
+
+  TransactionContext(
+      MerkleState state, DeclarationIndex declarations, FeedWriter feeds, AbortSignal abortSignal) {
+    this.state = state;
+    this.declarations = declarations;
+    this.feeds = feeds;
+    this.abortSignal = abortSignal;
+  }
+
+  /**
+   * Starts a call.
+   *
+   * @param index the log index that its events record
+   * @param canRollBack false for a call that may write too many rows to keep an undo log
+   */
+  void beginTransaction(long timestampMs, long index, boolean canRollBack) {
+    this.timestampMs = timestampMs;
+    this.index = index;
+    this.canRollBack = canRollBack;
+  }
+
+  void commitTransaction() {
+    undoLog.discardEntries();
+    feeds.commitEvents();
+  }
+
+  void rollBackTransaction() {
+    undoLog.restoreValues(state);
+    feeds.rollBackEvents();
+  }
+
+  @Override
+  public long getTimestampMs() {
+    return timestampMs;
+  }
+
+  @Override
+  public State getState() {
+    return this;
+  }
+
+  @Override
+  public void emitEvent(int member, EventType type, byte[] payload) {
+    abortSignal.throwIfRaised();
+    declarations.checkEventType(type);
+    feeds.appendEvent(member, index, type, payload);
+  }
+
+  @Override
+  public byte @Nullable [] getValue(Table table, byte[] key) {
+    checkAccess(table);
+    return state.getValue(table, key);
+  }
+
+  @Override
+  public void putValue(Table table, byte[] key, byte[] value) {
+    writeValue(table, key, Objects.requireNonNull(value, "value"));
+  }
+
+  @Override
+  public long getLong(Table table, long key, long defaultValue) {
+    checkAccess(table);
+    return state.getLong(table, key, defaultValue);
+  }
+
+  @Override
+  public void putLong(Table table, long key, long value) {
+    checkAccess(table);
+    long previous = state.tryReplaceLong(table, key, value);
+    if (previous == MerkleState.NOT_REPLACED) {
+      writeValue(table, LongCodec.encodeKey(key), LongCodec.encodeValue(value));
+    } else if (canRollBack) {
+      undoLog.recordLong(table, key, previous);
+    }
+  }
+
+  @Override
+  public void removeValue(Table table, byte[] key) {
+    writeValue(table, key, null);
+  }
+
+  @Override
+  public List<Row> listRows(Query query, int maxCount) {
+    checkAccess(query.getTable());
+    return state.listRows(query, maxCount);
+  }
+
+  private void writeValue(Table table, byte[] key, byte @Nullable [] value) {
+    checkAccess(table);
+    byte[] previousValue = state.replaceValue(table, key, value);
+    if (canRollBack) {
+      undoLog.recordValue(table, key, previousValue);
+    }
+  }
+
+  private void checkAccess(Table table) {
+    abortSignal.throwIfRaised();
+    declarations.checkTable(table);
+  }
+}

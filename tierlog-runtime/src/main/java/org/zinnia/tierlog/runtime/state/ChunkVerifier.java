@@ -1,0 +1,48 @@
+package org.zinnia.tierlog.runtime.state;
+
+import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.state.RowPage;
+import org.zinnia.tierlog.protocol.state.StateProof;
+
+/**
+ * Verifies the chunks of {@link StateSnapshot#streamChunks} as they arrive, in constant memory. It
+ * accepts each page once, so no source can make a receiver hold more than the real state.
+ */
+public final class ChunkVerifier {
+  private final Hash expectedDigest;
+  private byte[] lastStem = PageTrie.createMinStem();
+  private boolean hasLastChunk;
+
+  public ChunkVerifier(Hash expectedDigest) {
+    this.expectedDigest = expectedDigest;
+  }
+
+  /**
+   * Returns the pages of the next chunk. After an exception the verifier is unchanged, and the
+   * chunk may come from another source.
+   *
+   * @throws IllegalArgumentException if the chunk is of another state, or out of order
+   * @throws DecodeException if it is malformed
+   */
+  public List<RowPage> verifyChunk(Bytes chunk) {
+    StateProof proof = Decoder.decodeAll(chunk, StateProof::decode);
+    Checks.checkArgument(
+        proof.getRoot().equals(expectedDigest),
+        "a chunk leads to digest %s, expected %s",
+        proof.getRoot(),
+        expectedDigest);
+    List<RowPage> pages = proof.getPages();
+    Checks.checkArgument(
+        !hasLastChunk && !pages.isEmpty() && pages.getFirst().compareStem(lastStem) > 0,
+        "a chunk is out of order");
+    lastStem = pages.getLast().getStem();
+    hasLastChunk =
+        pages.stream().mapToInt(RowPage::getByteCount).sum() < StateSnapshot.TARGET_PROOF_BYTES;
+    return pages;
+  }
+}
