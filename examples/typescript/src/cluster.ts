@@ -33,6 +33,7 @@ export interface Genesis {
   seed: string;
   committee_count: bigint;
   protocol_version?: bigint;
+  application?: { settings: Record<string, string> };
   parameters: Record<(typeof INT32_PARAMETERS)[number] | "epoch_duration_ms", bigint> & {
     leader_region: string;
   };
@@ -93,6 +94,16 @@ const encodeMember = (member: Genesis["members"][number]) =>
     encodeInt64(member.opening_balance),
   ]);
 
+const encodeSettings = (settings: Record<string, string>) =>
+  encodeList(
+    Object.entries(settings)
+      .sort(([first], [second]) => (first < second ? -1 : 1))
+      .map((setting) => Buffer.concat(setting.map(encodeString))),
+  );
+
+const readSettings = (decoder: Decoder) =>
+  decoder.readList(() => [decoder.readBytes(), decoder.readBytes()]);
+
 export function createFirstEpoch(genesis: Genesis): Epoch {
   const seed = parseHex(genesis.seed);
   const version = genesis.protocol_version ?? 1n;
@@ -102,6 +113,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
     encodeString(genesis.name),
     seed,
     encodeInt32(genesis.committee_count),
+    encodeExtension(genesis.application && encodeSettings(genesis.application.settings)),
     ...INT32_PARAMETERS.map((name) => encodeInt32(genesis.parameters[name])),
     encodeInt64(genesis.parameters.epoch_duration_ms),
     encodeString(genesis.parameters.leader_region),
@@ -146,6 +158,7 @@ const readRecord = (decoder: Decoder) => ({
   changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),
   removedMembers: decoder.readList(decoder.readInt32),
   committeeCount: decoder.readInt32(),
+  settings: decoder.readExtension(readSettings),
   parameters: [INT32_PARAMETERS.map(decoder.readInt32), decoder.readInt64(), decoder.readBytes()],
   signers: decoder.readBytes(),
   signature: decoder.readFixed(96),

@@ -7,16 +7,32 @@ import { foldPath, readPath } from "./proof.js";
 const OUTCOMES_LEAF = Buffer.of(3);
 
 /** Indexed by the codes of docs/ledger.md. */
-const OUTCOME_NAMES = [
-  "settled",
-  "malformed",
-  "not_payer_member",
-  "unknown_account",
-  "insufficient_funds",
-  "balance_overflow",
-  "expired",
-  "unreadable_message",
-];
+const OUTCOME_NAMES: Record<number, string> = {
+  0: "settled",
+  1: "malformed",
+  2: "not_payer_member",
+  3: "unknown_account",
+  4: "insufficient_funds",
+  5: "balance_overflow",
+  6: "expired",
+  7: "unreadable_message",
+  16: "opened",
+  17: "closed",
+  18: "reserved",
+  19: "voided",
+  20: "account_closed",
+  21: "currency_mismatch",
+  22: "unknown_currency",
+  23: "not_account_owner",
+  24: "account_exists",
+  25: "account_not_empty",
+  26: "not_issuer",
+  27: "unknown_reservation",
+  28: "reservation_mismatch",
+  29: "not_party",
+  30: "limit_exceeded",
+  255: "application_error",
+};
 
 export const readOutcomeProof = (decoder: Decoder) => ({
   order: readOrderCertificate(decoder),

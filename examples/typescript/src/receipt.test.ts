@@ -99,6 +99,16 @@ test("prints a transfer only together with what is proven about its outcome", ()
   }
 });
 
+test("verifies an exchange under the ledger settings of a genesis and of a record", () => {
+  const program = fileURLToPath(new URL("verify.js", import.meta.url));
+  const files = ["exchange/genesis.json", "exchange/post.json"].map(resolveTestData);
+
+  assert.match(
+    spawnSync(process.execPath, [program, ...files]).stdout.toString(),
+    /^valid: .* post reservation 3: 900 EUR from 2:0 to 3:0 and 990 USD from 3:1000 to 2:1000, outcome settled\n$/,
+  );
+});
+
 const ALTERATIONS: [Partial<Receipt>, RegExp][] = [
   [{ index: receipt.index + 1n }, /shows the index/],
   [{ cluster_id: alterByte(receipt.cluster_id, 0) }, /another cluster/],

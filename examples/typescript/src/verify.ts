@@ -3,21 +3,8 @@
 
 import type { Genesis } from "./cluster.js";
 import { check } from "./encoding.js";
+import { describeInstruction } from "./instruction.js";
 import { readJson, readReceipt, verifyReceipt } from "./receipt.js";
-
-const TRANSFER_HEADER_BYTES = 25;
-const EXPIRING_HEADER_BYTES = 41;
-
-/** The layout of a transfer is in docs/ledger.md. */
-function describeInstruction(bytes: Buffer): string {
-  const hasExpiry =
-    bytes.length >= EXPIRING_HEADER_BYTES && bytes.toString("latin1", 25, 33) === "TLEXPIRY";
-  if (!(bytes[0] === 1 ? bytes.length >= TRANSFER_HEADER_BYTES : bytes[0] === 2 && hasExpiry)) {
-    return "not a transfer";
-  }
-  const formatAccount = (at: number) => `${bytes.readInt32BE(at)}:${bytes.readInt32BE(at + 4)}`;
-  return `${bytes.readBigInt64BE(17)} from ${formatAccount(1)} to ${formatAccount(9)}`;
-}
 
 /** A message may quote the receipt, whose control characters could rewrite a terminal's line. */
 const escapeLine = (text: string) =>

@@ -291,6 +291,9 @@ paths:
                         account: { $ref: "#/components/schemas/Account" }
                         opening: { type: integer, format: int64 }
                         closing: { type: integer, format: int64 }
+                        currency:
+                          type: string
+                          description: Absent for the default currency while governance has not named it.
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
@@ -495,6 +498,9 @@ components:
             - balance_overflow
             - expired
             - unreadable_message
+            - account_closed
+            - currency_mismatch
+            - application_error
     Receipt:
       type: object
       description: The other fields are the proof.
@@ -524,6 +530,14 @@ components:
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
         attachment: { $ref: "#/components/schemas/Attachment" }
+        leg:
+          type: integer
+          description: |
+            Present for a leg of a linked transfer, a posted reservation or a funding. Several legs
+            may have one `index`.
+        currency:
+          type: string
+          description: Present with `leg`. Any other payment is in the ledger's default currency.
         message_check:
           type: string
           enum: [no_message, agrees, amount_only, disagrees, unreadable]

@@ -4,12 +4,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -101,6 +106,13 @@ final class GenesisCommand implements Callable<Integer> {
           "The region with the shortest round trip to two thirds of the members. Each epoch's first leaders come from it (default: any region).")
   String leaderRegion = "";
 
+  @Option(
+      names = "--app-setting",
+      paramLabel = "NAME=VALUE",
+      description =
+          "A setting of the ledger, such as default_currency=EUR or issuer.EUR=0. Members are numbered in the order of their names. Repeatable.")
+  Map<String, String> applicationSettings = new TreeMap<>();
+
   @Override
   public Integer call() throws IOException {
     int memberCount = descriptorFiles.size();
@@ -121,16 +133,19 @@ final class GenesisCommand implements Callable<Integer> {
           () -> "verified %d of %d descriptors".formatted(descriptors.size(), memberCount));
     }
     Genesis genesis =
-        GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls);
+        GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls)
+            .withApplication(new ApplicationSpec(applicationSettings));
+    SettlementLedger.checkSettings(null, Configuration.createFirst(genesis));
     Checks.checkArgument(
         leaderRegion.isEmpty()
             || genesis.members().stream().anyMatch(member -> member.region().equals(leaderRegion)),
         "--leader-region is \"%s\", but no founder has that region",
         leaderRegion);
     Checks.checkArgument(
-        genesis.members().stream()
-            .anyMatch(member -> member.accountCount() > 0 && member.openingBalance() > 0),
-        "no founder has an opening balance, so no payment could settle; run keygen with --opening-balance");
+        applicationSettings.keySet().stream().anyMatch(key -> key.startsWith("issuer."))
+            || genesis.members().stream()
+                .anyMatch(member -> member.accountCount() > 0 && member.openingBalance() > 0),
+        "no founder has an opening balance, so no payment could settle; run keygen with --opening-balance, or name an issuer with --app-setting");
     GenesisFile.write(genesisFile, genesis);
 
     List<Founder> founders = new ArrayList<>();

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
@@ -74,6 +75,13 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   Map<String, String> parameters = new LinkedHashMap<>();
 
   @Option(
+      names = "--app-setting",
+      paramLabel = "NAME=VALUE",
+      description =
+          "Change a setting of the ledger, such as issuer.EUR=0. An empty value removes it. Repeatable.")
+  Map<String, String> applicationSettings = new TreeMap<>();
+
+  @Option(
       names = "--protocol-version",
       paramLabel = "V",
       description = "Move to the next protocol version. Replicas switch to their staged builds.")
@@ -112,7 +120,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
                 committeeCount,
                 Math.min(current.committeeCount(), voterCount / Limits.MIN_MEMBERS)),
             ParameterNames.replaceValues(current.parameters(), parameters),
-            protocolVersion);
+            protocolVersion,
+            applySettings(current.application()));
     ProposalFile content =
         new ProposalFile(
             epoch.getClusterId(),
@@ -124,6 +133,13 @@ final class GovernanceProposeCommand implements Callable<Integer> {
     ProposalFile.FORMAT.write(proposalFile, content);
     output.printResult(summary, summary::formatText);
     return ExitCodes.SUCCESS;
+  }
+
+  private @Nullable ApplicationSpec applySettings(ApplicationSpec current) {
+    Map<String, String> settings = new TreeMap<>(current.settings());
+    settings.putAll(applicationSettings);
+    settings.values().removeIf(String::isEmpty);
+    return applicationSettings.isEmpty() ? null : new ApplicationSpec(settings);
   }
 
   private List<MemberChange> readChanges(Epoch epoch) throws IOException {

@@ -50,6 +50,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
       int quorum,
       int committeeCount,
       Map<String, Object> parameters,
+      Map<String, String> applicationSettings,
       List<MemberRow> members) {}
 
   @Mixin GenesisOptions cluster = new GenesisOptions();
@@ -82,6 +83,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
             epoch.getValidators().getQuorum(),
             epoch.getLaneCount(),
             ParameterNames.toMap(epoch.getConfiguration().parameters()),
+            epoch.getConfiguration().application().settings(),
             IntStream.range(0, epoch.getMembers().size())
                 .mapToObj(id -> createRow(epoch, id))
                 .toList());
@@ -123,6 +125,9 @@ final class GovernanceShowCommand implements Callable<Integer> {
                 result.quorum(),
                 result.committeeCount(),
                 PrintableText.escapeLine(result.parameters().toString()))
+        + (result.applicationSettings().isEmpty()
+            ? ""
+            : "application settings " + result.applicationSettings() + "\n")
         + result.members().stream()
             .map(
                 row ->

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -45,6 +46,9 @@ record ProposalSummary(
     proposal.verify(epoch);
     MemberChecks.checkChanges(
         listCurrentMembers(current), listCurrentMembers(current.applyProposal(proposal)));
+    if (proposal.application() != null) {
+      SettlementLedger.checkSettings(current, current.applyProposal(proposal));
+    }
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {
       boolean isNew = change.id() >= current.memberships().size();
@@ -78,6 +82,10 @@ record ProposalSummary(
         ParameterNames.toMap(current.parameters()),
         ParameterNames.toMap(proposal.parameters()),
         changes);
+    Map<String, String> settings =
+        new TreeMap<>(current.applyProposal(proposal).application().settings());
+    current.application().settings().keySet().forEach(name -> settings.putIfAbsent(name, ""));
+    listDifferences("application setting ", current.application().settings(), settings, changes);
     return new ProposalSummary(
         file.computeDigest().toHex(),
         proposal.configurationNumber(),

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,19 +13,21 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.client.Balance;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
 import org.zinnia.tierlog.client.LogPage;
+import org.zinnia.tierlog.client.Proven;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Reservation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,7 +66,46 @@ final class ReadCommand implements Callable<Integer> {
 
   record OutcomeReport(long index, String outcome) {}
 
-  record BalanceReport(String account, long balance, long logSize) {}
+  record BalanceReport(
+      String account,
+      long balance,
+      @Nullable String currency,
+      long reserved,
+      boolean closed,
+      long logSize) {
+    String formatText() {
+      return (closed ? "closed account " : "account ")
+          + account
+          + " has "
+          + balance
+          + (currency == null ? "" : " " + currency)
+          + (reserved == 0 ? "" : ", of which " + reserved + " are reserved,")
+          + " at log size "
+          + logSize;
+    }
+  }
+
+  record ReservationFields(int member, String expiresAt, List<InstructionFields.LegFields> legs) {
+    ReservationFields(Reservation reservation) {
+      this(
+          reservation.member(),
+          Instant.ofEpochMilli(reservation.expiresAtMs()).toString(),
+          InstructionFields.LegFields.convertLegs(reservation.legs()));
+    }
+  }
+
+  record ReservationReport(long id, @Nullable ReservationFields reservation, long logSize) {
+    String formatText() {
+      return reservation == null
+          ? "reservation " + id + " is not pending at log size " + logSize
+          : "reservation %d of member %d expires at %s: %s"
+              .formatted(
+                  id,
+                  reservation.member,
+                  reservation.expiresAt,
+                  InstructionFields.LegFields.formatLegs(reservation.legs));
+    }
+  }
 
   @Mixin ClientOptions clientOptions = new ClientOptions();
   @Mixin Output output = new Output();
@@ -113,6 +155,9 @@ final class ReadCommand implements Callable<Integer> {
   @Option(names = "--balance", paramLabel = "M:ACCOUNT", description = "Read an account's balance.")
   @Nullable String account;
 
+  @Option(names = "--reservation", paramLabel = "ID", description = "Read a pending reservation.")
+  @Nullable Long reservationId;
+
   @Option(
       names = "--replica",
       paramLabel = "M",
@@ -123,10 +168,10 @@ final class ReadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     boolean readsRange = firstIndex != null || count != null || isFollowing;
     Checks.checkArgument(
-        Stream.of(id, idFile, outcomeIndex, account).filter(Objects::nonNull).count()
+        Stream.of(id, idFile, outcomeIndex, account, reservationId).filter(Objects::nonNull).count()
                 + (readsRange ? 1 : 0)
             <= 1,
-        "expected only one of --id, --ids, --outcome, --balance and a range (--from, --count, --follow)");
+        "expected only one of --id, --ids, --outcome, --balance, --reservation and a range (--from, --count, --follow)");
     Checks.checkArgument(receiptFile == null || id != null, "--receipt needs --id");
     Checks.checkArgument(!waitsForOutcome || receiptFile != null, "--wait-outcome needs --receipt");
     try (ClientContext context = clientOptions.createContext()) {
@@ -137,6 +182,9 @@ final class ReadCommand implements Callable<Integer> {
       if (id != null) {
         return printInstruction(
             client, new ReceiptWriter(context.getVerifier()), InstructionId.parse(id));
+      }
+      if (reservationId != null) {
+        return printReservation(client, reservationId);
       }
       if (idFile != null) {
         InstructionStatuses statuses = InstructionStatuses.readStatuses(client, idFile);
@@ -180,22 +228,30 @@ final class ReadCommand implements Callable<Integer> {
     output.printResult(
         new LookUpReport(row, client.getFloor(), outcome.map(Outcome::formatName).orElse(null)),
         () -> CSV_HEADER + "\n" + row.formatCsv());
-    return outcome.orElse(Outcome.SETTLED) == Outcome.SETTLED
-        ? ExitCodes.SUCCESS
-        : ExitCodes.FAILURE;
+    return outcome.filter(Outcome::isRejection).isPresent() ? ExitCodes.FAILURE : ExitCodes.SUCCESS;
   }
 
   private void printBalance(TierlogClient client, AccountId accountId) {
-    Balance balance = client.getBalance(accountId).join();
-    output.printResult(
-        new BalanceReport(accountId.toString(), balance.amount(), balance.logSize()),
-        () ->
-            "account "
-                + accountId
-                + " has "
-                + balance.amount()
-                + " at log size "
-                + balance.logSize());
+    Proven<Account> proven = client.getAccount(accountId).join();
+    Account value = proven.value();
+    BalanceReport report =
+        new BalanceReport(
+            accountId.toString(),
+            value.balance(),
+            value.currency() == null ? null : value.currency().toString(),
+            value.reserved(),
+            value.isClosed(),
+            proven.logSize());
+    output.printResult(report, report::formatText);
+  }
+
+  private int printReservation(TierlogClient client, long index) {
+    Proven<Optional<Reservation>> proven = client.findReservation(index).join();
+    ReservationReport report =
+        new ReservationReport(
+            index, proven.value().map(ReservationFields::new).orElse(null), proven.logSize());
+    output.printResult(report, report::formatText);
+    return proven.value().isPresent() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
   /** Prints each page as it arrives, so memory does not grow with the range. */

@@ -1,10 +1,12 @@
 package org.zinnia.tierlog.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -24,6 +26,7 @@ record ReceiptResult(
     @Nullable Long index,
     @Nullable String payloadSha256,
     @Nullable TransferFields transfer,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InstructionFields instruction,
     @Nullable String savedBy,
     @Nullable String time,
     @Nullable String outcome) {
@@ -31,6 +34,7 @@ record ReceiptResult(
 
   static ReceiptResult createValid(Path file, Receipt receipt) {
     Transfer header = Transfer.parseHeader(receipt.getInstruction());
+    LedgerInstruction instruction = LedgerInstruction.tryParse(receipt.getInstruction());
     return new ReceiptResult(
         file.toString(),
         true,
@@ -42,6 +46,9 @@ record ReceiptResult(
             ? null
             : new TransferFields(
                 header.payer().toString(), header.payee().toString(), header.amount()),
+        instruction == null
+            ? null
+            : InstructionFields.create(instruction, receipt.getId().member()),
         Instant.ofEpochMilli(receipt.getCheckpoint().timestampMs()).toString(),
         receipt
             .getBlock()
@@ -52,7 +59,7 @@ record ReceiptResult(
 
   static ReceiptResult createInvalid(Path file, @Nullable String cause) {
     return new ReceiptResult(
-        file.toString(), false, cause, null, null, null, null, null, null, null);
+        file.toString(), false, cause, null, null, null, null, null, null, null, null);
   }
 
   String formatText() {
@@ -65,12 +72,16 @@ record ReceiptResult(
             id,
             index,
             payloadSha256,
-            transfer == null
-                ? "not a transfer"
-                : "%d from %s to %s"
-                    .formatted(transfer.amount(), transfer.payer(), transfer.payee()),
+            formatInstruction(),
             outcome == null
                 ? "by " + savedBy + ", outcome NOT PROVEN"
                 : "at " + time + ", outcome " + outcome);
+  }
+
+  private String formatInstruction() {
+    if (transfer != null) {
+      return "%d from %s to %s".formatted(transfer.amount(), transfer.payer(), transfer.payee());
+    }
+    return instruction == null ? "not a transfer" : instruction.formatText();
   }
 }

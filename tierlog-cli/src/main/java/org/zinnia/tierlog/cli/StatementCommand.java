@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -28,8 +29,17 @@ import tools.jackson.core.JsonGenerator;
     description =
         "Print the member's certified balances as of a time or index, and the payments before.")
 final class StatementCommand implements Callable<Integer> {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record PaymentRow(
-      long index, String id, String time, String payer, String payee, long amount, String outcome) {
+      long index,
+      String id,
+      String time,
+      String payer,
+      String payee,
+      long amount,
+      String outcome,
+      @Nullable Integer leg,
+      @Nullable String currency) {
     static final String CSV_HEADER = "index,id,time,payer,payee,amount,outcome";
 
     PaymentRow(ExecutedPayment payment) {
@@ -40,7 +50,9 @@ final class StatementCommand implements Callable<Integer> {
           payment.transfer().payer().toString(),
           payment.transfer().payee().toString(),
           payment.transfer().amount(),
-          payment.outcome().formatName());
+          payment.outcome().formatName(),
+          payment.leg() == null ? null : payment.leg().index(),
+          payment.leg() == null ? null : payment.leg().currency().toString());
     }
 
     String formatCsv() {
@@ -49,7 +61,8 @@ final class StatementCommand implements Callable<Integer> {
     }
   }
 
-  record AccountRow(String account, long opening, long closing) {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record AccountRow(String account, long opening, long closing, @Nullable String currency) {
     static final String CSV_HEADER = "account,opening,closing";
 
     String formatCsv() {
@@ -129,6 +142,9 @@ final class StatementCommand implements Callable<Integer> {
             endIndex,
             payment -> printRow.accept(new PaymentRow(payment)))
         .stream()
-        .map(row -> new AccountRow(row.account().toString(), row.opening(), row.closing()));
+        .map(
+            row ->
+                new AccountRow(
+                    row.account().toString(), row.opening(), row.closing(), row.currency()));
   }
 }

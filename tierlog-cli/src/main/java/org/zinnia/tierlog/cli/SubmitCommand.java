@@ -27,6 +27,7 @@ import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import picocli.CommandLine.Command;
@@ -38,7 +39,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "submit",
     sortOptions = false,
-    description = "Save a transfer, or raw instructions from files, and write the receipts.")
+    description =
+        "Save an instruction of the ledger, or raw instructions from files, and write the receipts.")
 final class SubmitCommand implements Callable<Integer> {
   /** The command draws its stream from here up, away from the SDK's defaults. */
   private static final int FIRST_DEFAULT_STREAM = Limits.MAX_STREAMS_PER_MEMBER / 2;
@@ -102,7 +104,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Option(
       names = "--wait-outcome",
-      description = "Add the certified outcomes to the receipts, and fail unless all are settled.")
+      description = "Add the certified outcomes to the receipts, and fail if one is a rejection.")
   boolean waitsForOutcome;
 
   @Option(
@@ -121,9 +123,10 @@ final class SubmitCommand implements Callable<Integer> {
         stream == null || retryToken == null,
         "--retry names the stream, so --stream is not allowed");
     RetryToken firstToken = readEarlierToken();
-    Transfer transfer =
-        files.isEmpty() ? transferOptions.createTransfer(clientOptions.member) : null;
-    List<Bytes> instructions = transfer == null ? readInstructions() : List.of(transfer.toBytes());
+    Encodable fromOptions =
+        files.isEmpty() ? transferOptions.createInstruction(clientOptions.member) : null;
+    List<Bytes> instructions =
+        fromOptions == null ? readInstructions() : List.of(fromOptions.toBytes());
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
     try (StreamLock lock =
             StreamLock.acquireFirstFree(resolveLockFile(), listCandidateStreams(firstToken));
@@ -134,7 +137,7 @@ final class SubmitCommand implements Callable<Integer> {
                 receiptDirectory,
                 context.getGenesis().computeClusterId(),
                 instructions,
-                transfer)) {
+                fromOptions)) {
       ClientBuilder builder = clientOptions.newClient(context).setStreams(lock.getStream(), 1);
       // An unusable directory must show before anything is submitted.
       Files.createDirectories(receiptDirectory);
@@ -142,9 +145,9 @@ final class SubmitCommand implements Callable<Integer> {
           Files.isWritable(receiptDirectory), "--receipts %s is not writable", receiptDirectory);
       TierlogClient client = builder.setMaxBufferedBytes(2 * MAX_TOTAL_BYTES).connect().get();
       // A retry must find its instruction, even if the replicas asked so far lag behind it.
-      if (transfer != null && firstToken == null) {
-        TransferOptions.checkTransfer(
-            transfer, context.getEpochs().getLatestEpoch().getConfiguration());
+      if (fromOptions != null && firstToken == null) {
+        TransferOptions.checkInstruction(
+            fromOptions, context.getEpochs().getLatestEpoch().getConfiguration());
       }
       List<Submission> submissions =
           firstToken == null
@@ -325,7 +328,8 @@ final class SubmitCommand implements Callable<Integer> {
   private boolean isSuccess(Result result) {
     return result.status().equals("saved")
         && result.receipt() != null
-        && (!waitsForOutcome || Outcome.SETTLED.formatName().equals(result.outcome()));
+        && (!waitsForOutcome
+            || (result.outcome() != null && !Outcome.parseName(result.outcome()).isRejection()));
   }
 
   private static String formatResult(Result result) {

@@ -8,11 +8,14 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A mixin with the options that describe one transfer. */
+/** A mixin with the options that describe one transfer, or another instruction of the ledger. */
 final class TransferOptions {
   @Option(
       names = "--from",
@@ -38,15 +41,31 @@ final class TransferOptions {
       description = "The ISO 8601 time after which the transfer cannot settle.")
   @Nullable String expiry;
 
+  @Mixin LedgerOptions ledgerOptions = new LedgerOptions();
+
   boolean isEmpty() {
-    return payer == null
+    return ledgerOptions.isEmpty()
+        && payer == null
         && payee == null
         && amount == null
         && attachmentFile == null
         && expiry == null;
   }
 
-  Transfer createTransfer(int member) throws IOException {
+  /** Returns a {@link Transfer} or a {@link LedgerInstruction}. */
+  Encodable createInstruction(int member) throws IOException {
+    long expiresAtMs =
+        expiry == null ? Transfer.NO_EXPIRY : Times.parseTimeMs("--expires-at", expiry);
+    if (ledgerOptions.isEmpty()) {
+      return createTransfer(member, expiresAtMs);
+    }
+    Checks.checkArgument(
+        payer == null && payee == null && attachmentFile == null,
+        "--from, --to and --attachment describe a plain transfer in the default currency; use --leg for any other");
+    return ledgerOptions.createInstruction(amount, expiresAtMs);
+  }
+
+  private Transfer createTransfer(int member, long expiresAtMs) throws IOException {
     if (payer == null || payee == null || amount == null) {
       throw new IllegalArgumentException(
           "expected --from, --to and --amount, or instruction files");
@@ -61,13 +80,19 @@ final class TransferOptions {
         "--from is %s, expected an account of --member %d",
         payer,
         member);
-    long expiresAtMs =
-        expiry == null ? Transfer.NO_EXPIRY : Times.parseTimeMs("--expires-at", expiry);
     return new Transfer(payerAccount, AccountId.parse(payee), amount, attachment, expiresAtMs);
   }
 
-  /** Refuses a transfer that cannot settle under {@code configuration}. */
-  static void checkTransfer(Transfer transfer, Configuration configuration) {
+  /** Refuses an instruction that cannot take effect under {@code configuration}. */
+  static void checkInstruction(Encodable instruction, Configuration configuration) {
+    if (!(instruction instanceof Transfer transfer)) {
+      Checks.checkArgument(
+          configuration.version() >= ProtocolVersion.APPLICATIONS,
+          "this instruction needs protocol version %d, but the cluster has version %d",
+          ProtocolVersion.APPLICATIONS,
+          configuration.version());
+      return;
+    }
     transfer.payer().checkExists(configuration);
     transfer.payee().checkExists(configuration);
     Checks.checkArgument(

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -39,33 +41,47 @@ final class UnfinishedRuns implements Closeable {
   private final String namePrefix;
   private final String expiryOption;
 
-  /** {@code transfer} is null if the instructions are from files. */
+  /** {@code fromOptions} is null if the instructions are from files. */
   UnfinishedRuns(
       Path lockFile,
       Path receiptDirectory,
       Hash clusterId,
       List<Bytes> instructions,
-      @Nullable Transfer transfer) {
+      @Nullable Encodable fromOptions) {
     this.directories =
         List.of(Path.of(lockFile + ".unfinished"), receiptDirectory.resolve(".unfinished"));
+    Expiring expiring = splitExpiry(fromOptions);
     this.expiryOption =
-        transfer == null || transfer.expiresAtMs() == Transfer.NO_EXPIRY
+        expiring == null || expiring.expiresAtMs == Transfer.NO_EXPIRY
             ? ""
-            : " --expires-at " + Instant.ofEpochMilli(transfer.expiresAtMs());
+            : " --expires-at " + Instant.ofEpochMilli(expiring.expiresAtMs);
     // A script may compute a new expiry for each attempt.
     List<Bytes> identity =
-        transfer == null
-            ? instructions
-            : List.of(
-                new Transfer(
-                        transfer.payer(),
-                        transfer.payee(),
-                        transfer.amount(),
-                        transfer.attachment())
-                    .toBytes());
+        expiring == null ? instructions : List.of(expiring.withoutExpiry.toBytes());
     Encoder encoder = new Encoder().write(clusterId);
     identity.forEach(instruction -> encoder.write(Hash.compute(instruction)));
     this.namePrefix = Hash.compute(encoder.toBytes()).toHex() + "-";
+  }
+
+  private record Expiring(long expiresAtMs, Encodable withoutExpiry) {}
+
+  /** Returns null for an instruction that cannot have an expiry. */
+  private static @Nullable Expiring splitExpiry(@Nullable Encodable instruction) {
+    return switch (instruction) {
+      case Transfer plain ->
+          new Expiring(
+              plain.expiresAtMs(),
+              new Transfer(plain.payer(), plain.payee(), plain.amount(), plain.attachment()));
+      case LedgerInstruction.LinkedTransfers linked ->
+          new Expiring(
+              linked.expiresAtMs(),
+              new LedgerInstruction.LinkedTransfers(Transfer.NO_EXPIRY, linked.legs()));
+      case LedgerInstruction.Reserve reserve ->
+          new Expiring(
+              reserve.expiresAtMs(),
+              new LedgerInstruction.Reserve(Transfer.NO_EXPIRY, reserve.legs()));
+      case null, default -> null;
+    };
   }
 
   /**

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -58,12 +59,17 @@ final class GovernanceCluster implements AutoCloseable {
   private int proposalCount;
 
   GovernanceCluster(Path directory) throws IOException {
+    this(directory, ProtocolVersion.LATEST);
+  }
+
+  GovernanceCluster(Path directory, int protocolVersion) throws IOException {
     this.directory = directory;
     List<Member> members = new ArrayList<>();
     for (int member = 0; member < FOUNDER_COUNT; member++) {
       members.add(generateKeys(member));
     }
-    genesis = new Genesis("test", Hash.ZERO, 1, Parameters.derive(1, 2, 1), members);
+    genesis =
+        new Genesis("test", Hash.ZERO, 1, Parameters.derive(1, 2, 1), members, protocolVersion);
     GenesisFile.write(getGenesisFile(), genesis);
     for (int member = 0; member < FOUNDER_COUNT; member++) {
       DataDirectory.format(getDataDirectory(member), genesis, member);

@@ -8,14 +8,17 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.OutcomeProof;
+import org.zinnia.tierlog.protocol.state.QueryResult;
 
 /**
  * Repeats each read on one replica after another until an answer verifies, or the read times out.
@@ -158,14 +161,17 @@ final class LogReader {
             });
   }
 
-  CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account) {
-    return startRead(executionWaitMs, attempt -> queries.getBalancePage(attempt, account));
+  CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range) {
+    return startRead(executionWaitMs, attempt -> queries.getAccounts(attempt, range));
   }
 
-  CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account, long minIndex) {
+  CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range, long minIndex) {
     return startRead(
-        executionWaitMs,
-        attempt -> queries.getBalancePage(attempt.withMinIndex(minIndex), account));
+        executionWaitMs, attempt -> queries.getAccounts(attempt.withMinIndex(minIndex), range));
+  }
+
+  CompletableFuture<Proven<QueryResult>> queryState(Query query) {
+    return startRead(executionWaitMs, attempt -> queries.queryState(attempt, query));
   }
 
   CompletableFuture<Checkpoint> proveFreshness() {

@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
@@ -21,13 +22,14 @@ import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
+import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.BalancePage;
-import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -42,6 +44,8 @@ import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.QueryResult;
+import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
  * Single attempts of each read, on a given replica. A future completes only with a verified answer
@@ -322,32 +326,55 @@ final class ReplicaQueries {
             .toArray(CompletableFuture[]::new));
   }
 
-  /** Balances that reflect exactly the instructions below {@code logSize}. */
-  record ProvenPage(BalancePage page, long logSize) {}
-
-  CompletableFuture<ProvenPage> getBalancePage(Attempt attempt, AccountId account) {
+  CompletableFuture<Proven<AccountsProof.Result>> getAccounts(Attempt attempt, AccountRange range) {
     GetBalanceRequest request =
         GetBalanceRequest.newBuilder()
-            .setMember(account.member())
-            .setAccount(account.index())
+            .setMember(range.member())
+            .setAccount(range.firstIndex())
+            .setLastAccount(range.lastIndex())
             .setMinIndex(attempt.minIndex())
             .build();
-    return callCertified(
+    return readState(
         attempt,
         LogGrpc.getGetBalanceMethod(),
+        request,
+        (proof, digest) ->
+            WireBytes.decodeField(proof, AccountsProof::decode).verifyAccounts(range, digest));
+  }
+
+  CompletableFuture<Proven<QueryResult>> queryState(Attempt attempt, Query query) {
+    QueryStateRequest request =
+        QueryStateRequest.newBuilder()
+            .setTableId(query.getTable().id())
+            .setFirstKey(ByteString.copyFrom(query.getFirstKey()))
+            .setLastKey(ByteString.copyFrom(query.getLastKey()))
+            .setMinIndex(attempt.minIndex())
+            .build();
+    return readState(
+        attempt,
+        LogGrpc.getQueryStateMethod(),
+        request,
+        (proof, digest) ->
+            WireBytes.decodeField(proof, StateProof::decode).verifyQuery(query, digest));
+  }
+
+  /** {@code verifyProof} receives the answer's proof and the certified application digest. */
+  private <Q, T> CompletableFuture<Proven<T>> readState(
+      Attempt attempt,
+      MethodDescriptor<Q, StateResponse> method,
+      Q request,
+      BiFunction<ByteString, Hash, T> verifyProof) {
+    return callCertified(
+        attempt,
+        method,
         request,
         StateResponse::getOrderCertificate,
         (response, checkpoint) -> {
           StateSummary summary = verifySummary(response, checkpoint);
           ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
-          BalancePageProof proof =
-              WireBytes.decodeField(response.getProof(), BalancePageProof::decode);
-          InvalidProofException.checkProof(
-              proof.computeApplicationDigest().equals(summary.applicationDigest()),
-              "the balances do not lead to the certified application digest");
-          InvalidProofException.checkProof(
-              proof.page().containsAccount(account), "the balances omit account %s", account);
-          return new ProvenPage(proof.page(), summary.logSize());
+          return new Proven<>(
+              verifyProof.apply(response.getProof(), summary.applicationDigest()),
+              summary.logSize());
         });
   }
 

@@ -1,16 +1,25 @@
 package org.zinnia.tierlog.client;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.BalancePage;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 
 /**
  * Derives a member's past balances from certified data alone. Replicas keep only the latest state,
@@ -22,27 +31,44 @@ public final class StatementReader {
   private final int member;
   private final long firstIndex;
   private final long endIndex;
-  private final long[] openingBalances;
-  private final long[] closingBalances;
 
-  /** Each page of balances is of the state that was certified when it was read. */
-  private final long[] pageLogSizes;
+  /** By the first account index that they cover. */
+  private final NavigableMap<Integer, AccountGroup> groups = new TreeMap<>();
 
-  private StatementReader(
-      TierlogClient client, int member, long firstIndex, long endIndex, int accountCount) {
+  /** The accounts of one answer, which is of the state that was certified when it was read. */
+  private static final class AccountGroup {
+    final long logSize;
+    final int[] indexes;
+    final @Nullable String[] currencies;
+    final long[] openingBalances;
+    final long[] closingBalances;
+
+    AccountGroup(List<Account> accounts, long logSize) {
+      this.logSize = logSize;
+      this.indexes = accounts.stream().mapToInt(account -> account.id().index()).toArray();
+      this.openingBalances = accounts.stream().mapToLong(Account::balance).toArray();
+      this.closingBalances = openingBalances.clone();
+      this.currencies = new String[indexes.length];
+      Map<CurrencyCode, String> names = new HashMap<>();
+      for (int offset = 0; offset < indexes.length; offset++) {
+        CurrencyCode currency = accounts.get(offset).currency();
+        currencies[offset] =
+            currency == null ? null : names.computeIfAbsent(currency, CurrencyCode::toString);
+      }
+    }
+  }
+
+  private StatementReader(TierlogClient client, int member, long firstIndex, long endIndex) {
     this.client = client;
     this.member = member;
     this.firstIndex = firstIndex;
     this.endIndex = endIndex;
-    this.openingBalances = new long[accountCount];
-    this.closingBalances = new long[accountCount];
-    this.pageLogSizes = new long[Math.ceilDiv(accountCount, BalancePage.MAX_ACCOUNTS)];
   }
 
   /**
    * Passes the member's payments from {@code firstIndex} to {@code endIndex}, exclusive, to {@code
-   * paymentSink}, and returns all of its accounts. Before it joined, their balances are 0. It
-   * blocks, so it must not run in a client's callback.
+   * paymentSink}, and returns all of its accounts. Before it joined or opened one, that has the
+   * balance 0. It blocks, so it must not run in a client's callback.
    *
    * @throws IllegalArgumentException if the log has not reached {@code endIndex}
    */
@@ -70,20 +96,17 @@ public final class StatementReader {
     }
     Checks.checkRange("end index", endIndex, 0, client.getFloor());
     Checks.checkRange("first index", firstIndex, 0, endIndex);
-    int accountCount = client.getAccountCount(member).join();
-    StatementReader reader =
-        new StatementReader(client, member, firstIndex, endIndex, accountCount);
-    reader.readBalances();
+    Configuration configuration = client.getConfigurationWith(member).join();
+    int accountCount = configuration.getMember(member).accountCount();
+    StatementReader reader = new StatementReader(client, member, firstIndex, endIndex);
+    if (accountCount > 0) {
+      reader.readAccounts(new AccountRange(member, 0, accountCount - 1));
+    }
+    if (AccountId.allowsOpenedAccounts(configuration)) {
+      reader.readAccounts(new AccountRange(member, accountCount, Integer.MAX_VALUE));
+    }
     reader.readPayments(paymentSink, onPage);
-    long joinIndex = client.findJoiningBoundary(member).logSize();
-    return IntStream.range(0, accountCount)
-        .mapToObj(
-            index ->
-                new AccountStatement(
-                    new AccountId(member, index),
-                    firstIndex < joinIndex ? 0 : reader.openingBalances[index],
-                    endIndex < joinIndex ? 0 : reader.closingBalances[index]))
-        .toList();
+    return reader.listStatements(client.findJoiningBoundary(member).logSize());
   }
 
   /**
@@ -125,22 +148,21 @@ public final class StatementReader {
     return resolveIndex(client, 0, name, value);
   }
 
-  private void readBalances() {
-    for (int page = 0; page < pageLogSizes.length; page++) {
-      int index = page * BalancePage.MAX_ACCOUNTS;
-      ReplicaQueries.ProvenPage proven =
-          client.getBalancePage(new AccountId(member, index), endIndex).join();
-      pageLogSizes[page] = proven.logSize();
-      for (long balance : proven.page().balances()) {
-        openingBalances[index] = balance;
-        closingBalances[index++] = balance;
+  private void readAccounts(AccountRange range) {
+    for (AccountRange next = range; next != null; ) {
+      Proven<AccountsProof.Result> proven = client.getAccounts(next, endIndex).join();
+      List<Account> accounts = proven.value().accounts();
+      if (!accounts.isEmpty()) {
+        groups.put(next.firstIndex(), new AccountGroup(accounts, proven.logSize()));
       }
+      next = proven.value().remainder();
     }
   }
 
   private void readPayments(Consumer<ExecutedPayment> paymentSink, Runnable onPage) {
     PaymentReader payments = new PaymentReader(client, member);
-    long limitIndex = Arrays.stream(pageLogSizes).max().orElse(endIndex);
+    long limitIndex =
+        groups.values().stream().mapToLong(group -> group.logSize).max().orElse(endIndex);
     for (long index = firstIndex; index < limitIndex; ) {
       onPage.run();
       List<LogEntry> entries =
@@ -163,13 +185,34 @@ public final class StatementReader {
     }
   }
 
+  /** Ignores an issuance account, and an account that was opened after its range was read. */
   private void revertChange(AccountId account, long change, long index) {
-    if (account.member() == member
-        && index < pageLogSizes[account.index() / BalancePage.MAX_ACCOUNTS]) {
-      openingBalances[account.index()] -= change;
+    Map.Entry<Integer, AccountGroup> entry = groups.floorEntry(account.index());
+    if (account.member() != member || entry == null) {
+      return;
+    }
+    AccountGroup group = entry.getValue();
+    int offset = Arrays.binarySearch(group.indexes, account.index());
+    if (offset >= 0 && index < group.logSize) {
+      group.openingBalances[offset] -= change;
       if (index >= endIndex) {
-        closingBalances[account.index()] -= change;
+        group.closingBalances[offset] -= change;
       }
     }
+  }
+
+  private List<AccountStatement> listStatements(long joinIndex) {
+    List<AccountStatement> statements = new ArrayList<>();
+    for (AccountGroup group : groups.values()) {
+      for (int offset = 0; offset < group.indexes.length; offset++) {
+        statements.add(
+            new AccountStatement(
+                new AccountId(member, group.indexes[offset]),
+                firstIndex < joinIndex ? 0 : group.openingBalances[offset],
+                endIndex < joinIndex ? 0 : group.closingBalances[offset],
+                group.currencies[offset]));
+      }
+    }
+    return statements;
   }
 }

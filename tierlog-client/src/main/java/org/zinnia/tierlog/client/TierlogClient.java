@@ -11,6 +11,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
@@ -21,12 +23,20 @@ import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Reservation;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.state.QueryResult;
 
 /**
  * A member's connection to the log. It trusts no replica: every receipt and every read is verified,
@@ -312,18 +322,66 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Returns a certified balance that reflects every receipt and read that this client has had. */
   public CompletableFuture<Balance> getBalance(AccountId account) {
+    return getAccount(account)
+        .thenApply(proven -> new Balance(account, proven.value().balance(), proven.logSize()));
+  }
+
+  /**
+   * Like {@link #getBalance}, with the account's currency, reserved amount and status. The future
+   * fails with {@link IllegalArgumentException} if the account is proven not to exist.
+   */
+  public CompletableFuture<Proven<Account>> getAccount(AccountId account) {
     return runForMember(
             account.member(),
             () -> {
               account.checkExists(cluster.getConfiguration());
-              return reader.getBalancePage(account);
+              return reader.getAccounts(AccountRange.selectAccount(account));
             })
         .thenApply(
-            proven -> new Balance(account, proven.page().getBalance(account), proven.logSize()));
+            proven -> {
+              Checks.checkArgument(
+                  !proven.value().accounts().isEmpty(),
+                  "account %s does not exist at log size %d",
+                  account,
+                  proven.logSize());
+              return proven.mapValue(result -> result.accounts().getFirst());
+            });
   }
 
-  CompletableFuture<ReplicaQueries.ProvenPage> getBalancePage(AccountId account, long minIndex) {
-    return runOnLoop(() -> reader.getBalancePage(account, minIndex));
+  /** Returns a pending reservation. Empty is proven too: it has ended, or has never existed. */
+  public CompletableFuture<Proven<Optional<Reservation>>> findReservation(long reservationId) {
+    Checks.checkRange("reservationId", reservationId, 0, Limits.MAX_COUNTER);
+    byte[] key = LedgerTables.createReservationKey(reservationId);
+    return queryState(Query.selectKey(LedgerTables.RESERVATIONS, key))
+        .thenApply(
+            proven ->
+                proven.mapValue(
+                    result ->
+                        result.rows().stream()
+                            .map(Row::getValue)
+                            .map(Reservation::parse)
+                            .findAny()));
+  }
+
+  /**
+   * Reads rows of the application's state, with a proof that none is missing. Like a balance, they
+   * reflect every receipt and read that this client has had.
+   */
+  public CompletableFuture<Proven<QueryResult>> queryState(Query query) {
+    return runOnLoop(
+        () -> {
+          int version = cluster.getConfiguration().version();
+          Checks.checkArgument(
+              version >= ProtocolVersion.APPLICATIONS,
+              "a query needs protocol version %d, but the cluster has version %d",
+              ProtocolVersion.APPLICATIONS,
+              version);
+          return reader.queryState(query);
+        });
+  }
+
+  CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range, long minIndex) {
+    return runOnLoop(() -> reader.getAccounts(range, minIndex));
   }
 
   /** Returns the boundary that opened a known member's accounts, or the genesis for a founder. */
@@ -335,13 +393,11 @@ public final class TierlogClient implements AutoCloseable {
         .reduce(Checkpoint.GENESIS, (_, later) -> later);
   }
 
-  CompletableFuture<Integer> getAccountCount(int member) {
+  /** Returns a configuration that includes {@code member}. */
+  CompletableFuture<Configuration> getConfigurationWith(int member) {
     Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     return runForMember(
-        member,
-        () ->
-            CompletableFuture.completedFuture(
-                cluster.getConfiguration().getMember(member).accountCount()));
+        member, () -> CompletableFuture.completedFuture(cluster.getConfiguration()));
   }
 
   /**

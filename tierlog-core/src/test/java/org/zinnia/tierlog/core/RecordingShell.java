@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.StateTransfer;
@@ -98,8 +99,13 @@ final class RecordingShell implements Network, ReplicaListener, StateTransfer {
   }
 
   @Override
-  public long getMaxStateBytes(Configuration configuration) {
+  public long estimateStateBytes(CertifiedState state) {
     return 0;
+  }
+
+  @Override
+  public Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration) {
+    return _ -> {};
   }
 
   @Override

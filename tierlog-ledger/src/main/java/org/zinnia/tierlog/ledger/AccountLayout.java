@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ledger;
 
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
@@ -33,6 +34,12 @@ final class AccountLayout {
 
   int getPageCount() {
     return firstPages[accountCounts.length];
+  }
+
+  /** A chunk adds a length prefix to at least one page. */
+  long computeMaxSnapshotBytes() {
+    return IntStream.of(accountCounts).asLongStream().sum() * Long.BYTES
+        + (long) getPageCount() * (BalancePage.HEADER_BYTES + Integer.BYTES);
   }
 
   /** Returns the page of an account, or {@link #NO_PAGE}. It accepts any two integers. */

@@ -3,15 +3,19 @@ package org.zinnia.tierlog.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.core.execution.StateMachine;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
-import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
+import org.zinnia.tierlog.protocol.ledger.proof.BalancePageProof;
 
 /**
  * The balances at one height. Its serialisation is the concatenated pages, in chunks of whole
@@ -52,10 +56,23 @@ record LedgerSnapshot(AccountLayout layout, PageTree tree, long changedBytes)
     return changedBytes;
   }
 
-  /** Answers an encoded {@link AccountId} with an encoded {@link BalancePageProof}. */
+  @Override
+  public long getEncodedBytes() {
+    return layout.computeMaxSnapshotBytes();
+  }
+
+  @Override
+  public Bytes proveRows(Query query) {
+    throw new IllegalArgumentException(
+        "the certified state has no tables before protocol version "
+            + ProtocolVersion.APPLICATIONS);
+  }
+
+  /** Answers an encoded {@link AccountRange} with an encoded {@link BalancePageProof}. */
   @Override
   public Bytes answerQuery(Bytes query) {
-    AccountId account = Decoder.decodeAll(query, AccountId::decode);
+    AccountRange range = Decoder.decodeAll(query, AccountRange::decode);
+    AccountId account = new AccountId(range.member(), range.firstIndex());
     int page = layout.findPage(account.member(), account.index());
     Checks.checkArgument(page != AccountLayout.NO_PAGE, "the ledger has no account %s", account);
     return new BalancePageProof(

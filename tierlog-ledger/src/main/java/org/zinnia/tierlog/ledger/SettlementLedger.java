@@ -1,207 +1,106 @@
 package org.zinnia.tierlog.ledger;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.execution.StateMachine;
-import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.ledger.settlement.SettlementFactory;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
-import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.BalancePage;
-import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
-import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.runtime.state.ChunkVerifier;
+import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
 /**
- * Executes {@link Transfer}s. Balances are kept in the encoding of their {@link BalancePage}, so
- * that a page is hashed and stored as it is. A snapshot owns the pages that it covers: the first
- * write to a page after a snapshot copies it. See journal/state-digest.md for the costs.
+ * The state machine of a replica. It runs the {@link LegacyLedger} before {@link
+ * ProtocolVersion#APPLICATIONS}, and the settlement application from the boundary that activates
+ * that version.
  */
 public final class SettlementLedger implements StateMachine {
-  private static final VarHandle BALANCE =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private final Configuration firstConfiguration;
 
-  /** The pages that have been copied since {@link #tree} was built. Only these may be written. */
-  private final BitSet dirtyPages = new BitSet();
+  /** Null until it is used, so that a restore does not create the genesis accounts first. */
+  private @Nullable VersionedLedger ledger;
 
-  /** Receives each instruction's header, so that executing allocates nothing. */
-  private final ByteBuffer header = ByteBuffer.allocate(Transfer.EXPIRING_HEADER_BYTES);
-
-  private AccountLayout layout;
-  private byte[][] pages;
-  private PageTree tree;
-  private Configuration configuration;
   private long blockTimestampMs;
 
-  /** Opens the accounts of the genesis. */
   public SettlementLedger(Genesis genesis) {
-    configuration = Configuration.createFirst(genesis);
-    layout = new AccountLayout(configuration);
-    pages = createOpeningPages(genesis.members(), 0).toArray(byte[][]::new);
-    tree = PageTree.create(pages);
+    firstConfiguration = Configuration.createFirst(genesis);
   }
 
-  /** Opens the accounts of new members, and closes those of removed ones with their balances. */
-  @Override
-  public void applyConfiguration(Configuration configuration) {
-    List<byte[]> opened = createOpeningPages(configuration.listMembers(), layout.getMemberCount());
-    layout = new AccountLayout(configuration);
-    this.configuration = configuration;
-    if (!opened.isEmpty()) {
-      pages = Stream.concat(Arrays.stream(pages), opened.stream()).toArray(byte[][]::new);
-      tree = PageTree.create(pages);
-      dirtyPages.clear();
-    }
+  /**
+   * Rejects application settings that the ledger would ignore.
+   *
+   * @param current null if {@code proposed} is that of a genesis
+   */
+  public static void checkSettings(@Nullable Configuration current, Configuration proposed) {
+    new SettlementFactory()
+        .checkConfiguration(
+            current == null ? null : ApplicationMachine.convertConfiguration(current),
+            ApplicationMachine.convertConfiguration(proposed));
   }
 
-  private static List<byte[]> createOpeningPages(List<Member> members, int firstMember) {
-    List<byte[]> pages = new ArrayList<>();
-    for (int member = firstMember; member < members.size(); member++) {
-      int accountCount = members.get(member).accountCount();
-      for (int first = 0; first < accountCount; first += BalancePage.MAX_ACCOUNTS) {
-        List<Long> balances =
-            Collections.nCopies(
-                Math.min(BalancePage.MAX_ACCOUNTS, accountCount - first),
-                members.get(member).openingBalance());
-        pages.add(new BalancePage(new AccountId(member, first), balances).toBytes().toArray());
-      }
+  private static boolean isLegacy(Configuration configuration) {
+    return configuration.version() < ProtocolVersion.APPLICATIONS;
+  }
+
+  private VersionedLedger getLedger() {
+    if (ledger == null) {
+      ledger =
+          isLegacy(firstConfiguration)
+              ? new LegacyLedger(firstConfiguration)
+              : new ApplicationMachine(firstConfiguration, StateSnapshot.EMPTY);
+      ledger.applyConfiguration(firstConfiguration);
     }
-    return pages;
+    return ledger;
   }
 
   @Override
   public void beginBlock(long timestampMs) {
     blockTimestampMs = timestampMs;
+    getLedger().beginBlock(timestampMs);
   }
 
   @Override
-  public byte executeInstruction(int member, Bytes source, int offset, int length) {
-    source.slice(offset, Math.min(length, header.capacity())).copyTo(header.array(), 0);
-    return (hasKnownFormat(length)
-            ? executeTransfer(member, source, offset, length)
-            : Outcome.MALFORMED)
-        .getCode();
+  public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
+    return getLedger().executeInstructions(firstIndex, member, instructions);
   }
 
-  private boolean hasKnownFormat(int length) {
-    return switch (header.get(0)) {
-      case Transfer.VERSION -> length >= Transfer.HEADER_BYTES;
-      case Transfer.EXPIRING_VERSION ->
-          length >= Transfer.EXPIRING_HEADER_BYTES
-              && configuration.version() >= ProtocolVersion.TRANSFER_EXPIRY
-              && Transfer.isValidExpiry(
-                  header.getLong(Transfer.EXPIRY_TAG_OFFSET),
-                  header.getLong(Transfer.EXPIRY_OFFSET));
-      default -> false;
-    };
+  @Override
+  public void endBlock() {
+    getLedger().endBlock();
   }
 
-  private Outcome executeTransfer(int signingMember, Bytes source, int offset, int length) {
-    long amount = header.getLong(Transfer.AMOUNT_OFFSET);
-    if (amount < 1) {
-      return Outcome.MALFORMED;
+  @Override
+  public void applyConfiguration(Configuration configuration) {
+    if (getLedger() instanceof LegacyLedger legacy && !isLegacy(configuration)) {
+      ledger = new ApplicationMachine(configuration, legacy.migrateBalances());
+      ledger.beginBlock(blockTimestampMs);
     }
-    if (header.getInt(Transfer.PAYER_MEMBER_OFFSET) != signingMember) {
-      return Outcome.NOT_PAYER_MEMBER;
-    }
-    if (header.get(0) == Transfer.EXPIRING_VERSION
-        && blockTimestampMs > header.getLong(Transfer.EXPIRY_OFFSET)) {
-      return Outcome.EXPIRED;
-    }
-    int payerIndex = header.getInt(Transfer.PAYER_INDEX_OFFSET);
-    int payeeIndex = header.getInt(Transfer.PAYEE_INDEX_OFFSET);
-    int payerPage = layout.findOpenPage(signingMember, payerIndex);
-    int payeePage = layout.findOpenPage(header.getInt(Transfer.PAYEE_MEMBER_OFFSET), payeeIndex);
-    if (payerPage == AccountLayout.NO_PAGE || payeePage == AccountLayout.NO_PAGE) {
-      return Outcome.UNKNOWN_ACCOUNT;
-    }
-    if (hasUnreadableMessage(source, offset, length)) {
-      return Outcome.UNREADABLE_MESSAGE;
-    }
-    long payerBalance = getBalance(payerPage, payerIndex);
-    if (payerBalance < amount) {
-      return Outcome.INSUFFICIENT_FUNDS;
-    }
-    if (payerPage == payeePage && payerIndex == payeeIndex) {
-      return Outcome.SETTLED;
-    }
-    long payeeBalance = getBalance(payeePage, payeeIndex);
-    if (payeeBalance > Long.MAX_VALUE - amount) {
-      return Outcome.BALANCE_OVERFLOW;
-    }
-    setBalance(payerPage, payerIndex, payerBalance - amount);
-    setBalance(payeePage, payeeIndex, payeeBalance + amount);
-    return Outcome.SETTLED;
-  }
-
-  /** A signed transfer can be ordered after its payee has replaced the keys that decrypt it. */
-  private boolean hasUnreadableMessage(Bytes source, int offset, int length) {
-    int headerBytes =
-        header.get(0) == Transfer.VERSION ? Transfer.HEADER_BYTES : Transfer.EXPIRING_HEADER_BYTES;
-    return configuration.version() >= ProtocolVersion.MESSAGE_RECIPIENTS
-        && MessageRecipients.hasMessagePrefix(source, offset + headerBytes, length - headerBytes)
-        && MessageRecipients.excludesKeys(
-            source.slice(offset + headerBytes, length - headerBytes),
-            configuration.getMember(header.getInt(Transfer.PAYEE_MEMBER_OFFSET)).clientKeys());
-  }
-
-  private long getBalance(int page, int index) {
-    return (long) BALANCE.get(pages[page], AccountLayout.getBalanceOffset(index));
-  }
-
-  private void setBalance(int page, int index, long balance) {
-    if (!dirtyPages.get(page)) {
-      pages[page] = pages[page].clone();
-      dirtyPages.set(page);
-    }
-    BALANCE.set(pages[page], AccountLayout.getBalanceOffset(index), balance);
+    getLedger().applyConfiguration(configuration);
   }
 
   @Override
   public Snapshot createSnapshot() {
-    long changedBytes = dirtyPages.stream().mapToLong(page -> pages[page].length).sum();
-    tree = tree.replacePages(pages, dirtyPages);
-    dirtyPages.clear();
-    return new LedgerSnapshot(layout, tree, changedBytes);
-  }
-
-  /** Accounts are never deleted, and a chunk adds a length prefix to at least one page. */
-  @Override
-  public long getMaxSnapshotBytes(Configuration configuration) {
-    long accountCount = configuration.listMembers().stream().mapToLong(Member::accountCount).sum();
-    long pageCount = new AccountLayout(configuration).getPageCount();
-    return accountCount * Long.BYTES + pageCount * (BalancePage.HEADER_BYTES + Integer.BYTES);
+    return getLedger().createSnapshot();
   }
 
   @Override
   public void restoreSnapshot(
       List<Bytes> chunks, Hash expectedDigest, Configuration configuration) {
-    AccountLayout restoredLayout = new AccountLayout(configuration);
-    int pageCount = restoredLayout.getPageCount();
-    byte[][] restoredPages = LedgerSnapshot.parsePages(chunks);
-    Checks.checkRange("page count of the snapshot", restoredPages.length, pageCount, pageCount);
-    PageTree restoredTree = PageTree.create(restoredPages);
-    Checks.checkArgument(
-        restoredTree.getRoot().equals(expectedDigest),
-        "the snapshot's balances have digest %s, expected %s",
-        restoredTree.getRoot(),
-        expectedDigest);
-    this.configuration = configuration;
-    layout = restoredLayout;
-    pages = restoredPages;
-    tree = restoredTree;
-    dirtyPages.clear();
+    ledger =
+        isLegacy(configuration)
+            ? LegacyLedger.restoreChunks(chunks, expectedDigest, configuration)
+            : new ApplicationMachine(
+                configuration, StateSnapshot.loadChunks(chunks.iterator(), expectedDigest));
+  }
+
+  @Override
+  public Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration) {
+    return isLegacy(configuration)
+        ? LegacyLedger.createChunkCheck(configuration)
+        : new ChunkVerifier(expectedDigest)::verifyChunk;
   }
 }

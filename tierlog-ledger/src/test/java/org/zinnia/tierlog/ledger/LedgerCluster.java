@@ -3,7 +3,9 @@ package org.zinnia.tierlog.ledger;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.core.execution.StateMachine;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -16,9 +18,11 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -36,13 +40,19 @@ public final class LedgerCluster {
   private final Epoch epoch;
 
   public LedgerCluster(int accountsPerMember, long openingBalance) {
+    this(accountsPerMember, openingBalance, ApplicationSpec.DEFAULT);
+  }
+
+  public LedgerCluster(int accountsPerMember, long openingBalance, ApplicationSpec application) {
     List<Member> members =
         IntStream.range(0, MEMBER_COUNT)
             .mapToObj(id -> createMember(id, accountsPerMember, openingBalance))
             .toList();
     epoch =
         Epoch.createFirst(
-            new Genesis("test", Hash.ZERO, 1, Parameters.derive(100, 2, 1), members), CRYPTO);
+            new Genesis("test", Hash.ZERO, 1, Parameters.derive(100, 2, 1), members)
+                .withApplication(application),
+            CRYPTO);
   }
 
   private static Bytes createSecret(int member) {
@@ -77,13 +87,13 @@ public final class LedgerCluster {
 
   /** Reads a balance, and fails unless its proof leads to the snapshot's digest. */
   public static long readProvenBalance(StateMachine.Snapshot snapshot, String account) {
-    AccountId id = AccountId.parse(account);
-    BalancePageProof proof =
-        Decoder.decodeAll(snapshot.answerQuery(id.toBytes()), BalancePageProof::decode);
-    if (!proof.computeApplicationDigest().equals(snapshot.getDigest())) {
-      throw new AssertionError("the proof of account " + account + " does not lead to the digest");
-    }
-    return proof.page().getBalance(id);
+    AccountRange range = AccountRange.selectAccount(AccountId.parse(account));
+    List<Account> accounts =
+        Decoder.decodeAll(snapshot.answerQuery(range.toBytes()), AccountsProof::decode)
+            .verifyAccounts(range, snapshot.getDigest())
+            .accounts();
+    Checks.checkArgument(!accounts.isEmpty(), "the ledger has no account %s", account);
+    return accounts.getFirst().balance();
   }
 
   public Epoch getEpoch() {

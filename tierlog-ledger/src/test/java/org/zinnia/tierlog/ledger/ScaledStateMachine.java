@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.ledger;
 
 import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.core.execution.StateMachine;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -14,8 +16,13 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
   }
 
   @Override
-  public byte executeInstruction(int member, Bytes source, int offset, int length) {
-    return delegate.executeInstruction(member, source, offset, length);
+  public void endBlock() {
+    delegate.endBlock();
+  }
+
+  @Override
+  public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
+    return delegate.executeInstructions(firstIndex, member, instructions);
   }
 
   @Override
@@ -35,8 +42,8 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
   }
 
   @Override
-  public long getMaxSnapshotBytes(Configuration configuration) {
-    return delegate.getMaxSnapshotBytes(configuration);
+  public Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration) {
+    return delegate.createChunkCheck(expectedDigest, configuration);
   }
 
   private record ScaledSnapshot(Snapshot delegate, long changedBytes) implements Snapshot {
@@ -48,6 +55,16 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
     @Override
     public long getChangedBytes() {
       return changedBytes;
+    }
+
+    @Override
+    public long getEncodedBytes() {
+      return delegate.getEncodedBytes();
+    }
+
+    @Override
+    public Bytes proveRows(Query query) {
+      return delegate.proveRows(query);
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class ScriptedLog {
   private final Map<Long, MerkleAccumulator> accumulators =
       new HashMap<>(Map.of(0L, MerkleAccumulator.EMPTY));
   private SegmentStore store;
+  private int blockIntervalMs = 1;
 
   /** Formats {@code disk}. */
   public ScriptedLog(Epoch epoch, Disk disk) {
@@ -52,6 +53,10 @@ public final class ScriptedLog {
   /** Opens the store again, after a crash of {@code disk}. */
   public void openStore(Disk disk) {
     store = SegmentStore.open(disk, epoch.getClusterId(), 0, StoreOptions.DEFAULT);
+  }
+
+  void setBlockIntervalMs(int intervalMs) {
+    blockIntervalMs = intervalMs;
   }
 
   public SegmentStore getStore() {
@@ -85,7 +90,7 @@ public final class ScriptedLog {
         new Checkpoint(
             0,
             height,
-            height,
+            height * blockIntervalMs,
             runs.isEmpty() ? previous.logSize() : runs.getLast().run().getEndIndex(),
             accumulator.computeRoot(),
             executed == null ? previous.executedHeight() : executed.block().height(),

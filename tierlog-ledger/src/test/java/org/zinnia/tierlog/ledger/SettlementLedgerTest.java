@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,35 +35,55 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
+/** Plain transfers, under the legacy ledger and under the settlement application. */
+@ParameterizedClass
+@ValueSource(ints = {ProtocolVersion.APPLICATIONS - 1, ProtocolVersion.LATEST})
 class SettlementLedgerTest {
-  private SettlementLedger ledger = createLedger(130, 100);
+  private final int version;
+  private SettlementLedger ledger;
 
-  private static SettlementLedger createLedger(int accountsPerMember, long openingBalance) {
-    return new SettlementLedger(new LedgerCluster(accountsPerMember, openingBalance).getGenesis());
+  SettlementLedgerTest(int version) {
+    this.version = version;
+    this.ledger = createLedger(130, 100);
   }
 
-  private static Configuration createConfiguration(int accountsPerMember, long openingBalance) {
-    return new LedgerCluster(accountsPerMember, openingBalance).getEpoch().getConfiguration();
+  private static Genesis createGenesis(int version, int accountsPerMember, long openingBalance) {
+    Genesis latest = new LedgerCluster(accountsPerMember, openingBalance).getGenesis();
+    return new Genesis("test", latest.seed(), 1, latest.parameters(), latest.members(), version);
+  }
+
+  private SettlementLedger createLedger(int accountsPerMember, long openingBalance) {
+    return new SettlementLedger(createGenesis(version, accountsPerMember, openingBalance));
+  }
+
+  private Configuration createConfiguration(int accountsPerMember, long openingBalance) {
+    return Configuration.createFirst(createGenesis(version, accountsPerMember, openingBalance));
   }
 
   /** Adds member 4, with 500 accounts of 7 units, and removes member 1. */
-  private static Configuration replaceMember() {
+  private Configuration replaceMember() {
     Configuration first = createConfiguration(130, 100);
     MemberChange added = new MemberChange(4, createConfiguration(500, 7).getMember(0));
     NextEpoch promotion =
         new NextEpoch(Hash.ZERO, List.of(), new Promotion(4, 0, new Nonce(1, 2), Bytes.EMPTY));
-    return first
-        .applyProposal(
-            new GovernanceProposal(1, 0, List.of(added), List.of(), 1, first.parameters()))
-        .applyCheckpoint(new Checkpoint(1, 2, 0, 0, Hash.ZERO, 0, Hash.ZERO, promotion))
-        .applyProposal(new GovernanceProposal(2, 0, List.of(), List.of(1), 1, first.parameters()));
+    Configuration joined =
+        first.applyProposal(
+            new GovernanceProposal(1, 0, List.of(added), List.of(), 1, first.parameters()));
+    if (!joined.listVoters().contains(4)) {
+      joined =
+          joined.applyCheckpoint(new Checkpoint(1, 2, 0, 0, Hash.ZERO, 0, Hash.ZERO, promotion));
+    }
+    return joined.applyProposal(
+        new GovernanceProposal(2, 0, List.of(), List.of(1), 1, first.parameters()));
   }
 
   /** Executes the instruction from the middle of a buffer, as in a bundle. */
   private Outcome executeInstruction(int member, Bytes instruction) {
     Bytes source = new Encoder().writeInt(-1).writeFixedBytes(instruction).writeLong(-1).toBytes();
     return Outcome.fromCode(
-        ledger.executeInstruction(member, source, Integer.BYTES, instruction.getLength()));
+        ledger
+            .executeInstructions(
+                0, member, List.of(source.slice(Integer.BYTES, instruction.getLength())))[0]);
   }
 
   @Test
@@ -140,7 +161,9 @@ class SettlementLedgerTest {
     assertThat(executeInstruction(0, encodeTransfer("0:0", "1:0", 1)))
         .isEqualTo(Outcome.UNKNOWN_ACCOUNT);
     Snapshot snapshot = ledger.createSnapshot();
-    ledger.restoreSnapshot(snapshot.toChunks(), Hash.ZERO, createConfiguration(0, 0));
+    ledger.restoreSnapshot(snapshot.toChunks(), snapshot.getDigest(), createConfiguration(0, 0));
+    assertThat(snapshot.getDigest().equals(Hash.ZERO))
+        .isEqualTo(version < ProtocolVersion.APPLICATIONS);
     assertThatThrownBy(() -> readProvenBalance(snapshot, "0:0"))
         .hasMessage("the ledger has no account 0:0");
   }
@@ -181,7 +204,7 @@ class SettlementLedgerTest {
 
   @Test
   void restoredLedgerContinuesWithTheSameDigests() {
-    int accountsPerMember = 40_000;
+    int accountsPerMember = 50_000;
     ledger = createLedger(accountsPerMember, 100);
     executeInstruction(0, encodeTransfer("0:0", "3:39999", 30));
     Snapshot stored = ledger.createSnapshot();
@@ -248,14 +271,15 @@ class SettlementLedgerTest {
   }
 
   /** Gives member 1 the first client keys of {@code keyOwners}. */
-  private static Configuration replacePayeeKeys(int protocolVersion, int... keyOwners) {
+  private Configuration replacePayeeKeys(int protocolVersion, int... keyOwners) {
     Configuration first = createConfiguration(130, 100);
     List<Bytes> clientKeys =
         IntStream.of(keyOwners)
             .mapToObj(id -> LedgerCluster.getClientKey(id).getPublicKey())
             .toList();
     MemberChange changed = new MemberChange(1, first.getMember(1).withClientKeys(clientKeys));
-    return new Configuration(0, protocolVersion, 1, first.parameters(), first.memberships())
+    return new Configuration(
+            0, protocolVersion, 1, first.parameters(), first.memberships(), first.application())
         .applyProposal(
             new GovernanceProposal(1, 0, List.of(changed), List.of(), 1, first.parameters()));
   }
@@ -266,10 +290,10 @@ class SettlementLedgerTest {
   void settlesAMessageOnlyWhileThePayeeHasOneOfItsKeys(long expiresAtMs) {
     Bytes instruction = encodeMessageTransfer(expiresAtMs, 0, 1);
     assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.SETTLED);
-    ledger.applyConfiguration(replacePayeeKeys(ProtocolVersion.LATEST, 2, 1));
+    ledger.applyConfiguration(replacePayeeKeys(version, 2, 1));
     assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.SETTLED);
 
-    Configuration revoked = replacePayeeKeys(ProtocolVersion.LATEST, 2);
+    Configuration revoked = replacePayeeKeys(version, 2);
     ledger.applyConfiguration(revoked);
     assertThat(executeInstruction(0, instruction)).isEqualTo(Outcome.UNREADABLE_MESSAGE);
 
@@ -284,6 +308,7 @@ class SettlementLedgerTest {
 
   @Test
   void ignoresTheRecipientsOfAMessageUnderReleasedVersions() {
+    ledger = new SettlementLedger(createGenesis(ProtocolVersion.MESSAGE_RECIPIENTS - 1, 130, 100));
     ledger.applyConfiguration(replacePayeeKeys(ProtocolVersion.MESSAGE_RECIPIENTS - 1, 2));
 
     assertThat(executeInstruction(0, encodeMessageTransfer(1, 0, 1))).isEqualTo(Outcome.SETTLED);
@@ -346,8 +371,7 @@ class SettlementLedgerTest {
     ledger = createLedger(130, 100);
     ledger.restoreSnapshot(stored.toChunks(), stored.getDigest(), configuration);
 
-    assertThat(ledger.getMaxSnapshotBytes(configuration))
-        .isGreaterThanOrEqualTo(stored.toChunks().getFirst().getLength());
+    stored.toChunks().forEach(ledger.createChunkCheck(stored.getDigest(), configuration));
     assertThat(executeInstruction(4, encodeTransfer("4:0", "0:0", 7))).isEqualTo(Outcome.SETTLED);
     assertThat(executeInstruction(0, encodeTransfer("0:0", "1:0", 1)))
         .isEqualTo(Outcome.UNKNOWN_ACCOUNT);
@@ -357,7 +381,8 @@ class SettlementLedgerTest {
   void snapshotWithAnAlteredBalanceIsNotRestored() {
     Snapshot snapshot = ledger.createSnapshot();
     byte[] chunk = snapshot.toChunks().getFirst().toArray();
-    chunk[chunk.length - 1]++;
+    // In either format, this offset is within member 0's balances.
+    chunk[200]++;
 
     assertThatThrownBy(
             () ->

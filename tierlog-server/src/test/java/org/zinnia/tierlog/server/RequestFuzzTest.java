@@ -44,6 +44,7 @@ import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -143,12 +144,18 @@ class RequestFuzzTest {
             1,
             epoch.getParameters());
     return Map.of(
-        "ProveFreshnessRequest.nonce", new Nonce(1, 2),
-        "SubmitGovernanceRequest.record", new GovernanceRecord(proposal, signature),
+        "QueryStateRequest.first_key",
+        new AccountId(0, 0),
+        "QueryStateRequest.last_key",
+        new AccountId(3, 7),
+        "ProveFreshnessRequest.nonce",
+        new Nonce(1, 2),
+        "SubmitGovernanceRequest.record",
+        new GovernanceRecord(proposal, signature),
         "RecoverRequest.certificate",
-            new RecoveryCertificate(
-                new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),
-                signature));
+        new RecoveryCertificate(
+            new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),
+            signature));
   }
 
   private <Q, R> ClientCall<Q, R> startCall(

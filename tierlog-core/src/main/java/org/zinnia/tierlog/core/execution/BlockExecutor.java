@@ -40,7 +40,6 @@ public final class BlockExecutor {
   private final long baseHeight;
   private final LogStore log;
   private final ExecutionStore store;
-  private final StateMachine machine;
   private final ExecutionState state;
   private final Consumer<StateSummary> summaryListener;
   private final UncertifiedStates uncertifiedStates = new UncertifiedStates();
@@ -66,7 +65,6 @@ public final class BlockExecutor {
     this.baseHeight = baseHeight;
     this.log = log;
     this.store = store;
-    this.machine = machine;
     this.state = new ExecutionState(genesis, machine);
     this.summaryListener = summaryListener;
   }
@@ -116,11 +114,6 @@ public final class BlockExecutor {
 
   long getExecutedHeight() {
     return executedHeight;
-  }
-
-  /** See {@link StateMachine#getMaxSnapshotBytes}. */
-  long getMaxSnapshotBytes(Configuration configuration) {
-    return machine.getMaxSnapshotBytes(configuration);
   }
 
   /** Makes execution start at the span's base, and leave the stored snapshot as it is. */

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.execution;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -58,6 +59,7 @@ public final class ExecutionState {
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);
+    machine.endBlock();
     configuration = configuration.applyCheckpoint(checkpoint);
     if (checkpoint.getGovernanceRecord() != null) {
       streams = streams.extendTo(configuration.memberships().size());
@@ -122,15 +124,13 @@ public final class ExecutionState {
         blockFirstIndex + codes.length);
     streams.recordRun(run);
     logSize = run.getEndIndex();
-    int member = bundle.getStream().member();
-    int codeIndex = (int) (run.firstIndex() - blockFirstIndex);
+    List<Bytes> instructions = new ArrayList<>(run.getInstructionCount());
     for (int i = run.skippedCount(); i < bundle.getInstructionCount(); i++) {
-      codes[codeIndex++] =
-          machine.executeInstruction(
-              member,
-              bundle.toBytes(),
-              bundle.getInstructionOffset(i),
-              bundle.getInstructionLength(i));
+      instructions.add(bundle.getInstruction(i));
     }
+    byte[] runCodes =
+        machine.executeInstructions(run.firstIndex(), bundle.getStream().member(), instructions);
+    System.arraycopy(
+        runCodes, 0, codes, (int) (run.firstIndex() - blockFirstIndex), instructions.size());
   }
 }

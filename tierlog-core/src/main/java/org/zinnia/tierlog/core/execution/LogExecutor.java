@@ -9,7 +9,6 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -23,9 +22,6 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
  * a second state machine is in memory.
  */
 public final class LogExecutor implements StateTransfer {
-  /** Covers the summary, the accumulator, and the length prefixes of the chunks. */
-  private static final int STATE_OVERHEAD_BYTES = 2 * Integer.BYTES * MAX_CHUNKS;
-
   private final Genesis genesis;
   private final LogStore log;
   private final ExecutionStore store;
@@ -125,10 +121,13 @@ public final class LogExecutor implements StateTransfer {
   }
 
   @Override
-  public long getMaxStateBytes(Configuration configuration) {
-    long counterBytes =
-        configuration.memberships().size() * (1L + Limits.MAX_STREAMS_PER_MEMBER) * Long.BYTES;
-    return STATE_OVERHEAD_BYTES + counterBytes + live.getMaxSnapshotBytes(configuration);
+  public long estimateStateBytes(CertifiedState state) {
+    return state.application().getEncodedBytes();
+  }
+
+  @Override
+  public Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration) {
+    return machineFactory.get().createChunkCheck(summary.applicationDigest(), configuration);
   }
 
   @Override

@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.core.execution;
 
 import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
  * The application that every replica runs over the log. Its outcomes and digests must depend on the
@@ -15,14 +19,18 @@ public interface StateMachine {
   void beginBlock(long timestampMs);
 
   /**
-   * Executes the instruction in a range of {@code source}, and returns its outcome code. Any bytes
-   * may be ordered, so an invalid instruction is an outcome and never an exception.
+   * Executes consecutive instructions, and returns their outcome codes. Any bytes may be ordered,
+   * so an invalid instruction is an outcome and never an exception.
    *
-   * @param member the member whose client key signed the instruction
+   * @param firstIndex the log index of the first
+   * @param member the member whose client key signed them
    */
-  byte executeInstruction(int member, Bytes source, int offset, int length);
+  byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions);
 
-  /** Follows a governance record, after the instructions of the block that records it. */
+  /** Follows the instructions of every block, including an empty one. */
+  void endBlock();
+
+  /** Follows a governance record, after the end of the block that records it. */
   void applyConfiguration(Configuration configuration);
 
   /** Captures the current state, at a cost proportional to what changed since the last call. */
@@ -39,10 +47,10 @@ public interface StateMachine {
   void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration configuration);
 
   /**
-   * Returns a bound on the total size of the chunks of any state up to {@code configuration}, which
-   * limits a download. Thread-safe.
+   * Returns a check of the successive chunks of one download, with the parameters and exceptions of
+   * {@link #restoreSnapshot}. It bounds their total size by that of a real state. Thread-safe.
    */
-  long getMaxSnapshotBytes(Configuration configuration);
+  Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration);
 
   /** An immutable state. Thread-safe. */
   interface Snapshot {
@@ -52,6 +60,9 @@ public interface StateMachine {
     /** Returns about how much memory this snapshot does not share with the previous one. */
     long getChangedBytes();
 
+    /** Returns about the total size of {@link #toChunks}. */
+    long getEncodedBytes();
+
     /**
      * Returns an answer that carries its own proof against the digest.
      *
@@ -59,6 +70,13 @@ public interface StateMachine {
      * @throws DecodeException if {@code query} is malformed
      */
     Bytes answerQuery(Bytes query);
+
+    /**
+     * Returns an encoded {@link StateProof} against the digest.
+     *
+     * @throws IllegalArgumentException if the state is of a protocol version without tables
+     */
+    Bytes proveRows(Query query);
 
     /** Serialises the state. */
     List<Bytes> toChunks();

@@ -2,9 +2,11 @@ package org.zinnia.tierlog.core.execution;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -13,6 +15,9 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 public interface StateTransfer {
   /** The limit on the number of chunks of a state. */
   int MAX_CHUNKS = 1 << 16;
+
+  /** The limit on one chunk. The largest holds the counters of every stream of every member. */
+  int MAX_CHUNK_BYTES = 9 << 20;
 
   /** The parts of a verified state that the store and the sequencer continue from. */
   record VerifiedState(MerkleAccumulator outcomeAccumulator, Map<StreamId, Long> nextSequences) {}
@@ -26,11 +31,15 @@ public interface StateTransfer {
    */
   long getFirstSkippedHeight();
 
+  /** Returns about the size of the application's chunks in {@code state}. */
+  long estimateStateBytes(CertifiedState state);
+
   /**
-   * Returns a bound on the total size of the chunks of any state up to {@code configuration}, with
-   * their length prefixes.
+   * Returns a check of the application's chunks of one download, which are all but the first, with
+   * the parameters and exceptions of {@link #verifyState}. It bounds their total size by that of a
+   * real state.
    */
-  long getMaxStateBytes(Configuration configuration);
+  Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration);
 
   /** Returns the summary that the {@code chunks} of a state contain. */
   StateSummary readSummary(List<Bytes> chunks);

@@ -19,8 +19,6 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
-import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -77,7 +75,7 @@ public final class SnapshotFetcher {
    *
    * @param cancelHeight the committed height at which the snapshot is no longer needed
    */
-  private record Download(SnapshotManifest manifest, Encoder bytes, long cancelHeight) {}
+  private record Download(SnapshotManifest manifest, ChunkAssembler chunks, long cancelHeight) {}
 
   public SnapshotFetcher(ReplicaContext context, StateTransfer states, SyncOptions options) {
 
@@ -135,7 +133,7 @@ public final class SnapshotFetcher {
       return;
     }
     if (download != null) {
-      int offset = download.bytes().getLength();
+      int offset = download.chunks().getByteCount();
       int length = Math.min(options.stateRangeBytes(), download.manifest().byteCount() - offset);
       sources.sendRequest(new StateRequest(download.manifest().getHeight(), offset, length));
     } else if (isStalled || store.getSpans().size() < MAX_SPANS) {
@@ -229,14 +227,14 @@ public final class SnapshotFetcher {
       sources.skipSource();
       return null;
     }
-    if (current.bytes().writeFixedBytes(range.bytes()).getLength()
-        < current.manifest().byteCount()) {
-      download = current;
-      sources.acceptPart();
-      return null;
-    }
     try {
-      CertifiedSnapshot snapshot = verifySnapshot(current.manifest(), current.bytes().toBytes());
+      current.chunks().addBytes(range.bytes());
+      if (current.chunks().getByteCount() < current.manifest().byteCount()) {
+        download = current;
+        sources.acceptPart();
+        return null;
+      }
+      CertifiedSnapshot snapshot = verifySnapshot(current.manifest(), current.chunks().getChunks());
       sources.acceptAnswer();
       overdueCount = 0;
       laterEpochExpiry.expire();
@@ -253,10 +251,7 @@ public final class SnapshotFetcher {
   }
 
   private void startDownload(SnapshotManifest manifest, long minHeight) {
-    long maxBytes =
-        Math.min(
-            states.getMaxStateBytes(verifiedEpoch.getConfiguration()),
-            CertifiedSnapshot.MAX_STATE_BYTES);
+    long maxBytes = CertifiedSnapshot.MAX_STATE_BYTES;
     String fault =
         manifest.byteCount() == 0 || manifest.byteCount() > maxBytes
             ? "it has " + manifest.byteCount() + " bytes, expected 1 to " + maxBytes
@@ -267,10 +262,12 @@ public final class SnapshotFetcher {
       // A snapshot leaves a gap, so a stalled replay that resumes is preferred to a near one.
       boolean isFarAhead =
           manifest.getHeight() - store.getCommittedHeight() >= options.snapshotLagBlocks();
+      Configuration configuration =
+          computeConfiguration(manifest.getHeight(), listSkippedBoundaries(manifest));
       download =
           new Download(
               manifest,
-              new Encoder(manifest.byteCount()),
+              new ChunkAssembler(states.createChunkCheck(manifest.summary(), configuration)),
               isFarAhead ? manifest.getHeight() : minHeight);
       sources.acceptPart();
     } else {
@@ -279,24 +276,32 @@ public final class SnapshotFetcher {
     }
   }
 
-  private CertifiedSnapshot verifySnapshot(SnapshotManifest manifest, Bytes encoding) {
-    List<Bytes> chunks =
-        Decoder.decodeAll(
-            encoding,
-            in ->
-                in.readList(
-                    StateTransfer.MAX_CHUNKS, chunk -> chunk.readBytes(encoding.getLength())));
-
-    // Replay may have passed some boundaries, and the certificate's epoch may follow the block's.
-    List<OrderCertificate> skipped =
-        boundaries.stream()
-            .filter(
-                boundary ->
-                    boundary.checkpoint().height() > store.getCommittedHeight()
-                        && boundary.checkpoint().height() <= manifest.getHeight())
-            .toList();
+  private CertifiedSnapshot verifySnapshot(SnapshotManifest manifest, List<Bytes> chunks) {
     return verifyState(
-        manifest.summary(), manifest.block(), skipped, manifest.logAccumulator(), chunks);
+        manifest.summary(),
+        manifest.block(),
+        listSkippedBoundaries(manifest),
+        manifest.logAccumulator(),
+        chunks);
+  }
+
+  /** Replay may have passed some boundaries, and the certificate's epoch may follow the block's. */
+  private List<OrderCertificate> listSkippedBoundaries(SnapshotManifest manifest) {
+    return boundaries.stream()
+        .filter(
+            boundary ->
+                boundary.checkpoint().height() > store.getCommittedHeight()
+                    && boundary.checkpoint().height() <= manifest.getHeight())
+        .toList();
+  }
+
+  private Configuration computeConfiguration(long height, List<OrderCertificate> skipped) {
+    return Configuration.createFirst(verifiedEpoch.getGenesis())
+        .advanceTo(
+            height,
+            Stream.concat(store.getBoundaries().stream(), skipped.stream())
+                .map(OrderCertificate::checkpoint)
+                .toList());
   }
 
   private CertifiedSnapshot verifyState(
@@ -305,13 +310,7 @@ public final class SnapshotFetcher {
       List<OrderCertificate> skipped,
       MerkleAccumulator logAccumulator,
       List<Bytes> chunks) {
-    Configuration configuration =
-        Configuration.createFirst(verifiedEpoch.getGenesis())
-            .advanceTo(
-                block.getHeight(),
-                Stream.concat(store.getBoundaries().stream(), skipped.stream())
-                    .map(OrderCertificate::checkpoint)
-                    .toList());
+    Configuration configuration = computeConfiguration(block.getHeight(), skipped);
     StateTransfer.VerifiedState state = states.verifyState(summary, chunks, configuration);
     return new CertifiedSnapshot(
         block, skipped, logAccumulator, state.outcomeAccumulator(), state.nextSequences(), chunks);

@@ -109,9 +109,7 @@ final class SnapshotSource {
 
   private @Nullable Pin pinState(SnapshotRequest request) {
     CertifiedState latest = states.getCertifiedState();
-    if (latest == null
-        || states.getMaxStateBytes(context.getLatestEpoch().getConfiguration())
-            > options.maxStateBytes()) {
+    if (latest == null || states.estimateStateBytes(latest) > options.maxStateBytes()) {
       return null;
     }
     Pin fresh = new Pin(latest, context.getNowMs());

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * @param idempotencyKey the payer's, or null if the payer used no gateway
  * @param attachment as the payer's caller sent it; empty if it is encrypted for other keys
  * @param time of the block that ordered it
+ * @param leg with {@code currency}, null unless it is one leg of the instruction at {@code index}
  */
 public record FeedPayment(
     long index,
@@ -34,7 +35,9 @@ public record FeedPayment(
     MessageCheck messageCheck,
     @Nullable Instant expiresAt,
     Outcome outcome,
-    Instant time) {
+    Instant time,
+    @Nullable Integer leg,
+    @Nullable String currency) {
   /** The last time that RFC 3339 can express in UTC. Any payer can write a later expiry. */
   private static final long MAX_TIME_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
@@ -61,6 +64,8 @@ public record FeedPayment(
             ? null
             : Instant.ofEpochMilli(Math.min(transfer.expiresAtMs(), MAX_TIME_MS)),
         executed.outcome(),
-        Instant.ofEpochMilli(executed.timestampMs()));
+        Instant.ofEpochMilli(executed.timestampMs()),
+        executed.leg() == null ? null : executed.leg().index(),
+        executed.leg() == null ? null : executed.leg().currency().toString());
   }
 }

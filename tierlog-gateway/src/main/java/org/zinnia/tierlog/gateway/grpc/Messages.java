@@ -89,7 +89,8 @@ final class Messages {
           .addAccountsBuilder()
           .setAccount(account.account().toString())
           .setOpening(account.opening())
-          .setClosing(account.closing());
+          .setClosing(account.closing())
+          .setCurrency(Objects.requireNonNullElse(account.currency(), ""));
     }
     return response.setFirstIndex(statement.firstIndex()).setEndIndex(statement.endIndex()).build();
   }
@@ -134,6 +135,13 @@ final class Messages {
               .setAttachment(wrapBytes(payment.attachment()));
       if (payment.expiresAt() != null) {
         message.setExpiresAt(payment.expiresAt().toString());
+      }
+      if (payment.leg() != null && payment.currency() != null) {
+        response
+            .getPaymentsBuilderList()
+            .getLast()
+            .setLeg(payment.leg())
+            .setCurrency(payment.currency());
       }
     }
     return response.setNextIndex(page.nextIndex()).build();

@@ -34,6 +34,7 @@ class MessagesTest {
             .setAccount("9999:99999")
             .setOpening(Long.MAX_VALUE)
             .setClosing(Long.MAX_VALUE)
+            .setCurrency("EUR")
             .build();
 
     assertThat(Messages.encodeStates(states).getSerializedSize()).isLessThanOrEqualTo(4 << 20);

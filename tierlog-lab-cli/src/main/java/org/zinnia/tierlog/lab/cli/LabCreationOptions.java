@@ -3,9 +3,12 @@ package org.zinnia.tierlog.lab.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import picocli.CommandLine.Option;
 
 /**
@@ -53,6 +56,12 @@ final class LabCreationOptions {
   @Nullable Integer accountsPerMember;
 
   @Option(
+      names = "--app-setting",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of the ledger, such as default_currency=EUR. Repeatable.")
+  Map<String, String> applicationSettings = new TreeMap<>();
+
+  @Option(
       names = "--cores-per-replica",
       paramLabel = "C",
       description =
@@ -77,6 +86,7 @@ final class LabCreationOptions {
         accountsPerMember,
         coresPerReplica,
         basePort,
-        hosts);
+        hosts,
+        applicationSettings.isEmpty() ? null : new ApplicationSpec(applicationSettings));
   }
 }

@@ -11,12 +11,18 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
+import org.zinnia.tierlog.ledger.settlement.SettlementFactory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
@@ -46,6 +52,7 @@ public final class LabCreator {
   private final int memberCount;
   private final int committeeCount;
   private final int accountCount;
+  private final ApplicationSpec application;
   private final LabSettings settings;
   private final Parameters parameters;
 
@@ -68,6 +75,13 @@ public final class LabCreator {
             options.accountsPerMember(),
             Math.min(MAX_DEFAULT_ACCOUNTS_PER_MEMBER, DEFAULT_TOTAL_ACCOUNTS / memberCount));
     Checks.checkRange("--accounts-per-member", accountCount, 1, 1 << 24);
+    application = requireNonNullElse(options.application(), ApplicationSpec.DEFAULT);
+    MemberInfo anyMember = new MemberInfo("lab", true, List.of(), Map.of());
+    new SettlementFactory()
+        .checkConfiguration(
+            null,
+            new ApplicationConfiguration(
+                Collections.nCopies(memberCount, anyMember), application.settings()));
     if (options.basePort() != null) {
       Checks.checkRange(
           "--base-port", options.basePort(), 1024, 65_536 - PORTS_PER_MEMBER * memberCount);
@@ -143,7 +157,7 @@ public final class LabCreator {
     Hash seed = Hash.compute(Bytes.encodeUtf8("lab seed " + settings.seed()));
     GenesisFile.write(
         root.resolve(LabDirectory.GENESIS_FILE),
-        new Genesis("lab", seed, committeeCount, parameters, members));
+        new Genesis("lab", seed, committeeCount, parameters, members).withApplication(application));
     Json.writeFile(root.resolve(LabDirectory.SETTINGS_FILE), settings);
   }
 

@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 
 /**
@@ -22,12 +24,13 @@ public record LabOptions(
     @Nullable Integer accountsPerMember,
     @Nullable Double coresPerReplica,
     @Nullable Integer basePort,
-    List<String> hosts) {
+    List<String> hosts,
+    @Nullable ApplicationSpec application) {
   /** Returns the options of a lab on this machine with all other defaults. */
   public static LabOptions createLocal(
       int memberCount, int committeeCount, NetworkProfile network) {
     return new LabOptions(
-        memberCount, committeeCount, network, null, null, null, null, null, null, List.of());
+        memberCount, committeeCount, network, null, null, null, null, null, null, List.of(), null);
   }
 
   /** Rejects any choice that differs from what {@code lab} was created with. */
@@ -44,6 +47,8 @@ public record LabOptions(
         "--accounts-per-member",
         accountsPerMember,
         genesis.members().getFirst().accountCount());
+    checkOption(
+        lab, "--app-setting", application, Configuration.createFirst(genesis).application());
     checkOption(lab, "--cores-per-replica", coresPerReplica, settings.coresPerReplica());
     checkOption(lab, "--base-port", basePort, genesis.members().getFirst().peerAddress().port());
     Checks.checkArgument(

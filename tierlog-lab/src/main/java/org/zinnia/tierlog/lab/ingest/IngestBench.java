@@ -65,7 +65,8 @@ public final class IngestBench {
         Math.ceilDiv(options.accountCount(), options.memberCount()),
         (double) options.coreCount(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   private static IngestResult runInLab(

@@ -112,7 +112,8 @@ public record StressBench(
                 /* accountsPerMember= */ null,
                 cpuCount == null ? CORES_PER_REPLICA : (double) cpuCount / layout.memberCount(),
                 /* basePort= */ null,
-                List.of()));
+                List.of(),
+                /* application= */ null));
     new LabLauncher(lab, progress).startLab(LaunchOptions.DEFAULT);
     if (cpuCount != null) {
       for (ProcessId id : new ReplicaProcesses(lab).findProcesses(lab.getMembers())) {

@@ -45,7 +45,8 @@ class LogExecutorTest {
     System.gc();
 
     assertThat(ledgers.getFirst().get()).isNull();
-    assertThat(executor.getMaxStateBytes(run.cluster.getEpoch(0).getConfiguration())).isPositive();
+    // This call also keeps the executor reachable during the collection.
+    assertThat(executor.getFirstSkippedHeight()).isZero();
   }
 
   /**

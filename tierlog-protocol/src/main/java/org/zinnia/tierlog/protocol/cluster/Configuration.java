@@ -24,7 +24,8 @@ public record Configuration(
     int version,
     int committeeCount,
     Parameters parameters,
-    List<Membership> memberships) {
+    List<Membership> memberships,
+    ApplicationSpec application) {
   public Configuration {
     long voterCount =
         memberships.stream().filter(entry -> entry.role() == Membership.Role.VOTER).count();
@@ -41,6 +42,11 @@ public record Configuration(
         "a governance key needs protocol version %d, but the configuration has version %d",
         ProtocolVersion.GOVERNANCE_KEYS,
         version);
+    Checks.checkArgument(
+        version >= ProtocolVersion.APPLICATIONS || application.equals(ApplicationSpec.DEFAULT),
+        "application settings need protocol version %d, but the configuration has version %d",
+        ProtocolVersion.APPLICATIONS,
+        version);
     memberships = List.copyOf(memberships);
   }
 
@@ -52,7 +58,8 @@ public record Configuration(
         genesis.parameters(),
         genesis.members().stream()
             .map(member -> Membership.create(member, Membership.Role.VOTER))
-            .toList());
+            .toList(),
+        Objects.requireNonNullElse(genesis.application(), ApplicationSpec.DEFAULT));
   }
 
   /**
@@ -70,7 +77,7 @@ public record Configuration(
     Checks.checkArgument(isLearner(id), "member %d is not a learner", id);
     List<Membership> next = new ArrayList<>(memberships);
     next.set(id, next.get(id).promoteToVoter());
-    return new Configuration(number, version, committeeCount, parameters, next);
+    return new Configuration(number, version, committeeCount, parameters, next, application);
   }
 
   /**
@@ -126,7 +133,8 @@ public record Configuration(
         Objects.requireNonNullElse(nextVersion, version),
         proposal.committeeCount(),
         proposal.parameters(),
-        next);
+        next,
+        Objects.requireNonNullElse(proposal.application(), application));
   }
 
   /** Rejects a proposal that was made for another configuration. */

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *
  * @param seed seeds the first committee assignment; it is chosen after all keys are
  * @param protocolVersion the {@link ProtocolVersion} of the first configuration
+ * @param application null for {@link ApplicationSpec#DEFAULT}
  */
 public record Genesis(
     String name,
@@ -27,7 +28,8 @@ public record Genesis(
     int committeeCount,
     Parameters parameters,
     List<Member> members,
-    int protocolVersion)
+    int protocolVersion,
+    @Nullable ApplicationSpec application)
     implements Encodable {
   public Genesis {
     Checks.checkRange("member count", members.size(), Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
@@ -35,6 +37,17 @@ public record Genesis(
     Checks.checkRange(
         "protocolVersion", protocolVersion, ProtocolVersion.FIRST, ProtocolVersion.LATEST);
     members = List.copyOf(members);
+  }
+
+  /** Creates a genesis without application settings. */
+  public Genesis(
+      String name,
+      Hash seed,
+      int committeeCount,
+      Parameters parameters,
+      List<Member> members,
+      int protocolVersion) {
+    this(name, seed, committeeCount, parameters, members, protocolVersion, null);
   }
 
   /** Creates the genesis of a new cluster, which starts at this build's protocol version. */
@@ -51,14 +64,28 @@ public record Genesis(
       @JsonProperty("parameters") Parameters parameters,
       @JsonProperty("members") List<Member> members,
       @JsonProperty("protocol_version") @JsonSetter(nulls = Nulls.SET)
-          @Nullable Integer protocolVersion) {
+          @Nullable Integer protocolVersion,
+      @JsonProperty("application") @JsonSetter(nulls = Nulls.SET)
+          @Nullable ApplicationSpec application) {
     return new Genesis(
         name,
         seed,
         committeeCount,
         parameters,
         members,
-        Objects.requireNonNullElse(protocolVersion, ProtocolVersion.FIRST));
+        Objects.requireNonNullElse(protocolVersion, ProtocolVersion.FIRST),
+        application);
+  }
+
+  public Genesis withApplication(ApplicationSpec spec) {
+    return new Genesis(
+        name,
+        seed,
+        committeeCount,
+        parameters,
+        members,
+        protocolVersion,
+        spec.equals(ApplicationSpec.DEFAULT) ? null : spec);
   }
 
   /** Returns the digest that every signature of this cluster covers. */
@@ -83,6 +110,7 @@ public record Genesis(
         .writeString(name)
         .write(seed)
         .writeInt(committeeCount)
+        .writeExtension(application, Encoder::write)
         .write(parameters)
         .writeList(members);
   }

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param changedMembers the members to add or to describe anew, in ascending order of id
  * @param removedMembers the ids of the members to remove, in ascending order
  * @param protocolVersion the next protocol version, or null to keep the current one
+ * @param application replaces the current one, or is null to keep it
  */
 public record GovernanceProposal(
     long configurationNumber,
@@ -30,7 +31,8 @@ public record GovernanceProposal(
     List<Integer> removedMembers,
     int committeeCount,
     Parameters parameters,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Integer protocolVersion)
+    @JsonSetter(nulls = Nulls.SET) @Nullable Integer protocolVersion,
+    @JsonSetter(nulls = Nulls.SET) @Nullable ApplicationSpec application)
     implements Encodable {
   /** A boundary certificate contains its proposal, and one message holds 64 of them. */
   public static final int MAX_BYTES = 32 << 10;
@@ -44,7 +46,27 @@ public record GovernanceProposal(
     removedMembers = List.copyOf(removedMembers);
   }
 
-  /** Creates a proposal that keeps the protocol version. */
+  /** Creates a proposal that keeps the application settings. */
+  public GovernanceProposal(
+      long configurationNumber,
+      long expiresAtMs,
+      List<MemberChange> changedMembers,
+      List<Integer> removedMembers,
+      int committeeCount,
+      Parameters parameters,
+      @Nullable Integer protocolVersion) {
+    this(
+        configurationNumber,
+        expiresAtMs,
+        changedMembers,
+        removedMembers,
+        committeeCount,
+        parameters,
+        protocolVersion,
+        null);
+  }
+
+  /** Creates a proposal that also keeps the protocol version. */
   public GovernanceProposal(
       long configurationNumber,
       long expiresAtMs,
@@ -73,15 +95,22 @@ public record GovernanceProposal(
   public static GovernanceProposal decode(Decoder decoder) {
     int start = decoder.getOffset();
     Integer protocolVersion = decoder.readExtension(Decoder::readInt);
+    long configurationNumber = decoder.readLong();
+    long expiresAtMs = decoder.readLong();
+    List<MemberChange> changedMembers = decoder.readList(Limits.MAX_MEMBERS, MemberChange::decode);
+    List<Integer> removedMembers = decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt);
+    int committeeCount = decoder.readInt();
+    ApplicationSpec application = decoder.readExtension(ApplicationSpec::decode);
     GovernanceProposal proposal =
         new GovernanceProposal(
-            decoder.readLong(),
-            decoder.readLong(),
-            decoder.readList(Limits.MAX_MEMBERS, MemberChange::decode),
-            decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
-            decoder.readInt(),
+            configurationNumber,
+            expiresAtMs,
+            changedMembers,
+            removedMembers,
+            committeeCount,
             Parameters.decode(decoder),
-            protocolVersion);
+            protocolVersion,
+            application);
     checkSize(decoder.getOffset() - start);
     return proposal;
   }
@@ -109,6 +138,7 @@ public record GovernanceProposal(
             || !changedMembers.isEmpty()
             || !removedMembers.isEmpty()
             || committeeCount != current.committeeCount()
+            || !next.application().equals(current.application())
             || !parameters.equals(current.parameters()),
         "the proposal changes nothing");
     if (!parameters.equals(current.parameters())) {
@@ -134,6 +164,7 @@ public record GovernanceProposal(
         .writeList(changedMembers)
         .writeList(removedMembers, Encoder::writeInt)
         .writeInt(committeeCount)
+        .writeExtension(application, Encoder::write)
         .write(parameters);
   }
 }

@@ -29,6 +29,9 @@ public final class ProtocolVersion {
   /** The first version in which every bundle names its term, and a gateway's its generation. */
   public static final int BUNDLE_REVOCATION = 4;
 
+  /** The first version in which the ledger is an application on a Merkle key-value state. */
+  public static final int APPLICATIONS = 4;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 4;
 

@@ -8,13 +8,21 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
-/** One of a member's accounts. A member joins with a fixed number of them; indexes count from 0. */
+/** One of a member's accounts. Indexes count from 0. */
 public record AccountId(int member, int index) implements Encodable {
+  /** Above the index of every real account. */
+  private static final int ISSUANCE_INDEX = 999_999_999;
+
   private static final Pattern TEXT_FORM = Pattern.compile("[0-9]{1,9}:[0-9]{1,9}");
 
   public AccountId {
     Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     Checks.checkRange("account index", index, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns the id that statements show as the other side when {@code issuer} funds or defunds. */
+  public static AccountId createIssuance(int issuer) {
+    return new AccountId(issuer, ISSUANCE_INDEX);
   }
 
   public static AccountId decode(Decoder decoder) {
@@ -30,13 +38,18 @@ public record AccountId(int member, int index) implements Encodable {
         Integer.parseInt(text.substring(0, colon)), Integer.parseInt(text.substring(colon + 1)));
   }
 
-  /** Rejects an account that no current or removed member of {@code configuration} has. */
+  /** Returns whether members can have opened accounts, which needs a setting of the ledger. */
+  public static boolean allowsOpenedAccounts(Configuration configuration) {
+    return !configuration.application().settings().isEmpty();
+  }
+
+  /** Rejects an account that no current or removed member of {@code configuration} can have. */
   public void checkExists(Configuration configuration) {
     Checks.checkRange(
         "the member of account " + this, member, 0, configuration.memberships().size() - 1);
     int accountCount = configuration.getMember(member).accountCount();
     Checks.checkArgument(
-        index < accountCount,
+        index < accountCount || allowsOpenedAccounts(configuration),
         "account %s does not exist: member %d has %d accounts",
         this,
         member,

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.ledger;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -25,10 +26,10 @@ public final class MessageRecipients {
 
   private MessageRecipients() {}
 
-  /** Returns whether a range of {@code source} starts like a message. It allocates nothing. */
-  public static boolean hasMessagePrefix(Bytes source, int offset, int length) {
+  /** Returns whether {@code source} has a message at {@code offset}. It allocates nothing. */
+  public static boolean hasMessagePrefix(ByteBuffer source, int offset) {
     for (int i = 0; i < PREFIX.getLength(); i++) {
-      if (i == length || source.getByte(offset + i) != PREFIX.getByte(i)) {
+      if (offset + i == source.limit() || source.get(offset + i) != PREFIX.getByte(i)) {
         return false;
       }
     }
@@ -41,7 +42,7 @@ public final class MessageRecipients {
    */
   public static boolean excludesKeys(Bytes attachment, List<Bytes> clientKeys) {
     int length = attachment.getLength();
-    if (length < KEY_OFFSET || !hasMessagePrefix(attachment, 0, length)) {
+    if (length < KEY_OFFSET || !attachment.slice(0, PREFIX.getLength()).equals(PREFIX)) {
       return false;
     }
     int keyLength = attachment.slice(KEY_LENGTH_OFFSET, Integer.BYTES).asByteBuffer().getInt();

@@ -1,12 +1,13 @@
 package org.zinnia.tierlog.protocol.ledger;
 
-import java.util.List;
 import java.util.Locale;
-import org.zinnia.tierlog.protocol.Checks;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What executing an instruction did. Only {@link #SETTLED} changes balances. Where several causes
- * of rejection apply, the outcome is the first one in this order.
+ * of rejection apply, docs/ledger.md gives their precedence.
  */
 public enum Outcome {
   SETTLED(0),
@@ -25,9 +26,37 @@ public enum Outcome {
    * Its attachment is a gateway's message that is encrypted for none of the payee's current client
    * keys. It precedes {@link #INSUFFICIENT_FUNDS}.
    */
-  UNREADABLE_MESSAGE(7);
+  UNREADABLE_MESSAGE(7),
+  OPENED(16),
+  CLOSED(17),
+  /** The amounts are held. The instruction's log index is the id of the reservation. */
+  RESERVED(18),
+  VOIDED(19),
+  /** An account that it names has been closed. */
+  ACCOUNT_CLOSED(20),
+  /** An account has another currency than it names, or for a plain transfer, than the default. */
+  CURRENCY_MISMATCH(21),
+  /** Governance has not named the default currency, or the currency of a new account. */
+  UNKNOWN_CURRENCY(22),
+  /** The signing member does not own the account that it opens or closes. */
+  NOT_ACCOUNT_OWNER(23),
+  /** The account is open, or has been closed. */
+  ACCOUNT_EXISTS(24),
+  ACCOUNT_NOT_EMPTY(25),
+  NOT_ISSUER(26),
+  /** The reservation has never existed, or has been posted, voided or released by its expiry. */
+  UNKNOWN_RESERVATION(27),
+  /** The legs differ from those of the reservation. */
+  RESERVATION_MISMATCH(28),
+  /** The signing member neither pays nor receives a leg of the reservation. */
+  NOT_PARTY(29),
+  /** It would exceed a limit on a member's accounts or reserved legs, or on a reserved amount. */
+  LIMIT_EXCEEDED(30),
+  /** The application threw an exception, and the instruction's writes were rolled back. */
+  APPLICATION_ERROR(255);
 
-  private static final List<Outcome> BY_CODE = List.of(values());
+  private static final Map<Byte, Outcome> BY_CODE =
+      Stream.of(values()).collect(Collectors.toMap(Outcome::getCode, outcome -> outcome));
 
   private final byte code;
 
@@ -36,20 +65,24 @@ public enum Outcome {
   }
 
   public static Outcome fromCode(byte code) {
-    Checks.checkRange("outcome code", code, 0, BY_CODE.size() - 1);
-    return BY_CODE.get(code);
+    Outcome outcome = BY_CODE.get(code);
+    if (outcome == null) {
+      throw new IllegalArgumentException(
+          "outcome code is " + Byte.toUnsignedInt(code) + ", which this build does not know");
+    }
+    return outcome;
   }
 
   /** Parses a result of {@link #formatName}, in any letter case. */
   public static Outcome parseName(String name) {
-    return BY_CODE.stream()
+    return Stream.of(values())
         .filter(outcome -> outcome.name().equalsIgnoreCase(name))
         .findFirst()
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
                     "\"%s\" is unknown, expected one of %s"
-                        .formatted(name, BY_CODE.stream().map(Outcome::formatName).toList())));
+                        .formatted(name, Stream.of(values()).map(Outcome::formatName).toList())));
   }
 
   /** Returns the name that files and commands use. */
@@ -60,5 +93,13 @@ public enum Outcome {
   /** Returns the byte that {@link BlockOutcomes} records. */
   public byte getCode() {
     return code;
+  }
+
+  /** Returns whether the instruction has had no effect. */
+  public boolean isRejection() {
+    return switch (this) {
+      case SETTLED, OPENED, CLOSED, RESERVED, VOIDED -> false;
+      default -> true;
+    };
   }
 }

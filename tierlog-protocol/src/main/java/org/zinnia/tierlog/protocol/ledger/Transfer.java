@@ -114,7 +114,9 @@ public record Transfer(
    */
   public static boolean isPaymentBy(int member, Bytes instruction) {
     Transfer header = parseHeader(instruction);
-    return header != null && header.payer().member() == member;
+    return header == null
+        ? LedgerInstruction.tryParse(instruction) != null
+        : header.payer().member() == member;
   }
 
   /** Returns the transfer without its attachment, or null if {@code instruction} is not one. */

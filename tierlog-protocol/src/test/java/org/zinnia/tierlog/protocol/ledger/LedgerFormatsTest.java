@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -66,6 +67,25 @@ class LedgerFormatsTest {
             "BALANCE_OVERFLOW",
             "EXPIRED",
             "UNREADABLE_MESSAGE");
+    assertThat(IntStream.rangeClosed(16, 30).mapToObj(code -> Outcome.fromCode((byte) code).name()))
+        .containsExactly(
+            "OPENED",
+            "CLOSED",
+            "RESERVED",
+            "VOIDED",
+            "ACCOUNT_CLOSED",
+            "CURRENCY_MISMATCH",
+            "UNKNOWN_CURRENCY",
+            "NOT_ACCOUNT_OWNER",
+            "ACCOUNT_EXISTS",
+            "ACCOUNT_NOT_EMPTY",
+            "NOT_ISSUER",
+            "UNKNOWN_RESERVATION",
+            "RESERVATION_MISMATCH",
+            "NOT_PARTY",
+            "LIMIT_EXCEEDED");
+    assertThat(Outcome.fromCode((byte) OutcomeCode.APPLICATION_ERROR.code()))
+        .isEqualTo(Outcome.APPLICATION_ERROR);
     assertThat(Outcome.values())
         .allSatisfy(outcome -> assertThat(Outcome.fromCode(outcome.getCode())).isEqualTo(outcome));
     assertThatThrownBy(() -> Outcome.fromCode((byte) 8)).hasMessageContaining("outcome code is 8");

@@ -28,6 +28,7 @@ import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
+import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
@@ -129,6 +130,11 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   @Override
   public void getBalance(GetBalanceRequest request, StreamObserver<StateResponse> response) {
     startUnaryRead(handlers::getBalance, request, response);
+  }
+
+  @Override
+  public void queryState(QueryStateRequest request, StreamObserver<StateResponse> response) {
+    startUnaryRead(handlers::queryState, request, response);
   }
 
   @Override

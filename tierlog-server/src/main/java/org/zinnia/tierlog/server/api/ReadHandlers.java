@@ -13,7 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.core.execution.CertifiedState;
+import org.zinnia.tierlog.core.execution.StateMachine;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.query.LocatedRun;
 import org.zinnia.tierlog.core.query.ProofBuilder;
@@ -33,6 +36,7 @@ import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
+import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
@@ -43,6 +47,7 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -264,11 +269,40 @@ final class ReadHandlers {
   StateResponse getBalance(GetBalanceRequest request, Scope scope)
       throws InterruptedException, StatusException {
     int accountCount = findMember(request.getMember()).accountCount();
-    checkField("account", request.getAccount(), 0, accountCount - 1);
+    boolean allowsOpened =
+        AccountId.allowsOpenedAccounts(epochs.getLatestEpoch().getConfiguration());
+    checkField(
+        "account", request.getAccount(), 0, allowsOpened ? Integer.MAX_VALUE : accountCount - 1);
     long minIndex = checkCounter("min_index", request.getMinIndex());
+    int lastAccount = Math.max(request.getAccount(), request.getLastAccount());
+    AccountRange range = new AccountRange(request.getMember(), request.getAccount(), lastAccount);
+    return proveState(scope, minIndex, snapshot -> snapshot.answerQuery(range.toBytes()));
+  }
+
+  StateResponse queryState(QueryStateRequest request, Scope scope)
+      throws InterruptedException, StatusException {
+    long minIndex = checkCounter("min_index", request.getMinIndex());
+    Query query = parseQuery(request);
+    return proveState(scope, minIndex, snapshot -> snapshot.proveRows(query));
+  }
+
+  /** A proof may have megabytes, so it counts toward the caller's limit on concurrent reads. */
+  private static StateResponse proveState(
+      Scope scope, long minIndex, Function<StateMachine.Snapshot, Bytes> prover)
+      throws InterruptedException, StatusException {
     CertifiedState state = scope.awaitState(minIndex, minIndex);
-    AccountId account = new AccountId(request.getMember(), request.getAccount());
-    return encodeState(state, state.application().answerQuery(account.toBytes()));
+    return encodeState(state, scope.readStore(() -> prover.apply(state.application())));
+  }
+
+  private static Query parseQuery(QueryStateRequest request) throws StatusException {
+    try {
+      return Query.selectRange(
+          new Table(request.getTableId(), "table_id", request.getFirstKey().size()),
+          request.getFirstKey().toByteArray(),
+          request.getLastKey().toByteArray());
+    } catch (IllegalArgumentException e) {
+      throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asException();
+    }
   }
 
   private static StateResponse encodeState(CertifiedState state, Bytes proof) {

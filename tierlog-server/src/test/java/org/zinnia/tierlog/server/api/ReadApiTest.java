@@ -38,10 +38,11 @@ import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.BalancePageProof;
+import org.zinnia.tierlog.protocol.ledger.Account;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Run;
@@ -269,10 +270,13 @@ class ReadApiTest {
         .isEqualTo(outcomesProof.outcomes().codes().getLength() - 1);
     assertThatThrownBy(() -> stub.getOutcomes(pageRequest.setCodeOffset(7).build()))
         .hasMessageStartingWith("INVALID_ARGUMENT: code_offset");
-    BalancePageProof balanceProof = decodeField(balance.get().getProof(), BalancePageProof::decode);
-    assertThat(balanceProof.computeApplicationDigest())
-        .isEqualTo(verifySummary(balance.get()).applicationDigest());
-    assertThat(balanceProof.page().getBalance(new AccountId(2, 0))).isEqualTo(1002);
+    AccountRange range = new AccountRange(2, 0, 0);
+    assertThat(
+            decodeField(balance.get().getProof(), AccountsProof::decode)
+                .verifyAccounts(range, verifySummary(balance.get()).applicationDigest())
+                .accounts())
+        .map(Account::balance)
+        .containsExactly(1002L);
   }
 
   @Test

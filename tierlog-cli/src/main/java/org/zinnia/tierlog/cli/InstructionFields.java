@@ -1,0 +1,68 @@
+package org.zinnia.tierlog.cli;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
+
+/**
+ * What {@code verify} shows of a {@link LedgerInstruction}. A field that it lacks is null.
+ *
+ * @param kind named like the option of {@code submit}
+ */
+record InstructionFields(
+    String kind,
+    @Nullable String account,
+    @Nullable String currency,
+    @Nullable Long reservation,
+    List<LegFields> legs) {
+  record LegFields(String payer, String payee, long amount, String currency) {
+    static List<LegFields> convertLegs(List<Leg> legs) {
+      return legs.stream()
+          .map(
+              leg ->
+                  new LegFields(
+                      leg.payer().toString(),
+                      leg.payee().toString(),
+                      leg.amount(),
+                      leg.currency().toString()))
+          .toList();
+    }
+
+    static String formatLegs(List<LegFields> legs) {
+      return legs.stream()
+          .map(leg -> leg.amount + " " + leg.currency + " from " + leg.payer + " to " + leg.payee)
+          .collect(Collectors.joining(" and "));
+    }
+  }
+
+  static InstructionFields create(LedgerInstruction instruction, int signer) {
+    List<LegFields> legs = LegFields.convertLegs(instruction.listSettledLegs(signer));
+    return switch (instruction) {
+      case LedgerInstruction.OpenAccount open ->
+          new InstructionFields(
+              "open_account", open.account().toString(), open.currency().toString(), null, legs);
+      case LedgerInstruction.CloseAccount close ->
+          new InstructionFields("close_account", close.account().toString(), null, null, legs);
+      case LedgerInstruction.Fund _ -> new InstructionFields("fund", null, null, null, legs);
+      case LedgerInstruction.Defund _ -> new InstructionFields("defund", null, null, null, legs);
+      case LedgerInstruction.LinkedTransfers _ ->
+          new InstructionFields("linked", null, null, null, legs);
+      case LedgerInstruction.Reserve reserve ->
+          new InstructionFields("reserve", null, null, null, LegFields.convertLegs(reserve.legs()));
+      case LedgerInstruction.PostReservation post ->
+          new InstructionFields("post", null, null, post.reservationId(), legs);
+      case LedgerInstruction.VoidReservation voided ->
+          new InstructionFields("void", null, null, voided.reservationId(), legs);
+    };
+  }
+
+  String formatText() {
+    return kind
+        + (account == null ? "" : " " + account)
+        + (currency == null ? "" : " in " + currency)
+        + (reservation == null ? "" : " reservation " + reservation)
+        + (legs.isEmpty() ? "" : ": " + LegFields.formatLegs(legs));
+  }
+}

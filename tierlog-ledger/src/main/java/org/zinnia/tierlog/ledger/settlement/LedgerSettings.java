@@ -1,0 +1,93 @@
+package org.zinnia.tierlog.ledger.settlement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+
+/**
+ * The ledger's view of the application settings. An invalid setting is ignored and listed in {@link
+ * #listErrors}, since a recorded configuration cannot be refused. Immutable.
+ */
+final class LedgerSettings {
+  static final String DEFAULT_CURRENCY = "default_currency";
+
+  private static final String ISSUER_PREFIX = "issuer.";
+  private static final String MAX_ACCOUNTS = "max_accounts_per_member";
+  private static final String MAX_RESERVED_LEGS = "max_reserved_legs_per_member";
+  private static final int MAX_LIMIT = 1 << 24;
+
+  private final Map<CurrencyCode, Integer> issuers = new HashMap<>();
+  private final List<String> errors = new ArrayList<>();
+  private @Nullable CurrencyCode defaultCurrency;
+  private int maxAccountCount = 1 << 16;
+  private int maxReservedLegCount = 1 << 14;
+
+  LedgerSettings(ApplicationConfiguration configuration) {
+    for (Map.Entry<String, String> setting : configuration.settings().entrySet()) {
+      try {
+        parseSetting(setting.getKey(), setting.getValue(), configuration.members().size());
+      } catch (IllegalArgumentException e) {
+        errors.add("setting " + setting.getKey() + ": " + e.getMessage());
+      }
+    }
+    if (defaultCurrency == null && !issuers.isEmpty()) {
+      errors.add("an issuer needs the setting " + DEFAULT_CURRENCY);
+    }
+  }
+
+  private void parseSetting(String name, String value, int memberCount) {
+    switch (name) {
+      case DEFAULT_CURRENCY -> defaultCurrency = CurrencyCode.parse(value);
+      case MAX_ACCOUNTS -> maxAccountCount = parseInteger(value, MAX_LIMIT);
+      case MAX_RESERVED_LEGS -> maxReservedLegCount = parseInteger(value, MAX_LIMIT);
+      default -> {
+        Checks.checkArgument(
+            name.matches(Pattern.quote(ISSUER_PREFIX) + "[A-Z]{3}"),
+            "the name is unknown, expected %s, %s, %s, or one like %sEUR",
+            DEFAULT_CURRENCY,
+            MAX_ACCOUNTS,
+            MAX_RESERVED_LEGS,
+            ISSUER_PREFIX);
+        issuers.put(
+            CurrencyCode.parse(name.substring(ISSUER_PREFIX.length())),
+            parseInteger(value, memberCount - 1));
+      }
+    }
+  }
+
+  private static int parseInteger(String value, int maximum) {
+    Checks.checkArgument(
+        value.matches("[0-9]{1,9}") && Integer.parseInt(value) <= maximum,
+        "the value is \"%s\", expected 0 to %d",
+        value,
+        maximum);
+    return Integer.parseInt(value);
+  }
+
+  List<String> listErrors() {
+    return List.copyOf(errors);
+  }
+
+  @Nullable CurrencyCode getDefaultCurrency() {
+    return defaultCurrency;
+  }
+
+  @Nullable Integer findIssuer(CurrencyCode currency) {
+    return issuers.get(currency);
+  }
+
+  /** An instruction opens only accounts with an index below this. */
+  int getMaxAccountCount() {
+    return maxAccountCount;
+  }
+
+  int getMaxReservedLegCount() {
+    return maxReservedLegCount;
+  }
+}

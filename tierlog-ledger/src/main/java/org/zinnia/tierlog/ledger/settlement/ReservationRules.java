@@ -1,0 +1,169 @@
+package org.zinnia.tierlog.ledger.settlement;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.BlockContext;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.application.State;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.LedgerTables;
+import org.zinnia.tierlog.protocol.ledger.Leg;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Reservation;
+
+/**
+ * Creates, posts, voids and expires reservations. Each of the last three removes the reservation,
+ * and its id is a log index that never recurs, so at most one of them takes effect.
+ */
+final class ReservationRules {
+  /** Bounds the end-of-block hook. The remaining expired reservations wait for the next block. */
+  static final int MAX_EXPIRED_LEGS_PER_BLOCK = 1 << 14;
+
+  private final LedgerSettings settings;
+  private final Balances balances;
+
+  ReservationRules(LedgerSettings settings, Balances balances) {
+    this.settings = settings;
+    this.balances = balances;
+  }
+
+  Outcome createReservation(BlockContext context, long id, Reservation reservation) {
+    State state = context.getState();
+    if (countPaidLegs(reservation, reservation.member()) == 0) {
+      return Outcome.NOT_PAYER_MEMBER;
+    }
+    if (context.getTimestampMs() > reservation.expiresAtMs()) {
+      return Outcome.EXPIRED;
+    }
+    for (Leg leg : reservation.legs()) {
+      Outcome outcome = balances.checkLeg(state, leg);
+      if (outcome == null && leg.payer().member() == reservation.member()) {
+        outcome = Balances.holdAmount(state, leg);
+      }
+      if (outcome != null && outcome.isRejection()) {
+        return outcome;
+      }
+    }
+    long legCount = addLegCount(state, reservation.member(), reservation.legs().size());
+    if (legCount > settings.getMaxReservedLegCount()) {
+      return Outcome.LIMIT_EXCEEDED;
+    }
+    state.putValue(
+        LedgerTables.RESERVATIONS,
+        LedgerTables.createReservationKey(id),
+        reservation.toBytes().toArray());
+    state.putValue(
+        LedgerTables.EXPIRIES,
+        LedgerTables.createExpiryKey(reservation.expiresAtMs(), id),
+        new byte[0]);
+    LedgerEvents.emitExecuted(context, reservation.legs());
+    return Outcome.RESERVED;
+  }
+
+  Outcome postReservation(
+      BlockContext context, int signer, LedgerInstruction.PostReservation post) {
+    State state = context.getState();
+    Reservation reservation = findReservation(state, post.reservationId());
+    if (reservation == null) {
+      return Outcome.UNKNOWN_RESERVATION;
+    }
+    if (!isParty(reservation, signer)) {
+      return Outcome.NOT_PARTY;
+    }
+    if (!reservation.legs().equals(post.legs())) {
+      return Outcome.RESERVATION_MISMATCH;
+    }
+    for (Leg leg : reservation.legs()) {
+      if (leg.payer().member() != signer && leg.payer().member() != reservation.member()) {
+        return Outcome.NOT_PAYER_MEMBER;
+      }
+    }
+    if (context.getTimestampMs() > reservation.expiresAtMs()) {
+      return Outcome.EXPIRED;
+    }
+    releaseReservation(state, post.reservationId(), reservation);
+    LedgerEvents.emitExecuted(context, reservation.legs());
+    return balances.settleLegs(state, reservation.legs());
+  }
+
+  Outcome voidReservation(BlockContext context, int signer, long id) {
+    Reservation reservation = findReservation(context.getState(), id);
+    if (reservation == null) {
+      return Outcome.UNKNOWN_RESERVATION;
+    }
+    if (!isParty(reservation, signer)) {
+      return Outcome.NOT_PARTY;
+    }
+    releaseReservation(context.getState(), id, reservation);
+    LedgerEvents.emitExecuted(context, reservation.legs());
+    return Outcome.VOIDED;
+  }
+
+  /** Releases the reservations whose expiry interval has ended, the earliest first. */
+  void expireReservations(BlockContext context) {
+    long lastExpiryMs = context.getTimestampMs() - LedgerTables.EXPIRY_INTERVAL_MS;
+    if (lastExpiryMs < 0) {
+      return;
+    }
+    State state = context.getState();
+    Query expired =
+        Query.selectRange(
+            LedgerTables.EXPIRIES,
+            LedgerTables.createExpiryKey(0, 0),
+            LedgerTables.createExpiryKey(lastExpiryMs, Long.MAX_VALUE));
+    int legCount = 0;
+    for (Row row : state.listRows(expired, MAX_EXPIRED_LEGS_PER_BLOCK)) {
+      long id = ByteBuffer.wrap(row.getKey()).getLong(Long.BYTES);
+      Reservation reservation = Objects.requireNonNull(findReservation(state, id));
+      legCount += reservation.legs().size();
+      if (legCount > MAX_EXPIRED_LEGS_PER_BLOCK) {
+        return;
+      }
+      releaseReservation(state, id, reservation);
+      LedgerEvents.emitExpired(context, id, reservation.legs());
+    }
+  }
+
+  private static @Nullable Reservation findReservation(State state, long id) {
+    byte[] value = state.getValue(LedgerTables.RESERVATIONS, LedgerTables.createReservationKey(id));
+    return value == null ? null : Reservation.parse(value);
+  }
+
+  private static void releaseReservation(State state, long id, Reservation reservation) {
+    for (Leg leg : reservation.legs()) {
+      if (leg.payer().member() == reservation.member()) {
+        Balances.releaseAmount(state, leg);
+      }
+    }
+    addLegCount(state, reservation.member(), -reservation.legs().size());
+    state.removeValue(LedgerTables.RESERVATIONS, LedgerTables.createReservationKey(id));
+    state.removeValue(
+        LedgerTables.EXPIRIES, LedgerTables.createExpiryKey(reservation.expiresAtMs(), id));
+  }
+
+  /** Changes the leg count of the member's reservations, and returns the new one. */
+  private static long addLegCount(State state, int member, int change) {
+    long legCount = state.getLong(LedgerTables.MEMBERS, member, 0) + change;
+    state.putLong(LedgerTables.MEMBERS, member, legCount);
+    return legCount;
+  }
+
+  private static int countPaidLegs(Reservation reservation, int member) {
+    int legCount = 0;
+    for (Leg leg : reservation.legs()) {
+      legCount += leg.payer().member() == member ? 1 : 0;
+    }
+    return legCount;
+  }
+
+  private static boolean isParty(Reservation reservation, int member) {
+    for (Leg leg : reservation.legs()) {
+      if (leg.involvesMember(member)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,239 @@
+package org.zinnia.tierlog.protocol.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.Prefetcher;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+
+/**
+ * An instruction of the ledger other than a plain {@link Transfer}, from {@link
+ * ProtocolVersion#APPLICATIONS}.
+ *
+ * <pre>
+ * 3 (1) | "TLLEDGER" (8) | kind (1) | the record's fields | attachment, which the ledger ignores
+ * </pre>
+ *
+ * <p>Each names all the money that it moves. A receipt or a statement therefore needs only the
+ * instruction and its outcome, and no earlier state.
+ */
+public sealed interface LedgerInstruction extends Encodable {
+  /** The tag keeps other records that start with the same byte from becoming instructions. */
+  Bytes PREFIX = Bytes.encodeUtf8("\3TLLEDGER");
+
+  /** The size of the largest instruction without an attachment. */
+  int MAX_BYTES = PREFIX.getLength() + 1 + Long.BYTES + Integer.BYTES + Leg.MAX_COUNT * Leg.BYTES;
+
+  /** Returns what moves if {@code signingMember} signs it and its outcome is {@code SETTLED}. */
+  default List<Leg> listSettledLegs(int signingMember) {
+    return List.of();
+  }
+
+  /** Parses an instruction without its attachment, or returns null if it is not a valid one. */
+  static @Nullable LedgerInstruction tryParse(Bytes instruction) {
+    int prefixLength = PREFIX.getLength();
+    if (instruction.getLength() <= prefixLength
+        || !instruction.slice(0, prefixLength).equals(PREFIX)) {
+      return null;
+    }
+    Decoder in = new Decoder(instruction);
+    in.skipBytes(prefixLength);
+    try {
+      return switch (in.readByte()) {
+        case OpenAccount.KIND -> new OpenAccount(AccountId.decode(in), CurrencyCode.decode(in));
+        case CloseAccount.KIND -> new CloseAccount(AccountId.decode(in));
+        case Fund.KIND -> new Fund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
+        case Defund.KIND ->
+            new Defund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
+        case LinkedTransfers.KIND -> new LinkedTransfers(in.readLong(), Leg.decodeList(in));
+        case Reserve.KIND -> new Reserve(in.readLong(), Leg.decodeList(in));
+        case PostReservation.KIND -> new PostReservation(in.readLong(), Leg.decodeList(in));
+        case VoidReservation.KIND -> new VoidReservation(in.readLong());
+        default -> null;
+      };
+    } catch (DecodeException | IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  /** Names the account rows of an encoded instruction, without decoding or validating it. */
+  static void prefetchRows(ByteBuffer instruction, Prefetcher prefetcher) {
+    int fieldsOffset = PREFIX.getLength() + 1;
+    if (instruction.limit() < fieldsOffset + Long.BYTES
+        || instruction.get(0) != PREFIX.getByte(0)) {
+      return;
+    }
+    int kind = instruction.get(PREFIX.getLength());
+    int offset = fieldsOffset + Long.BYTES + Integer.BYTES;
+    if (kind <= Defund.KIND) {
+      prefetcher.prefetchRow(LedgerTables.ACCOUNTS, instruction.getLong(fieldsOffset));
+    } else if (kind <= PostReservation.KIND && offset < instruction.limit()) {
+      int legCount = Math.clamp(instruction.getInt(offset - Integer.BYTES), 0, Leg.MAX_COUNT);
+      int endOffset = Math.min(instruction.limit(), offset + legCount * Leg.BYTES);
+      for (; offset + Leg.BYTES <= endOffset; offset += Leg.BYTES) {
+        prefetcher.prefetchRow(LedgerTables.ACCOUNTS, instruction.getLong(offset));
+        prefetcher.prefetchRow(LedgerTables.ACCOUNTS, instruction.getLong(offset + Long.BYTES));
+        if (kind != LinkedTransfers.KIND) {
+          prefetcher.prefetchRow(LedgerTables.RESERVED_AMOUNTS, instruction.getLong(offset));
+        }
+      }
+    }
+  }
+
+  private static Encoder writeHeader(Encoder encoder, int kind) {
+    return encoder.writeFixedBytes(PREFIX).writeByte(kind);
+  }
+
+  /** Opens an empty account of the signing member, at an index that it has never used. */
+  record OpenAccount(AccountId account, CurrencyCode currency) implements LedgerInstruction {
+    private static final int KIND = 0;
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).write(account).write(currency);
+    }
+  }
+
+  /** Closes an empty account of the signing member, permanently. */
+  record CloseAccount(AccountId account) implements LedgerInstruction {
+    private static final int KIND = 1;
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).write(account);
+    }
+  }
+
+  /** Creates money in any member's account. The issuer of the currency signs it. */
+  record Fund(AccountId account, long amount, CurrencyCode currency) implements LedgerInstruction {
+    private static final int KIND = 2;
+
+    public Fund {
+      Checks.checkRange("amount", amount, 1, Long.MAX_VALUE);
+    }
+
+    @Override
+    public List<Leg> listSettledLegs(int signingMember) {
+      return List.of(new Leg(AccountId.createIssuance(signingMember), account, amount, currency));
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).write(account).writeLong(amount).write(currency);
+    }
+  }
+
+  /** Destroys available money in any member's account. The issuer of the currency signs it. */
+  record Defund(AccountId account, long amount, CurrencyCode currency)
+      implements LedgerInstruction {
+    private static final int KIND = 3;
+
+    public Defund {
+      Checks.checkRange("amount", amount, 1, Long.MAX_VALUE);
+    }
+
+    @Override
+    public List<Leg> listSettledLegs(int signingMember) {
+      return List.of(new Leg(account, AccountId.createIssuance(signingMember), amount, currency));
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).write(account).writeLong(amount).write(currency);
+    }
+  }
+
+  /**
+   * Settles all of the legs in order, or none. The signing member pays each.
+   *
+   * @param expiresAtMs as in a {@link Transfer}
+   */
+  record LinkedTransfers(long expiresAtMs, List<Leg> legs) implements LedgerInstruction {
+    private static final int KIND = 4;
+
+    public LinkedTransfers {
+      Checks.checkRange("expiresAtMs", expiresAtMs, 0, Transfer.NO_EXPIRY);
+      legs = Leg.copyList(legs);
+    }
+
+    @Override
+    public List<Leg> listSettledLegs(int signingMember) {
+      return legs;
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeLong(expiresAtMs).writeList(legs);
+    }
+  }
+
+  /**
+   * Holds the amounts of the legs that the signing member pays. Its log index is the id of the
+   * reservation. One other member may pay the remaining legs, and signs them by posting it: that is
+   * payment versus payment.
+   *
+   * @param expiresAtMs the latest block timestamp, in Unix time, at which it can be posted
+   */
+  record Reserve(long expiresAtMs, List<Leg> legs) implements LedgerInstruction {
+    private static final int KIND = 5;
+
+    public Reserve {
+      Checks.checkRange("expiresAtMs", expiresAtMs, 0, Transfer.NO_EXPIRY);
+      legs = Leg.copyList(legs);
+      BitSet payingMembers = new BitSet();
+      legs.forEach(leg -> payingMembers.set(leg.payer().member()));
+      Checks.checkRange("number of paying members", payingMembers.cardinality(), 1, 2);
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeLong(expiresAtMs).writeList(legs);
+    }
+  }
+
+  /**
+   * Settles all legs of a reservation, or none.
+   *
+   * @param legs must equal the reservation's, so that the signature covers the terms
+   */
+  record PostReservation(long reservationId, List<Leg> legs) implements LedgerInstruction {
+    private static final int KIND = 6;
+
+    public PostReservation {
+      Checks.checkRange("reservationId", reservationId, 0, Limits.MAX_COUNTER);
+      legs = Leg.copyList(legs);
+    }
+
+    @Override
+    public List<Leg> listSettledLegs(int signingMember) {
+      return legs;
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeLong(reservationId).writeList(legs);
+    }
+  }
+
+  /** Releases a reservation. A member that pays or receives one of its legs signs it. */
+  record VoidReservation(long reservationId) implements LedgerInstruction {
+    private static final int KIND = 7;
+
+    public VoidReservation {
+      Checks.checkRange("reservationId", reservationId, 0, Limits.MAX_COUNTER);
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeLong(reservationId);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.zinnia.tierlog.protocol.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.zinnia.tierlog.application.LongCodec;
+import org.zinnia.tierlog.application.Table;
+
+/** The tables of the ledger's state. A number has the encoding of {@link LongCodec}. */
+public final class LedgerTables {
+  /** From {@link #createAccountKey} to the number {@link AccountRow#encodeAmount}. */
+  public static final Table ACCOUNTS = new Table(0, "accounts", Long.BYTES);
+
+  /** From an account's key to the number {@link AccountRow#encodeProfile}, unless that is 0. */
+  public static final Table ACCOUNT_PROFILES = new Table(1, "account_profiles", Long.BYTES);
+
+  /** From an account's key to the number of minor units that reservations hold, unless it is 0. */
+  public static final Table RESERVED_AMOUNTS = new Table(2, "reserved_amounts", Long.BYTES);
+
+  /** From {@link #createReservationKey} to a {@link Reservation}. */
+  public static final Table RESERVATIONS = new Table(3, "reservations", Long.BYTES + 1);
+
+  /** From {@link #createExpiryKey} to an empty value. */
+  public static final Table EXPIRIES = new Table(4, "expiries", 2 * Long.BYTES);
+
+  /** From each member whose opening accounts exist to the number of legs in its reservations. */
+  public static final Table MEMBERS = new Table(5, "members", Long.BYTES);
+
+  /** From 0 to the number {@link CurrencyCode#packed} of the default currency, once it has one. */
+  public static final Table DEFAULT_CURRENCY = new Table(6, "default_currency", Long.BYTES);
+
+  /** Reservations that expire within one such interval share pages of {@link #EXPIRIES}. */
+  public static final int EXPIRY_INTERVAL_MS = 1000;
+
+  /** A page of reservations spans 2 to this power of ids. See journal/merkle-state.md. */
+  private static final int RESERVATION_SLOT_BITS = 5;
+
+  private LedgerTables() {}
+
+  public static List<Table> listTables() {
+    return List.of(
+        ACCOUNTS,
+        ACCOUNT_PROFILES,
+        RESERVED_AMOUNTS,
+        RESERVATIONS,
+        EXPIRIES,
+        MEMBERS,
+        DEFAULT_CURRENCY);
+  }
+
+  /** Returns the encoding of an {@link AccountId}, as one integer. */
+  public static long createAccountKey(int member, int index) {
+    return ((long) member << Integer.SIZE) | Integer.toUnsignedLong(index);
+  }
+
+  public static byte[] createReservationKey(long reservationId) {
+    return ByteBuffer.allocate(RESERVATIONS.keyBytes())
+        .putLong(reservationId >> RESERVATION_SLOT_BITS)
+        .put((byte) (reservationId & ((1 << RESERVATION_SLOT_BITS) - 1)))
+        .array();
+  }
+
+  public static byte[] createExpiryKey(long expiresAtMs, long reservationId) {
+    return ByteBuffer.allocate(EXPIRIES.keyBytes())
+        .putLong(expiresAtMs / EXPIRY_INTERVAL_MS)
+        .putLong(reservationId)
+        .array();
+  }
+}
