@@ -41,7 +41,16 @@ record MeasuredProcess(ProcessId id) {
   /** Restricts every thread, and those that they start later, to {@code cpus}. */
   void pinThreads(List<Integer> cpus) throws IOException, InterruptedException {
     String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-    runTool("taskset", "--all-tasks", "--cpu-list", "--pid", cpuList, Long.toString(id.pid()));
+    // One call for each thread, since --all-tasks gives up at the first thread that has exited.
+    for (Path thread : FileTrees.listEntries(getDirectory().resolve("task"))) {
+      try {
+        runTool("taskset", "--cpu-list", "--pid", cpuList, thread.getFileName().toString());
+      } catch (IllegalStateException e) {
+        if (Files.exists(thread)) {
+          throw e;
+        }
+      }
+    }
   }
 
   Duration readCpuTime() {
@@ -93,7 +102,7 @@ record MeasuredProcess(ProcessId id) {
   private static String runTool(String... command) throws IOException, InterruptedException {
     Process tool = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(tool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    Checks.checkState(tool.waitFor() == 0, "%s failed: %.200s", command[0], output);
+    Checks.checkState(tool.waitFor() == 0, "%s failed: %s", command[0], output);
     return output;
   }
 }
