@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import javax.net.ssl.SSLException;
@@ -48,6 +49,7 @@ public final class ClientContext implements AutoCloseable {
   private final Map<Bytes, SslContext> tlsByCertificate = new ConcurrentHashMap<>();
   private final Semaphore discoveryPermit = new Semaphore(1);
   private final Set<TierlogClient> openClients = ConcurrentHashMap.newKeySet();
+  private final LongAdder failoverCount = new LongAdder();
   private boolean isClosed;
 
   /** Creates a context with {@code threadCount} event loops, which also hash, sign and verify. */
@@ -187,5 +189,16 @@ public final class ClientContext implements AutoCloseable {
 
   void removeClient(TierlogClient client) {
     openClients.remove(client);
+  }
+
+  /**
+   * Returns how often this context's clients have started to submit through a substitute replica.
+   */
+  public long getFailoverCount() {
+    return failoverCount.sum();
+  }
+
+  void recordFailover() {
+    failoverCount.increment();
   }
 }

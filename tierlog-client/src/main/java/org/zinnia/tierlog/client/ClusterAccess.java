@@ -27,6 +27,7 @@ final class ClusterAccess {
   /** A probe may need a TCP and a TLS handshake, and no other work waits for it. */
   private static final int PROBE_TIMEOUT_FACTOR = 2;
 
+  private final ClientContext context;
   private final EventLoop loop;
 
   private final Credentials credentials;
@@ -46,6 +47,7 @@ final class ClusterAccess {
 
   ClusterAccess(
       ClientContext context, Credentials credentials, ConnectionHook hook, LongSupplier wallClock) {
+    this.context = context;
     this.loop = context.selectEventLoop();
 
     this.credentials = credentials;
@@ -57,6 +59,10 @@ final class ClusterAccess {
 
   static long getNowMs() {
     return Math.floorDiv(System.nanoTime(), 1_000_000);
+  }
+
+  void recordFailover() {
+    context.recordFailover();
   }
 
   Executor getExecutor() {

@@ -15,6 +15,7 @@ final class Submitter implements SubmitTransport {
   private static final long IDLE_CHECK_INTERVAL_MS = 5000;
 
   private final ClusterAccess cluster;
+  private final int preferredReplica;
   private final long timeoutMs;
   private final SubmitFailover<PendingBundle> failover;
   private @Nullable SubmitCall latestCall;
@@ -24,6 +25,7 @@ final class Submitter implements SubmitTransport {
 
   Submitter(ClusterAccess cluster, int preferredReplica) {
     this.cluster = cluster;
+    this.preferredReplica = preferredReplica;
     this.timeoutMs = cluster.getConfiguration().computeEffectiveParameters().resendTimeoutMs();
     this.failover = new SubmitFailover<>(this, cluster.getRanking(), preferredReplica, timeoutMs);
   }
@@ -71,6 +73,9 @@ final class Submitter implements SubmitTransport {
 
   @Override
   public Call openCall(int replica) {
+    if (replica != preferredReplica) {
+      cluster.recordFailover();
+    }
     latestCall = new SubmitCall(cluster, failover, replica);
     return latestCall;
   }

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
       "   or: tierlog bench stages --lab DIR [--json]",
       "   or: tierlog bench operations --lab DIR [OPTIONS]",
       "   or: tierlog bench report FILE... --output-directory DIR",
+      "   or: tierlog bench stress [PREFIX...] [OPTIONS]",
       "   or: tierlog bench ingest [OPTIONS]"
     },
     sortOptions = false,
@@ -43,7 +44,8 @@ import picocli.CommandLine.Parameters;
       BenchReportCommand.class,
       BenchIngestCommand.class,
       BenchOperationsCommand.class,
-      BenchStagesCommand.class
+      BenchStagesCommand.class,
+      BenchStressCommand.class
     })
 final class BenchCommand implements Callable<Integer> {
   /** Catches a time in milliseconds, for which the run would wait for millennia. */

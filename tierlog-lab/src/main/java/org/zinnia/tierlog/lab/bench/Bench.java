@@ -15,7 +15,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
-import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.LabClients;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
@@ -82,7 +81,7 @@ public final class Bench {
                 Math.max(workload.getFirstOffsetUs(), options.warmUpS() * 1_000_000L));
         LabClients clients = LabClients.open(lab)) {
       progress.accept("connecting the clients");
-      LoadTarget target =
+      ClientTarget target =
           new ClientTarget(
               connectClients(lab.getMemberCount(), member -> connectWriter(clients, member)));
       Map<Integer, TierlogClient> readerClients =
@@ -101,7 +100,7 @@ public final class Bench {
                 target,
                 readerClients,
                 statusClient,
-                clients.getVerifier(),
+                clients,
                 history);
         if (history != null) {
           epochs.listEpochs(clients.getVerifier(), start).forEach(history::writeEvent);
@@ -115,10 +114,10 @@ public final class Bench {
       RunClock clock,
       Workload workload,
       ScheduledFaults faults,
-      LoadTarget target,
+      ClientTarget target,
       Map<Integer, TierlogClient> readerClients,
       TierlogClient statusClient,
-      ReceiptVerifier verifier,
+      LabClients clients,
       @Nullable HistoryWriter history)
       throws IOException, InterruptedException {
     TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
@@ -128,16 +127,25 @@ public final class Bench {
         Readers readers = new Readers(clock, history);
         LeaderWatcher leaders = new LeaderWatcher(statusClient, lab.getMemberCount(), clock)) {
       leaders.addSampler(
-          () -> epochs.recordEpoch(verifier.listBoundaries().size(), clock.getNowUs()));
+          () ->
+              epochs.recordEpoch(clients.getVerifier().listBoundaries().size(), clock.getNowUs()));
       if (shard.index() == 0) {
         leaders.startSampling();
       }
-      Sender sender = new Sender(target, payloads, clock, recorder);
+      Sender sender =
+          new Sender(
+              options.load() instanceof Load.Flows flows
+                  ? new UnbatchedTarget(target, flows.unbatchedMembers())
+                  : target,
+              payloads,
+              clock,
+              recorder);
       faults.startFaults(clock);
       readerClients.forEach(readers::startReader);
       sender.sendRows(workload, shard, (long) (options.drainS() * 1e6));
       statistics = recorder.finishRun();
       statistics.recordReads(readers.finishReading());
+      statistics.recordFailovers(clients.getFailoverCount());
       statistics.recordDepositions(leaders.listDepositions());
     }
     return statistics.createResult(
@@ -152,6 +160,9 @@ public final class Bench {
   private Workload openWorkload() throws IOException {
     return switch (options.load()) {
       case Load.Rate rate -> createWorkload(rate);
+      case Load.Flows flows ->
+          new FlowWorkload(
+              lab.getMemberCount(), flows.flows(), options.zipfExponent(), options.seed());
       case Load.Trace(Path file) -> {
         Path historyFile = options.historyFile();
         Checks.checkArgument(

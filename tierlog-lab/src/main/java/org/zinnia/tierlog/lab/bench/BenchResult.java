@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.fault.FaultSelector;
  *
  * @param inconsistentRetryCount retries whose receipt had another index than the first receipt
  * @param unansweredWarmUpCount rows of the warm-up without a receipt
+ * @param failoverCount how often a client started to submit through another member's replica
  * @param faultErrors why a fault could not be applied or undone
  * @param windows the instructions that were scheduled in each 10 s window, if there were any
  * @param timeline the same for each second
@@ -33,6 +34,7 @@ public record BenchResult(
     long inconsistentRetryCount,
     long unansweredWarmUpCount,
     long readCount,
+    long failoverCount,
     List<ResolvedFault> faults,
     List<String> faultErrors,
     List<FaultImpact> faultImpacts,

@@ -32,7 +32,7 @@ record ClientTarget(Map<Integer, TierlogClient> clientsByMember) implements Load
         : new Accepted(token, receipt.thenApply(Receipt::getIndex));
   }
 
-  private TierlogClient getClient(int member) {
+  TierlogClient getClient(int member) {
     return Objects.requireNonNull(clientsByMember.get(member));
   }
 }

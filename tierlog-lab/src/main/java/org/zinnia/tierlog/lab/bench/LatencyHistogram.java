@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Latencies to three significant digits. An offered operation without a latency is infinitely slow.
  */
-final class LatencyHistogram {
+public final class LatencyHistogram {
   /** The form in a shard's result: HdrHistogram's compressed encoding, in Base64. */
   record Snapshot(long offeredCount, String histogram) {}
 
   // Quantiles, in thousandths.
   static final int P50 = 500;
-  static final int P99 = 990;
+  public static final int P99 = 990;
   static final int P999 = 999;
   static final int MAX = 1000;
 
@@ -27,15 +27,15 @@ final class LatencyHistogram {
   private final Histogram histogram = new PackedHistogram(SIGNIFICANT_DIGITS);
   private long offeredCount;
 
-  void recordOffer() {
+  public void recordOffer() {
     offeredCount++;
   }
 
-  void recordLatency(long latencyUs) {
+  public void recordLatency(long latencyUs) {
     histogram.recordValue(latencyUs);
   }
 
-  long getOfferedCount() {
+  public long getOfferedCount() {
     return offeredCount;
   }
 
@@ -44,7 +44,7 @@ final class LatencyHistogram {
   }
 
   /** Returns the nearest-rank quantile, rounded up to its bucket, or null if it is infinite. */
-  @Nullable Double computeQuantileMs(int permille) {
+  public @Nullable Double computeQuantileMs(int permille) {
     long rank = Math.ceilDiv(offeredCount * permille, 1000);
     for (HistogramIterationValue bucket : histogram.recordedValues()) {
       if (bucket.getTotalCountToThisValue() >= rank) {
@@ -54,7 +54,7 @@ final class LatencyHistogram {
     return null;
   }
 
-  void addHistogram(LatencyHistogram other) {
+  public void addHistogram(LatencyHistogram other) {
     offeredCount += other.offeredCount;
     histogram.add(other.histogram);
   }

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.lab.bench;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 
 /** Where the rows of a run come from. */
 public sealed interface Load {
@@ -17,4 +19,11 @@ public sealed interface Load {
       implements Load {}
 
   record Trace(Path file) implements Load {}
+
+  /**
+   * The sum of independent flows.
+   *
+   * @param unbatchedMembers they sign a bundle for each instruction
+   */
+  record Flows(List<Flow> flows, Set<Integer> unbatchedMembers) implements Load {}
 }

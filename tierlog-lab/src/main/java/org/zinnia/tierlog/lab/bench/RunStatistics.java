@@ -28,6 +28,7 @@ final class RunStatistics {
       long inconsistentRetryCount,
       long unansweredWarmUpCount,
       long readCount,
+      long failoverCount,
       List<BenchResult.Deposition> depositions) {}
 
   private static final int WINDOW_S = 10;
@@ -52,6 +53,7 @@ final class RunStatistics {
   private long inconsistentRetryCount;
   private long unansweredWarmUpCount;
   private long readCount;
+  private long failoverCount;
 
   RunStatistics(int warmUpS) {
     this.warmUpS = warmUpS;
@@ -109,6 +111,10 @@ final class RunStatistics {
     readCount += count;
   }
 
+  void recordFailovers(long count) {
+    failoverCount += count;
+  }
+
   void recordDepositions(List<BenchResult.Deposition> observed) {
     depositions.addAll(observed);
   }
@@ -143,6 +149,7 @@ final class RunStatistics {
         inconsistentRetryCount,
         unansweredWarmUpCount,
         readCount,
+        failoverCount,
         faults,
         faultErrors,
         FaultImpact.computeImpacts(faults, summarizeWindows(seconds), depositions),
@@ -167,6 +174,7 @@ final class RunStatistics {
         inconsistentRetryCount,
         unansweredWarmUpCount,
         readCount,
+        failoverCount,
         List.copyOf(depositions));
   }
 
@@ -183,6 +191,7 @@ final class RunStatistics {
     inconsistentRetryCount += snapshot.inconsistentRetryCount();
     unansweredWarmUpCount += snapshot.unansweredWarmUpCount();
     readCount += snapshot.readCount();
+    failoverCount += snapshot.failoverCount();
     depositions.addAll(snapshot.depositions());
   }
 

@@ -9,6 +9,7 @@ public enum FaultEffect {
   LOSSY,
   THROTTLED,
   SLOW_DISK,
+  THROTTLED_DISK,
   HUNG_DISK,
   FULL_DISK,
   SKEWED_CLOCK,

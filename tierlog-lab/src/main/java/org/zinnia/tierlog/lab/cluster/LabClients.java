@@ -65,6 +65,10 @@ public final class LabClients implements AutoCloseable {
     return context.getVerifier();
   }
 
+  public long getFailoverCount() {
+    return context.getFailoverCount();
+  }
+
   /** Connects a client with the SDK's defaults. */
   public TierlogClient createClient(int member) {
     return configureClient(member).connect().join();

@@ -128,6 +128,7 @@ final class FaultInjector {
       case DROP_PACKETS -> FaultEffect.LOSSY;
       case THROTTLE_UPLOAD -> FaultEffect.THROTTLED;
       case SLOW_DISK -> FaultEffect.SLOW_DISK;
+      case THROTTLE_DISK -> FaultEffect.THROTTLED_DISK;
       case HANG_DISK -> FaultEffect.HUNG_DISK;
       case FILL_DISK -> FaultEffect.FULL_DISK;
       case SKEW_CLOCK -> FaultEffect.SKEWED_CLOCK;

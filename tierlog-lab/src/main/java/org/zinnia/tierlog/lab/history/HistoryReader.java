@@ -21,14 +21,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Parses a history one line at a time. Unknown fields are ignored. */
-final class HistoryReader {
+public final class HistoryReader {
   private static final int MAX_READERS = 1 << 16;
   private static final JsonMapper MAPPER =
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
   private final int memberCount;
 
-  HistoryReader(int memberCount) {
+  public HistoryReader(int memberCount) {
     this.memberCount = memberCount;
   }
 
@@ -37,7 +37,7 @@ final class HistoryReader {
    *
    * @throws IllegalArgumentException naming the line, if it is malformed or the consumer rejects it
    */
-  void readEvents(Path file, ObjLongConsumer<HistoryEvent> consumer) throws IOException {
+  public void readEvents(Path file, ObjLongConsumer<HistoryEvent> consumer) throws IOException {
     Checks.checkArgument(!Files.isDirectory(file), "%s is a directory, expected a history", file);
     try (InputStream input = Files.newInputStream(file);
         JsonParser parser = MAPPER.createParser(input)) {

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.lab.ingest;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,14 +9,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.LabCreator;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
-import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
+import org.zinnia.tierlog.lab.cluster.MeasuredProcess;
 import org.zinnia.tierlog.lab.cluster.ProcessId;
-import org.zinnia.tierlog.lab.cluster.ShutdownHook;
 import org.zinnia.tierlog.lab.cluster.SingleReplicaLauncher;
+import org.zinnia.tierlog.lab.cluster.TemporaryLab;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -50,11 +48,9 @@ public final class IngestBench {
   /** Runs the benchmark in a temporary lab, and deletes that afterwards. */
   public static IngestResult runBench(IngestOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Path root = Files.createTempDirectory(options.directory(), "tierlog-ingest-");
-    try (ShutdownHook _ = ShutdownHook.register(() -> deleteLab(root))) {
-      return runInLab(LabCreator.createLab(root, createLabOptions(options)), options, progress);
-    } finally {
-      deleteLab(root);
+    try (TemporaryLab temporary = new TemporaryLab(options.directory(), "tierlog-ingest-")) {
+      return runInLab(
+          LabCreator.createLab(temporary.getRoot(), createLabOptions(options)), options, progress);
     }
   }
 
@@ -105,19 +101,6 @@ public final class IngestBench {
       throw e;
     } finally {
       script.pinThreads(cpus);
-    }
-  }
-
-  private static void deleteLab(Path root) {
-    try {
-      if (LabDirectory.isLab(root)) {
-        new LabLauncher(LabDirectory.open(root), _ -> {}).stopLab();
-      }
-      FileTrees.deleteTree(root);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 

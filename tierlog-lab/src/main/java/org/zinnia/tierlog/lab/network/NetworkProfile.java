@@ -91,6 +91,10 @@ public record NetworkProfile(
     return Json.readFile(file, NetworkProfile.class);
   }
 
+  public NetworkProfile withBandwidthMbitS(double mbitS) {
+    return new NetworkProfile(regions, memberRegions, rttMs, jitterPercent, lossPercent, mbitS);
+  }
+
   public String getRegion(int member) {
     return memberRegions.get(member % memberRegions.size());
   }

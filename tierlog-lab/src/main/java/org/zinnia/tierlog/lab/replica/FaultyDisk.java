@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.lab.cluster.FaultEffect;
 import org.zinnia.tierlog.lab.cluster.SyncedSizes;
@@ -12,10 +13,16 @@ import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.DiskFile;
 import org.zinnia.tierlog.storage.ForwardingDisk;
 
-/** A real disk that can be slow, hung or full, and that records what a power cut would discard. */
+/**
+ * A real disk that can be slow, throttled, hung or full, and that records what a power cut would
+ * discard.
+ */
 final class FaultyDisk extends ForwardingDisk {
   private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(250);
   private static final Duration HANG_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** 2 MB/s. */
+  private static final long THROTTLED_NS_PER_BYTE = 500;
 
   private interface IoAction {
     void run() throws IOException;
@@ -24,6 +31,9 @@ final class FaultyDisk extends ForwardingDisk {
   private final Disk disk;
   private final SyncedSizes syncedSizes;
   private final Predicate<FaultEffect> hasEffect;
+
+  /** When a throttled disk will have written the bytes of all syncs so far. */
+  private final AtomicLong idleAtNs = new AtomicLong(System.nanoTime());
 
   FaultyDisk(Disk disk, SyncedSizes syncedSizes, Predicate<FaultEffect> hasEffect) {
     super(disk);
@@ -73,6 +83,17 @@ final class FaultyDisk extends ForwardingDisk {
     }
   }
 
+  /** The files share one queue, so a small sync waits for an earlier large one. */
+  private void throttleSync(long byteCount) {
+    if (hasEffect.test(FaultEffect.THROTTLED_DISK)) {
+      long nowNs = System.nanoTime();
+      long endNs =
+          idleAtNs.updateAndGet(
+              idleNs -> Math.max(idleNs, nowNs) + byteCount * THROTTLED_NS_PER_BYTE);
+      sleepThread(Duration.ofNanos(endNs - nowNs));
+    }
+  }
+
   private void waitWhileHung() {
     while (hasEffect.test(FaultEffect.HUNG_DISK) && !Thread.currentThread().isInterrupted()) {
       sleepThread(HANG_POLL_INTERVAL);
@@ -99,6 +120,7 @@ final class FaultyDisk extends ForwardingDisk {
     private final String name;
     private final DiskFile file;
     private final SyncedSizes.Tracker tracker;
+    private final AtomicLong unsyncedBytes = new AtomicLong();
 
     FaultyFile(String name, DiskFile file, SyncedSizes.Tracker tracker) {
       this.name = name;
@@ -114,7 +136,9 @@ final class FaultyDisk extends ForwardingDisk {
         throw new UncheckedIOException("cannot write " + name + ": " + cause.getMessage(), cause);
       }
       file.write(offset, parts);
-      tracker.recordWrite(offset, parts.stream().mapToLong(Bytes::getLength).sum());
+      long byteCount = parts.stream().mapToLong(Bytes::getLength).sum();
+      tracker.recordWrite(offset, byteCount);
+      unsyncedBytes.addAndGet(byteCount);
     }
 
     @Override
@@ -126,6 +150,7 @@ final class FaultyDisk extends ForwardingDisk {
     @Override
     public void sync() {
       delaySync();
+      throttleSync(unsyncedBytes.getAndSet(0));
       runUnchecked(() -> tracker.recordSync(file::sync));
     }
 

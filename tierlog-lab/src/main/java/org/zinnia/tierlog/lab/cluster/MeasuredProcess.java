@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.lab.ingest;
+package org.zinnia.tierlog.lab.cluster;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,12 +13,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.lab.cluster.FileTrees;
-import org.zinnia.tierlog.lab.cluster.ProcessId;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** Pins a Linux JVM process to cores, and reads its CPU time and live heap. */
-record MeasuredProcess(ProcessId id) {
+public record MeasuredProcess(ProcessId id) {
   private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
   private static final Pattern HISTOGRAM_FILLER =
@@ -26,7 +24,7 @@ record MeasuredProcess(ProcessId id) {
   private static final Pattern THREAD_NUMBER = Pattern.compile("[-#\\d ]+$");
 
   /** Returns the CPUs that the process may run on, in ascending order. */
-  List<Integer> readAllowedCpus() throws IOException {
+  public List<Integer> readAllowedCpus() throws IOException {
     String ranges = findGroup(ALLOWED_CPUS, Files.readString(getDirectory().resolve("status")));
     return Arrays.stream(ranges.split(",", -1))
         .map(range -> range.split("-", -1))
@@ -39,7 +37,7 @@ record MeasuredProcess(ProcessId id) {
   }
 
   /** Restricts every thread, and those that they start later, to {@code cpus}. */
-  void pinThreads(List<Integer> cpus) throws IOException, InterruptedException {
+  public void pinThreads(List<Integer> cpus) throws IOException, InterruptedException {
     String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
     // One call for each thread, since --all-tasks gives up at the first thread that has exited.
     for (Path thread : FileTrees.listEntries(getDirectory().resolve("task"))) {
@@ -53,13 +51,13 @@ record MeasuredProcess(ProcessId id) {
     }
   }
 
-  Duration readCpuTime() {
+  public Duration readCpuTime() {
     return id.readCpuTime()
         .orElseThrow(() -> new IllegalStateException("process " + id.pid() + " has exited"));
   }
 
   /** Returns the CPU nanoseconds of the running threads, by name without its number. */
-  Map<String, Long> readThreadCpuNs() throws IOException {
+  public Map<String, Long> readThreadCpuNs() throws IOException {
     Map<String, Long> cpuNsByName = new TreeMap<>();
     for (Path thread : FileTrees.listEntries(getDirectory().resolve("task"))) {
       try {
@@ -78,7 +76,7 @@ record MeasuredProcess(ProcessId id) {
    * Runs a full collection, and returns the size of the objects that survive it. Filler objects are
    * garbage that the collector has not compacted, and do not count.
    */
-  long measureLiveHeapBytes() throws IOException, InterruptedException {
+  public long measureLiveHeapBytes() throws IOException, InterruptedException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     String histogram = runTool(jcmd, Long.toString(id.pid()), "GC.class_histogram");
     return Long.parseLong(findGroup(HISTOGRAM_TOTAL, histogram))
