@@ -12,7 +12,10 @@
  *   WIPES      times at which any number of validators lose their disks, and recover by nonce
  *   ONE_DISK   if defined, each of those times only one does, which allows larger bounds
  *   BACKUP     if defined, a lost disk may be replaced by any earlier copy, not only an empty one
- *   ENDORSE    if defined, there are five validators, a size at which endorsements matter
+ *   RIVALS     if defined, the earlier process of a lost disk keeps running, until the nonce fences it
+ *   ROLLBACKS  how many lost disks still match their marks, and resume by a roll call of a quorum
+ *   UNANIMOUS  if defined, a roll call hears all validators, and only earlier commits are checked
+ *   NO_LIAR    if defined, all four validators are correct
  *   COMMIT_VOTES  if defined, validators also cast commit votes, as in a lane
  *   CRASHES    if defined, validator 0 syncs in a separate step, and may lose power at any time
  *
@@ -27,22 +30,20 @@
 #error "expected PROPOSALS from 1 to 7, VIEWS from 2 to 8, and WIPES up to 3"
 #endif
 
-#ifdef ENDORSE
+#if defined(RIVALS) && (WIPES != 1 || defined(BACKUP) || defined(ROLLBACKS))
+#error "expected RIVALS only with WIPES=1, and without BACKUP and ROLLBACKS"
+#endif
+
+#ifdef NO_LIAR
 #define CORRECT_COUNT 4
 #else
 #define CORRECT_COUNT 3
 #endif
+#define LIAR_COUNT (4 - CORRECT_COUNT)
 #ifdef BUG_SMALL_QUORUM
-#define QUORUM (CORRECT_COUNT - 1)
+#define QUORUM 2
 #else
-#define QUORUM CORRECT_COUNT
-#endif
-
-/* Quorums.getEndorsementThreshold, at either size. */
-#ifdef BUG_FEW_ENDORSERS
-#define ENDORSEMENT_THRESHOLD 2
-#else
-#define ENDORSEMENT_THRESHOLD 3
+#define QUORUM 3
 #endif
 
 #define GENESIS 0
@@ -63,6 +64,8 @@ byte commit_certified;         /* bit p is set if p has a quorum of commit votes
  */
 byte nonce_count[PROPOSALS + 1];
 byte wipe_count;
+byte resume_count;
+byte early_commits; /* bit p is set if the certificate of p was a commit before the last wipe */
 
 /* Only the rank of the lock matters. */
 typedef EngineState { byte current_view; byte last_voted; byte lock };
@@ -78,6 +81,10 @@ typedef ValidatorState {
   EngineState state;
   EngineState backup;
   byte awaited_nonce; /* 0 while Recovery.isRecovered */
+#ifdef RIVALS
+  /* The other process has the state backup. is_earlier is set while the earlier one takes steps. */
+  byte has_rival, is_earlier, rival_awaited_nonce;
+#endif
   byte votes;         /* bit p is set if it has released a vote for the uncertified p */
   byte commit_votes;  /* likewise for its commit votes */
   byte answered_lock[ANSWER_COUNT] = NONE
@@ -91,19 +98,16 @@ ValidatorState validator[CORRECT_COUNT];
 #define EXTENDS(p, a) ((ancestors[p] & ancestors[a]) == ancestors[a])
 #define CONFLICTS(p, q) (!EXTENDS(p, q) && !EXTENDS(q, p))
 #define IS_CERTIFIED(p) (certified >> (p) & 1)
-/* The 1 is the Byzantine validator. */
-#define IS_QUORUM(correct_count) (1 + (correct_count) >= QUORUM)
+#define IS_QUORUM(correct_count) (LIAR_COUNT + (correct_count) >= QUORUM)
 #define HAS_VOTED(i, p) (validator[i].votes >> (p) & 1)
 #define HAS_COMMIT_VOTED(i, p) (validator[i].commit_votes >> (p) & 1)
 #define IS_COMMIT_CERTIFIED(p) (commit_certified >> (p) & 1)
 #define IS_RECOVERED(i) (validator[i].awaited_nonce == 0)
-#ifdef ENDORSE
+#ifdef NO_LIAR
 #define COUNT(TEST, p) (TEST(0, p) + TEST(1, p) + TEST(2, p) + TEST(3, p))
 #else
 #define COUNT(TEST, p) (TEST(0, p) + TEST(1, p) + TEST(2, p))
 #endif
-#define ENDORSES(i, p) (IS_RECOVERED(i) && HAS_VOTED(i, p))
-#define IS_ENDORSED(correct_count) (1 + (correct_count) >= ENDORSEMENT_THRESHOLD)
 
 /* Proposal.createVoteStatement: whether the certificate of p commits COMMITTED(p). */
 #if defined(BUG_COMMIT_ACROSS_VIEWS)
@@ -119,8 +123,21 @@ ValidatorState validator[CORRECT_COUNT];
 #define COMMITTED(p) (IS_COMMIT_CERTIFIED(p) -> (p) : justify[p])
 #endif
 
+/* DiskTrust.inspectBlock: the nonces that the chain of a proposal may carry, if i is to sign for it. */
+#if defined(RIVALS) && !defined(BUG_NO_FENCE)
+#define MAX_NONCE_COUNT(i) (wipe_count - validator[i].is_earlier)
+#else
+#define MAX_NONCE_COUNT(i) wipe_count
+#endif
+
+#ifdef UNANIMOUS
+#define IS_CHECKED_COMMIT(p) (early_commits >> (p) & 1)
+#else
+#define IS_CHECKED_COMMIT(p) IS_COMMIT(p)
+#endif
+
 /* Scratch values, used only within one d_step. */
-hidden byte x, y, signer_count, has_signed, vote_view, proposal, answer;
+hidden byte x, y, signer_count, has_signed, vote_view;
 
 inline copy_state(target, source) {
   target.current_view = source.current_view;
@@ -132,7 +149,7 @@ inline check_invariants() {
   for (x : 1 .. PROPOSALS) {
     for (y : 1 .. PROPOSALS) {
       /* Agreement: committed proposals never conflict. */
-      assert(!(IS_COMMIT(x) && IS_COMMIT(y) && CONFLICTS(COMMITTED(x), COMMITTED(y))));
+      assert(!(IS_CHECKED_COMMIT(x) && IS_COMMIT(y) && CONFLICTS(COMMITTED(x), COMMITTED(y))));
 #ifndef AGREEMENT_ONLY
       /* The certified proposals of one view lie on one chain. */
       assert(!(IS_CERTIFIED(x) && IS_CERTIFIED(y) && view[x] == view[y] && CONFLICTS(x, y)));
@@ -239,7 +256,7 @@ inline try_vote(i, p, v, base) {
 #endif
 inline try_commit_vote(i, p) {
   if
-  :: MAY_COMMIT_VOTE(i, p) ->
+  :: MAY_COMMIT_VOTE(i, p) && nonce_count[p] <= MAX_NONCE_COUNT(i) ->
 #ifndef BUG_COMMIT_VOTE_WITHOUT_LOCK
      STATE(i).lock = MAX(STATE(i).lock, RANK(p));
 #endif
@@ -255,7 +272,7 @@ inline try_commit_vote(i, p) {
 inline answer_view(i) {
   if
   :: validator[i].awaited_nonce == 0 && STATE(i).current_view > 0 ->
-     send_answer(i, ANSWER_INDEX(wipe_count, STATE(i).current_view))
+     send_answer(i, ANSWER_INDEX(MAX_NONCE_COUNT(i), STATE(i).current_view))
   :: else
   fi
 }
@@ -277,34 +294,27 @@ inline recover(i, p) {
 #define COMMITS_NONCE(p, nonce) (IS_COMMIT(p) && nonce_count[COMMITTED(p)] >= nonce)
 #endif
 
+#ifdef ROLLBACKS
 /*
- * Endorsements. A validator that awaits its nonce repeats what enough recovered ones have signed.
- * Its own rules could only hold it back, so they are left out.
+ * RollCallRequester: every validator but the absent one confirms that it knows of nothing above the
+ * certificate of p. Of what a validator knows, only its lock is certain to survive a restart.
  */
-inline repeat_endorsed(i) {
-  for (proposal : 1 .. PROPOSALS) {
-    if
-    :: IS_ENDORSED(COUNT(ENDORSES, proposal)) -> release_vote(i, proposal)
-    :: else
-    fi
+inline try_resume(i, p, absent) {
+  has_signed = IS_CERTIFIED(p);
+#ifndef BUG_LOW_ROLL_CALL
+  for (x : 0 .. CORRECT_COUNT - 1) {
+    has_signed = has_signed && (x == absent || STATE(x).lock <= RANK(p))
   }
-  for (answer : ANSWER_INDEX(wipe_count, 1) .. ANSWER_INDEX(wipe_count, VIEWS - 1)) {
-    for (x : 0 .. CORRECT_COUNT - 1) {
-      signer_count = 0;
-      for (y : 0 .. CORRECT_COUNT - 1) {
-        signer_count = signer_count + (IS_RECOVERED(y) &&
-          validator[y].answered_lock[answer] <= validator[x].answered_lock[answer])
-      }
-      if
-      :: IS_ENDORSED(signer_count) -> release_answer(i, answer, validator[x].answered_lock[answer])
-      :: else
-      fi
-    }
-  }
+#endif
+  if
+  :: has_signed -> resume_count++; recover(i, p)
+  :: else
+  fi
 }
+#endif
 
 proctype Validator(byte i) {
-  byte p, base, lost_set;
+  byte p, base, lost_set, absent;
 #ifdef BUG_VOTE_IN_OLD_VIEW
 #define VOTE_VIEW (view[p] < STATE(i).current_view -> view[p] : STATE(i).current_view)
 #else
@@ -327,7 +337,7 @@ end:
        fi;
        d_step {
          if
-         :: nonce_count[p] <= wipe_count && IS_CERTIFIED(base) &&
+         :: nonce_count[p] <= MAX_NONCE_COUNT(i) && IS_CERTIFIED(base) &&
             (view[p] == NONE || view[p] == VOTE_VIEW) ->
             vote_view = VOTE_VIEW;
             try_vote(i, p, vote_view, base);
@@ -367,13 +377,23 @@ end:
 #endif
        d_step {
          wipe_count++;
+#ifdef UNANIMOUS
+         for (x : 1 .. PROPOSALS) {
+           early_commits = early_commits | IS_COMMIT(x) << x
+         }
+#endif
          for (x : 0 .. CORRECT_COUNT - 1) {
            if
            :: lost_set >> x & 1 ->
 #ifndef BUG_OLD_DISK_TRUSTED
               validator[x].awaited_nonce = wipe_count;
 #endif
+#ifdef RIVALS
+              validator[x].has_rival = true;
+              swap_states(STATE(x), validator[x].backup)
+#else
               copy_state(STATE(x), validator[x].backup)
+#endif
            :: else
            fi;
            answer_view(x)
@@ -383,8 +403,27 @@ end:
        }
      }
 
-#ifdef ENDORSE
-  :: d_step { !IS_RECOVERED(i) -> repeat_endorsed(i); reduce_state() }
+#ifdef RIVALS
+  :: d_step {
+       validator[i].has_rival ->
+       swap_states(STATE(i), validator[i].backup);
+       swap_bytes(validator[i].awaited_nonce, validator[i].rival_awaited_nonce);
+       validator[i].is_earlier = !validator[i].is_earlier;
+       reduce_state()
+     }
+#endif
+
+#ifdef ROLLBACKS
+  :: atomic {
+       !IS_RECOVERED(i) && resume_count < ROLLBACKS ->
+       select (p : 0 .. PROPOSALS);
+#ifdef UNANIMOUS
+       absent = NONE;
+#else
+       select (absent : 0 .. CORRECT_COUNT - 1);
+#endif
+       d_step { try_resume(i, p, absent); reduce_state(); p = 0; absent = 0 }
+     }
 #endif
 
 #ifdef BACKUP

@@ -27,6 +27,11 @@ inline sort_pair(first, second) {
      swap_states(STATE(first), STATE(second));
      swap_states(validator[first].backup, validator[second].backup);
      swap_bytes(validator[first].awaited_nonce, validator[second].awaited_nonce);
+#ifdef RIVALS
+     swap_bytes(validator[first].has_rival, validator[second].has_rival);
+     swap_bytes(validator[first].is_earlier, validator[second].is_earlier);
+     swap_bytes(validator[first].rival_awaited_nonce, validator[second].rival_awaited_nonce);
+#endif
      swap_bytes(validator[first].votes, validator[second].votes);
      swap_bytes(validator[first].commit_votes, validator[second].commit_votes);
      for (position : 0 .. ANSWER_COUNT - 1) {
@@ -45,17 +50,22 @@ inline clear_dead_values(i) {
   :: else
   fi;
 #endif
+#ifndef RIVALS
   if
   :: wipe_count == WIPES ->
      validator[i].backup.current_view = 0;
      validator[i].backup.last_voted = GENESIS;
-     validator[i].backup.lock = 0;
-     if
-     :: STATE(i).current_view == VIEWS - 1 && validator[i].awaited_nonce == 0 -> STATE(i).lock = 0
-     :: else
-     fi
+     validator[i].backup.lock = 0
+  :: else
+  fi;
+#endif
+#ifndef ROLLBACKS
+  if
+  :: wipe_count == WIPES && STATE(i).current_view == VIEWS - 1 && IS_RECOVERED(i) ->
+     STATE(i).lock = 0
   :: else
   fi
+#endif
 }
 
 inline reduce_state() {
@@ -66,7 +76,7 @@ inline reduce_state() {
   sort_pair(0, 1);
   sort_pair(1, 2);
   sort_pair(0, 1);
-#ifdef ENDORSE
+#ifdef NO_LIAR
   sort_pair(2, 3);
   sort_pair(1, 2);
   sort_pair(0, 1)

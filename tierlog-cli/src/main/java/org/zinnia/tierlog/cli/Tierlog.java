@@ -28,6 +28,7 @@ public final class Tierlog {
           GenesisCommand.class,
           ConfigCommand.class,
           FormatCommand.class,
+          MigrateCommand.class,
           StartCommand.class,
           StatusCommand.class,
           SubmitCommand.class,

@@ -239,7 +239,7 @@ class FoundingCommandsTest {
     Hash id = Hash.parseHex(clusterId);
     try (SegmentStore store =
         SegmentStore.open(new FileDisk(config.dataDirectory()), id, 0, StoreOptions.DEFAULT)) {
-      store.attachMark(new MarkFile(config, id), false);
+      store.attachMark(new MarkFile(config, id));
       return store.getRecoveredState().marker();
     }
   }

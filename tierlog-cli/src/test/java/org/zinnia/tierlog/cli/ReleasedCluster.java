@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,15 +37,6 @@ final class ReleasedCluster implements AutoCloseable {
 
   /** The resource that a test locks if it starts the replicas. */
   static final String PORTS = "released-ports";
-
-  /** Dates the unpacked files a century back, so that they predate their log as originals do. */
-  static final ServerHooks ORIGINAL_FILES =
-      new ServerHooks() {
-        @Override
-        public long convertCreationTimeMs(long creationTimeMs) {
-          return creationTimeMs - ChronoUnit.CENTURIES.getDuration().toMillis();
-        }
-      };
 
   private final Path directory;
   private final List<ReplicaServer> servers = new ArrayList<>();
@@ -82,7 +72,8 @@ final class ReleasedCluster implements AutoCloseable {
   void startReplicas() throws IOException, InterruptedException {
     portLock.lock();
     for (int member = 0; member < MEMBER_COUNT; member++) {
-      servers.add(ReplicaServer.start(readConfig(member), ORIGINAL_FILES));
+      migrateDirectory(member, "");
+      servers.add(ReplicaServer.start(readConfig(member), ServerHooks.NONE));
     }
     assertThat(
             Polling.waitUntil(
@@ -99,10 +90,20 @@ final class ReleasedCluster implements AutoCloseable {
         .isTrue();
   }
 
+  /** Runs {@code tierlog migrate}, and returns whether the directory needed it. */
+  boolean migrateDirectory(int member, String options) {
+    return runCommand(
+            "migrate --json --config %s/bank-%d/replica.toml%s", directory, member, options)
+        .parseJson()
+        .get("migrated")
+        .asBoolean();
+  }
+
   /** Starts and stops one replica on its unpacked files, and returns the marker that it stored. */
-  RecoveryMarker startAndStopReplica(int member, ServerHooks hooks) throws IOException {
-    portLock.lock();
-    ReplicaServer.start(readConfig(member), hooks).close();
+  RecoveryMarker startAndStopReplica(int member) throws IOException {
+    try (var _ = portLock.lock()) {
+      ReplicaServer.start(readConfig(member), ServerHooks.NONE).close();
+    }
     try (SegmentStore store = openStore(readConfig(member))) {
       return store.getRecoveredState().marker();
     }

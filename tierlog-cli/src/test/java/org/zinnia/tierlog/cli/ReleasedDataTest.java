@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -9,7 +10,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.lab.cluster.Polling;
@@ -30,7 +29,6 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.json.Json;
-import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
@@ -129,40 +127,23 @@ class ReleasedDataTest {
 
   /** Bug 283. */
   @Test
+  void refusesADirectoryWithoutAMarkUntilItIsMigrated() throws IOException {
+    assertThatThrownBy(() -> cluster.startAndStopReplica(2))
+        .hasMessageContaining("tierlog migrate");
+
+    assertThat(cluster.migrateDirectory(2, "")).isTrue();
+    assertThat(cluster.migrateDirectory(2, " --restored")).isFalse();
+
+    assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.NONE);
+  }
+
+  /** Bug 283. */
+  @Test
   void distrustsARestoredDirectory() throws IOException {
-    assertThat(cluster.startAndStopReplica(2, ServerHooks.NONE)).isEqualTo(RecoveryMarker.BOTH);
-  }
+    assertThat(cluster.migrateDirectory(2, " --restored")).isTrue();
+    assertThat(cluster.migrateDirectory(2, "")).isFalse();
 
-  @Test
-  void trustsAnOriginalDirectory() throws IOException {
-    assertThat(cluster.startAndStopReplica(2, ReleasedCluster.ORIGINAL_FILES))
-        .isEqualTo(RecoveryMarker.NONE);
-  }
-
-  /** Bug 283: {@code cp -a} keeps the target's creation time, and sets its modification time. */
-  @Test
-  void distrustsACopyWithItsTimesOverAnEarlierOne() throws IOException {
-    Files.setLastModifiedTime(rewriteWatermark(2), FileTime.fromMillis(1));
-
-    assertThat(cluster.startAndStopReplica(2, ReleasedCluster.ORIGINAL_FILES))
-        .isEqualTo(RecoveryMarker.BOTH);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 283: a copy of 0.1.0 without its times, over an earlier one, leaves no trace",
-      withExceptions = AssertionError.class)
-  void distrustsACopyWithoutItsTimesOverAnEarlierOne() throws IOException {
-    rewriteWatermark(2);
-
-    assertThat(cluster.startAndStopReplica(2, ReleasedCluster.ORIGINAL_FILES))
-        .isEqualTo(RecoveryMarker.BOTH);
-  }
-
-  private Path rewriteWatermark(int member) throws IOException {
-    Path file =
-        cluster.readConfig(member).dataDirectory().resolve(SegmentStore.WATERMARK_FILE_NAME);
-    return Files.write(file, Files.readAllBytes(file));
+    assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.BOTH);
   }
 
   private void checkGateway() throws IOException, InterruptedException {

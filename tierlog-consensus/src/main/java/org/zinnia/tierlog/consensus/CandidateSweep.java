@@ -47,9 +47,12 @@ final class CandidateSweep {
     unanswered.remove(member);
   }
 
+  boolean isPassComplete() {
+    return nextIndex == candidates.size() || nextIndex - unanswered.size() >= ENOUGH_ANSWERS;
+  }
+
   void poll(Supplier<EngineMessage> messageFactory) {
-    boolean isPassComplete =
-        nextIndex == candidates.size() || nextIndex - unanswered.size() >= ENOUGH_ANSWERS;
+    boolean isPassComplete = isPassComplete();
     if (!nextStep.hasExpired()
         || (isPassComplete && !nextPass.restartIfExpired(config.baseTimeoutMs()))) {
       return;

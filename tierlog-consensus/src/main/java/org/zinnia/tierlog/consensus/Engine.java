@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Endorsement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
@@ -14,6 +13,9 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryQuery;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Resignation;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RollCall;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallAnswer;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallResult;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewConflict;
@@ -21,7 +23,6 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -54,6 +55,8 @@ public final class Engine {
   private final TransferSlack transferSlack;
   private final PauseDetector pauseDetector;
   private final Recovery recovery;
+  private final RollCallAggregator rollCallAggregator;
+  private final RollCallResponder rollCallResponder;
   private final NoncePool nonces;
   private final Candidacy candidacy;
   private final DepositionRecord deposition;
@@ -77,7 +80,6 @@ public final class Engine {
   /**
    * Creates a validator from its stored state.
    *
-   * @param nonce fresh for this engine and this incarnation, and never stored
    * @param stage what this incarnation reached in tier 2 of the previous epoch
    */
   public Engine(
@@ -86,7 +88,6 @@ public final class Engine {
       EngineHost host,
       StepClock clock,
       EngineState state,
-      Nonce nonce,
       RecoveryStage stage) {
     this.config = config;
     this.validators = config.validators();
@@ -98,18 +99,24 @@ public final class Engine {
     this.safety = new SafetyRules(config, chain, host, state);
     // Validators pass a boundary within about two round trips of each other.
     long startDelayMs =
-        stage == RecoveryStage.WAITING ? Recovery.getTimeoutMs(config) : 2L * config.roundTripMs();
+        stage.isStarting() ? Recovery.getTimeoutMs(config) : 2L * config.roundTripMs();
     this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
 
     this.commitTimer = new CommitTimer(config, clock);
     this.overloadSlack = new OverloadSlack(config.baseTimeoutMs(), host::isOverloaded, clock);
     this.transferSlack = new TransferSlack(config.baseTimeoutMs(), clock);
     this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
-    this.recovery = new Recovery(config, host, peers, safety, clock, nonce, stage);
+    this.recovery = new Recovery(config, host, peers, safety, clock, stage);
+    this.rollCallAggregator = new RollCallAggregator(config, peers, clock);
+    this.rollCallResponder = new RollCallResponder(config, peers, safety, clock);
+    if (stage == RecoveryStage.NONCE_COMMITTED) {
+      // The previous epoch's boundary has just committed.
+      rollCallResponder.onFreshCommit();
+    }
     this.nonces = new NoncePool(config, peers, clock);
     this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
     this.deposition = new DepositionRecord(config.baseTimeoutMs(), clock);
-    this.followsEarlierEpoch = stage != RecoveryStage.WAITING;
+    this.followsEarlierEpoch = !stage.isStarting();
     this.highest = state.lock();
     this.voter = createVoter(state.view());
     this.handover = new Handover(config, peers, clock, state.view());
@@ -201,8 +208,13 @@ public final class Engine {
       case Resignation resignation ->
           handover.onResignation(sender, resignation, pacemaker.getRound());
       case NonceRequest request -> nonces.onRequest(sender, request);
-      case RecoveryQuery query -> recovery.onQuery(sender, query, getProgress());
-      case Endorsement endorsement -> recovery.onEndorsement(sender, endorsement);
+      case RecoveryQuery query -> onRecoveryQuery(sender, query);
+      case RollCall call -> onRollCall(sender, call);
+      case RollCallAnswer answer -> rollCallAggregator.onAnswer(sender, answer);
+      case RollCallResult result -> {
+        onProgress(sender, result.progress());
+        recovery.onRollCallResult(sender, result);
+      }
       case RecoveryAnswer answer -> {
         onProgress(sender, answer.progress());
         recovery.onAnswer(sender, answer);
@@ -217,15 +229,10 @@ public final class Engine {
 
   public RecoveryReport createRecoveryReport() {
     return new RecoveryReport(
-        recovery.getNonce(),
+        host.getProcessNonce(),
         host.isDiskTrusted(),
         highest,
         chain.hasReached(highest.getProposal()));
-  }
-
-  /** Starts the recovery again, after the host has found that the disk is superseded. */
-  public void restartRecovery(Nonce nonce) {
-    recovery.restart(nonce);
   }
 
   /**
@@ -243,7 +250,8 @@ public final class Engine {
     if (highestCommit != null && isGivenUp(highestCommit)) {
       highestCommit = null;
     }
-    if (plan.engine().equals(validators.getEngine()) && plan.containsNonce(recovery.getNonce())) {
+    if (plan.engine().equals(validators.getEngine())
+        && plan.containsNonce(host.getProcessNonce())) {
       onVerifiedCertificate(plan.certificate());
       recovery.assumeCertificate(highest);
     }
@@ -381,6 +389,9 @@ public final class Engine {
       pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
       commitTimer.onCommit(getCommittedHeight());
       recovery.onNewCommit();
+      if (recovery.getStage() == RecoveryStage.NONCE_COMMITTED) {
+        rollCallResponder.onFreshCommit();
+      }
       host.onCommit(certificate);
       clock.requestPoll();
     }
@@ -391,6 +402,7 @@ public final class Engine {
    */
   public void onCommitted(Proposal proposal) {
     nonces.onCommitted(proposal);
+    rollCallAggregator.onCommitted(proposal);
     if (config.usesKeepalives()) {
       transferSlack.onCommitted(proposal.getBatch().byteCount());
     }
@@ -412,8 +424,10 @@ public final class Engine {
     }
     recovery.poll(
         getLeader(),
-        highest,
+        this::getProgress,
         highestCommit == null || chain.hasReached(highestCommit.getCommitted()));
+    rollCallAggregator.poll(rollCallResponder::isStalled, this::getProgress);
+    rollCallResponder.poll(this::getProgress);
     if (termChange != null
         && termChange.getRound() >= pacemaker.getRound()
         && recovery.isStalled()) {
@@ -532,6 +546,24 @@ public final class Engine {
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
     if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
       pacemaker.onIdleLeader(getView());
+    }
+  }
+
+  private void onRecoveryQuery(int sender, RecoveryQuery query) {
+    peers.send(sender, new RecoveryAnswer(query.nonce(), getProgress(), host.isDiskTrusted()));
+    if (query.needsRollCall()
+        && rollCallResponder.isAggregator(config.self(), pacemaker.getRound())) {
+      rollCallAggregator.onRequest(sender, query.nonce());
+    }
+  }
+
+  private void onRollCall(int sender, RollCall call) {
+    onProgress(sender, call.progress());
+    if (rollCallResponder.isAggregator(sender, pacemaker.getRound())) {
+      rollCallResponder.onRollCall(sender, call.getStatement());
+      recovery.onRollCall(sender);
+    } else {
+      peers.send(sender, new Report(getProgress()));
     }
   }
 

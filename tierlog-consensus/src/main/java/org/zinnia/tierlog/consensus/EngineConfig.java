@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.List;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -10,19 +9,9 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
  * What distinguishes one engine instance from another.
  *
  * @param self this replica's member id
- * @param witnesses the other validators, in the order in which a restarted one asks them how far
- *     they are
- * @param witnessQuorum how many answers, counting its own, let it resume a stalled engine from its
- *     disk
  */
 public record EngineConfig(
-    ValidatorSet validators,
-    int self,
-    Signer signer,
-    int proposalIntervalMs,
-    Timing timing,
-    List<Integer> witnesses,
-    int witnessQuorum) {
+    ValidatorSet validators, int self, Signer signer, int proposalIntervalMs, Timing timing) {
   /** How far a proposal may be above its {@code justify}. */
   public static final int PIPELINE_DEPTH = 6;
 
@@ -71,6 +60,14 @@ public record EngineConfig(
   /** Returns a new leader's time for its first commit. It first addresses every validator. */
   int getFirstTimeoutMs() {
     return baseTimeoutMs() + 2 * getFanOutMs();
+  }
+
+  /**
+   * Returns for how long a roll call waits for the validators outside its quorum. It covers two
+   * round trips: one for a late validator's report, and one for the call that passes it on.
+   */
+  int getRollCallGraceMs() {
+    return baseTimeoutMs() / 2 + getFanOutMs();
   }
 
   /** Returns the delay from which a commit is slow. It takes two round trips and an interval. */

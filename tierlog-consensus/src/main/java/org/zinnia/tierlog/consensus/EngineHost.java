@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /**
  * The tier that an {@link Engine} runs in. No method may call back into the engine, except to read.
  */
-public interface EngineHost {
+public interface EngineHost extends RecoveryHost {
   /** Sends to other validators. Delivery is not guaranteed. */
   void multicast(Collection<Integer> members, EngineMessage message);
 
@@ -79,23 +79,6 @@ public interface EngineHost {
   default long getMedianSyncMs() {
     return 0;
   }
-
-  /** Returns false while the disk is marked as empty, damaged or old for this tier. */
-  boolean isDiskTrusted();
-
-  /** Returns {@link #isDiskTrusted} of tier 2. */
-  boolean isTopLayerDiskTrusted();
-
-  /** Returns whether too few peers have confirmed that no other disk has superseded this one. */
-  default boolean isDiskCheckPending() {
-    return false;
-  }
-
-  /** Durably marks the disk as old: this replica signed something that the disk does not show. */
-  void onDiskRollback();
-
-  /** Reports that this incarnation's nonce has committed, which clears the tier's mark. */
-  void onNonceCommitted();
 
   void onMisbehavior(int member, String cause);
 

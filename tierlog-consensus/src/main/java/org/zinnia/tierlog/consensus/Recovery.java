@@ -1,69 +1,81 @@
 package org.zinnia.tierlog.consensus;
 
+import java.util.function.Supplier;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * Decides when a restarted validator may sign again; docs/recovery.md has the argument.
+ * The state machine that decides whether a validator may sign; docs/recovery.md has the proof.
  *
- * <p>With a trusted disk it resumes once it has caught up with its witnesses. With any other, it
- * waits for the commit of a fresh nonce, which is newer than anything that an earlier incarnation
- * signed. If the engine cannot commit without it, it signs what is {@linkplain Endorsements
- * endorsed}, or {@linkplain #assumeCertificate assumes} that a certificate is the highest.
+ * <pre>
+ * From                  Upon                                          To
+ * any but FENCED        the commit of its nonce                       NONCE_COMMITTED
+ * WAITING               a roll call of a stalled quorum, and a grace  RESUMED_FROM_DISK
+ * a trusted disk's      evidence that the disk is old                 STALE
+ * STALE                 a recovery plan, or a lane's lost quorum      CERTIFICATE_ASSUMED
+ * any                   evidence of a later process                   FENCED
+ * </pre>
+ *
+ * <p>In a lane, a validator also signs only while it has recovered in tier 2.
  */
 final class Recovery {
   private final EngineConfig config;
-  private final EngineHost host;
+  private final RecoveryHost host;
   private final Peers peers;
   private final SafetyRules safety;
   private final StepClock clock;
-  private final Witnesses witnesses;
-  private final Endorsements endorsements;
+  private final Deadline startPeriod;
   private final Deadline stallDeadline;
   private final Deadline nextRequest;
   private final Deadline nextEscalation;
-  private Nonce nonce;
   private RecoveryStage stage;
-  private final Deadline startPeriod;
-  private long resumedMs;
-  private boolean needsEndorsements;
+  private Nonce nonce;
+
+  /**
+   * Whether a stale lane drew it before tier 2 had recovered, so that it fences no earlier process.
+   */
+  private boolean isNonceEarly;
+
+  private RollCallRequester rollCall;
+  private LostQuorumDetector lostQuorum;
+  private long resumedMs = Long.MIN_VALUE;
 
   /** The first round in which an assumed certificate lets this validator sign. */
   private long firstAssumedRound;
 
-  /** Starts a recovery at the {@code stage} that this incarnation reached in the previous epoch. */
+  /** Starts at {@code stage}, or at the one to which the host's knowledge of the disk leads. */
   Recovery(
       EngineConfig config,
-      EngineHost host,
+      RecoveryHost host,
       Peers peers,
       SafetyRules safety,
       StepClock clock,
-      Nonce nonce,
       RecoveryStage stage) {
     this.config = config;
     this.host = host;
     this.peers = peers;
     this.safety = safety;
-    this.nonce = nonce;
     this.clock = clock;
     this.stage = stage;
     this.firstAssumedRound = config.validators().getFirstView().round() + 1;
+    this.startPeriod = new Deadline(clock);
     this.stallDeadline = new Deadline(clock);
     this.nextRequest = new Deadline(clock);
     this.nextEscalation = new Deadline(clock);
-    this.witnesses = new Witnesses(config, host, clock);
-    this.endorsements = new Endorsements(config, peers, clock);
-    this.startPeriod = new Deadline(clock);
+
     startPeriod.restart(getTimeoutMs(config));
     stallDeadline.restart(getTimeoutMs(config));
     nextEscalation.restart(2 * getTimeoutMs(config));
+    renewNonce();
+    host.onStageChange(stage);
+    followHost();
   }
 
   /** Returns how long an engine must go without a commit to count as stalled. */
@@ -71,11 +83,26 @@ final class Recovery {
     return 2L * config.baseTimeoutMs();
   }
 
-  /** Returns whether the safety state covers everything that this validator has signed. */
+  RecoveryStage getStage() {
+    followHost();
+    return stage;
+  }
+
+  Nonce getNonce() {
+    return nonce;
+  }
+
   boolean isRecovered() {
-    return !host.isDiskCheckPending()
-        && (isNonceCommitted()
-            || (stage == RecoveryStage.RESUMED_FROM_DISK && host.isDiskTrusted()));
+    return getStage().isRecovered() && !isAwaitingTopLayer();
+  }
+
+  /** Returns whether the safety rules may be asked for a signature in the current view. */
+  boolean maySign() {
+    return maySignIn(safety.getState().view().round());
+  }
+
+  boolean mayLead() {
+    return maySignIn(getRound());
   }
 
   /**
@@ -83,25 +110,7 @@ final class Recovery {
    * rounds fail, and their timeout grow, without a quorum of voters.
    */
   boolean mayComplain() {
-    return !isLaneAwaitingDiskCheck()
-        && (host.isDiskTrusted() || needsEndorsements || isCertificateAssumed());
-  }
-
-  boolean mayLead() {
-    return !isLaneAwaitingDiskCheck()
-        && (isRecovered() || (isCertificateAssumed() && getRound() >= firstAssumedRound));
-  }
-
-  /**
-   * Returns whether the safety rules may be asked to sign {@code statement}, of the current view.
-   */
-  boolean maySign(Statement statement) {
-    if (isLaneAwaitingDiskCheck()) {
-      return false;
-    }
-    return isRecovered()
-        || (isCertificateAssumed() && safety.getState().view().round() >= firstAssumedRound)
-        || endorsements.isEndorsed(statement);
+    return getStage().isDiskTrusted() || stage == RecoveryStage.CERTIFICATE_ASSUMED;
   }
 
   /** Returns whether validators that were started together with this one may still be starting. */
@@ -109,99 +118,33 @@ final class Recovery {
     return !startPeriod.hasExpired();
   }
 
-  Nonce getNonce() {
-    return nonce;
-  }
-
-  RecoveryStage getStage() {
-    return stage;
-  }
-
-  /**
-   * Returns when this validator resumed from its disk, or 0. Candidates that resume together wait
-   * from then.
-   */
-  long getResumedMs() {
-    return resumedMs;
-  }
-
-  /**
-   * Returns whether another disk may be the member's latest, which would take any signature from
-   * here for its own rollback. Only tier 2 may need a signature to complete the check.
-   */
-  private boolean isLaneAwaitingDiskCheck() {
-    return !config.validators().getEngine().isTopLayer() && host.isDiskCheckPending();
-  }
-
-  private boolean isCertificateAssumed() {
-    return stage == RecoveryStage.CERTIFICATE_ASSUMED;
-  }
-
-  private boolean isNonceCommitted() {
-    return stage == RecoveryStage.NONCE_COMMITTED;
-  }
-
-  void onQuery(int sender, EngineMessage.RecoveryQuery query, Progress progress) {
-    peers.send(
-        sender, new EngineMessage.RecoveryAnswer(query.nonce(), progress, host.isDiskTrusted()));
-    if (query.needsEndorsements()) {
-      endorsements.onRequest(sender, query.nonce());
-    }
-    // The sender has started later than this validator, and may have missed its query.
-    if (!isRecovered() && !witnesses.hasAnswered(sender)) {
-      peers.send(sender, createQuery());
-    }
-  }
-
-  void onAnswer(int sender, EngineMessage.RecoveryAnswer answer) {
-    if (answer.nonce().equals(nonce)) {
-      witnesses.onAnswer(sender, answer.isDiskTrusted());
-    }
-  }
-
-  void onEndorsement(int sender, EngineMessage.Endorsement endorsement) {
-    if (endorsement.nonce().equals(nonce)) {
-      endorsements.addEndorsement(sender, endorsement.statementDigest());
-    }
-  }
-
-  /**
-   * Returns what to run when the signature of {@code statement} that is being made is released. A
-   * signature that was itself endorsed or assumed endorses nothing.
-   */
-  Runnable prepareEndorsement(Statement statement) {
-    return isRecovered() ? () -> endorsements.endorseStatement(statement) : () -> {};
-  }
-
-  /**
-   * Locks on {@code certificate} in place of the lost safety state, and signs from the next round
-   * on. That is safe only if no certificate ranks higher. The disk stays untrusted until the nonce
-   * commits.
-   */
-  void assumeCertificate(QuorumCertificate certificate) {
-    if (!host.isDiskTrusted() && !isCertificateAssumed() && !isNonceCommitted()) {
-      stage = RecoveryStage.CERTIFICATE_ASSUMED;
-      safety.raiseTo(certificate);
-      firstAssumedRound = getRound() + 1;
-    }
-  }
-
-  /** Lets an assumed certificate cover only the views that follow a change to {@code term}. */
-  void restrictAssumption(long term) {
-    firstAssumedRound = Math.max(firstAssumedRound, View.createFirst(term).round() + 1);
-  }
-
   boolean isStalled() {
     return stallDeadline.hasExpired();
   }
 
-  /** Signs nothing more until it has recovered again, by {@code nextNonce}. */
-  void restart(Nonce nextNonce) {
-    nonce = nextNonce;
-    stage = RecoveryStage.WAITING;
-    witnesses.clearAnswers();
-    nextRequest.expire();
-    clock.requestPoll();
+  /** Returns when it resumed from its disk. Candidates that resume together wait from then. */
+  long getResumedMs() {
+    return resumedMs;
+  }
+
+  void onAnswer(int sender, EngineMessage.RecoveryAnswer answer) {
+    if (answer.nonce().equals(nonce)) {
+      rollCall.onAnswer(sender);
+      lostQuorum.onAnswer(sender, answer.isDiskTrusted());
+    }
+  }
+
+  void onRollCall(int aggregator) {
+    if (getStage() == RecoveryStage.WAITING) {
+      rollCall.onRollCall(aggregator);
+    }
+  }
+
+  /** Takes a result whose progress the engine has already followed. */
+  void onRollCallResult(int sender, EngineMessage.RollCallResult result) {
+    if (getStage() == RecoveryStage.WAITING) {
+      rollCall.onResult(sender, result);
+    }
   }
 
   void onViewChange() {
@@ -211,12 +154,28 @@ final class Recovery {
 
   void onNewCommit() {
     stallDeadline.restart(getTimeoutMs(config));
+    rollCall.onNewCommit();
   }
 
   /**
-   * Looks in a verified certificate for a signature of this validator that its disk does not show.
-   * A disk that is untrusted in this tier is expected to lack some.
+   * Locks on {@code certificate} in place of the lost safety state, and signs from the next round
+   * on. That is safe only if no certificate ranks higher. The disk stays untrusted until the nonce
+   * commits.
    */
+  void assumeCertificate(QuorumCertificate certificate) {
+    if (getStage() == RecoveryStage.STALE) {
+      safety.raiseTo(certificate);
+      firstAssumedRound = getRound() + 1;
+      changeStage(RecoveryStage.CERTIFICATE_ASSUMED);
+    }
+  }
+
+  /** Lets an assumed certificate cover only the views that follow a change to {@code term}. */
+  void restrictAssumption(long term) {
+    firstAssumedRound = Math.max(firstAssumedRound, View.createFirst(term).round() + 1);
+  }
+
+  /** Looks in a verified certificate for a signature of this member that its disk does not show. */
   void checkForRollback(Certificate certificate) {
     EngineState state = safety.getState();
     boolean isUnknown =
@@ -225,39 +184,102 @@ final class Recovery {
           case ViewCertificate answers -> answers.statement().view().isAbove(state.view());
           default -> false;
         };
-    if (isUnknown
-        && host.isDiskTrusted()
-        && !isNonceCommitted()
-        && config.validators().hasSigned(config.self(), certificate)) {
-      host.onDiskRollback();
+    if (!isUnknown || !config.validators().hasSigned(config.self(), certificate)) {
+      return;
     }
+
+    boolean wasDiskTrusted = host.isDiskTrusted();
+    host.onUnknownSignature();
+    if (wasDiskTrusted && certificate instanceof QuorumCertificate votes) {
+      // A corrupted committee must not be able to use the same evidence after each recovery.
+      safety.raiseTo(votes);
+    }
+    followHost();
   }
 
   /** Examines a committed proposal; {@code commit} commits it or a descendant. */
   void onCommitted(Proposal proposal, QuorumCertificate commit) {
     // A corrupted committee could commit a forged certificate in its lane.
-    if (proposal.getEngine().isTopLayer()) {
+    if (isTopLayer()) {
       checkForRollback(proposal.getJustify());
     }
-    if (!isNonceCommitted() && proposal.getNonces().contains(nonce)) {
-      safety.raiseTo(commit);
-      stage = RecoveryStage.NONCE_COMMITTED;
-      host.onNonceCommitted();
+    for (Nonce committed : proposal.getNonces()) {
+      if (!isAwaitingNonce()) {
+        return;
+      }
+      if (committed.equals(nonce) && !isNonceEarly) {
+        safety.raiseTo(commit);
+        changeStage(RecoveryStage.NONCE_COMMITTED);
+      } else if (host.recordRivalNonce(proposal, committed)) {
+        // Its process may now sign, and only a nonce that is drawn from here on fences it.
+        renewNonce();
+      }
     }
   }
 
   /** Advances the recovery. {@code isCaughtUp} is whether the highest known commit is held. */
-  void poll(int leader, QuorumCertificate highest, boolean isCaughtUp) {
-    if (isNonceCommitted()) {
+  void poll(int leader, Supplier<Progress> progress, boolean isCaughtUp) {
+    if (!isAwaitingNonce()) {
       return;
     }
-    boolean isStalled = isStalled();
-    requestNonce(leader, !isStalled && isCaughtUp);
-    if (host.isDiskTrusted()) {
-      pollTrustedDisk(isStalled, isCaughtUp);
-    } else {
-      pollUntrustedDisk(highest, isStalled, isCaughtUp);
+    if (isNonceEarly && !isAwaitingTopLayer()) {
+      renewNonce();
     }
+    if (!isNonceEarly) {
+      requestNonce(leader, !isStalled() && isCaughtUp);
+    }
+    if (stage == RecoveryStage.RESUMED_FROM_DISK) {
+      return;
+    }
+
+    QuorumCertificate highest = progress.get().highest();
+    rollCall.poll(getRound());
+    if (stage == RecoveryStage.WAITING
+        && rollCall.isComplete(highest)
+        && isCaughtUp
+        && !host.hasUncheckedBlocks()) {
+      safety.raiseTo(highest);
+      resumedMs = clock.getNowMs();
+      changeStage(RecoveryStage.RESUMED_FROM_DISK);
+    } else if (stage == RecoveryStage.STALE && !isTopLayer() && isStalled()) {
+      lostQuorum.poll();
+      // A wrong assumption in a lane cannot fork the log.
+      if (lostQuorum.canReplaceQuorum() && isCaughtUp && !isAwaitingTopLayer()) {
+        assumeCertificate(highest);
+        // The others' complaints may have opened the next round to an earlier process.
+        firstAssumedRound++;
+      }
+    }
+  }
+
+  /** Takes over what the host has learned from a block, or from the other tier's engine. */
+  private void followHost() {
+    if (host.isFenced() && stage != RecoveryStage.FENCED) {
+      changeStage(RecoveryStage.FENCED);
+    } else if (!host.isDiskTrusted() && stage.isDiskTrusted()) {
+      changeStage(RecoveryStage.STALE);
+      renewNonce();
+    }
+  }
+
+  private void changeStage(RecoveryStage next) {
+    Checks.checkState(
+        stage.canChangeTo(next), "recovery stage %s cannot change to %s", stage, next);
+    stage = next;
+    host.onStageChange(next);
+    Checks.checkState(
+        host.isFenced() || host.isDiskTrusted() == next.isDiskTrusted(),
+        "the recovery marker contradicts stage %s",
+        next);
+    clock.requestPoll();
+  }
+
+  private void renewNonce() {
+    nonce = host.drawNonce();
+    isNonceEarly = stage == RecoveryStage.STALE && isAwaitingTopLayer();
+    rollCall = new RollCallRequester(config, peers, clock, nonce);
+    lostQuorum = new LostQuorumDetector(config, peers, clock, nonce);
+    nextRequest.expire();
   }
 
   /** Asks the leader, and all others too if the engine keeps committing without the nonce. */
@@ -274,40 +296,23 @@ final class Recovery {
     }
   }
 
-  private void pollTrustedDisk(boolean isStalled, boolean isCaughtUp) {
-    if (stage != RecoveryStage.WAITING) {
-      return;
-    }
-    if (!witnesses.hasQuorum()) {
-      witnesses.pollQuery(createQuery(), isStalled, member -> !witnesses.hasAnswered(member));
-    } else if (isCaughtUp) {
-      stage = RecoveryStage.RESUMED_FROM_DISK;
-      resumedMs = clock.getNowMs();
-    }
+  private boolean maySignIn(long round) {
+    return (getStage().isRecovered()
+            || (stage == RecoveryStage.CERTIFICATE_ASSUMED && round >= firstAssumedRound))
+        && !isAwaitingTopLayer();
   }
 
-  private void pollUntrustedDisk(QuorumCertificate highest, boolean isStalled, boolean isCaughtUp) {
-    needsEndorsements |= isStalled && endorsements.canCompleteQuorum();
-    witnesses.pollQuery(
-        createQuery(),
-        isStalled,
-        member -> isStalled || needsEndorsements || !witnesses.hasAnswered(member));
-    // Only a lane gets here with tier 2's disk trusted. A wrong assumption cannot fork the log
-    // there.
-    if (isStalled
-        && isCaughtUp
-        && host.isTopLayerDiskTrusted()
-        && witnesses.canReplaceLostQuorum()
-        && !isCertificateAssumed()) {
-      assumeCertificate(highest);
-      // The witnesses' complaints may have opened the next round to an earlier incarnation.
-      firstAssumedRound++;
-    }
+  private boolean isAwaitingNonce() {
+    return getStage().canChangeTo(RecoveryStage.NONCE_COMMITTED);
   }
 
-  private EngineMessage.RecoveryQuery createQuery() {
-    return new EngineMessage.RecoveryQuery(
-        config.validators().getEngine(), nonce, needsEndorsements);
+  /** Only tier 2 fences the member's earlier process. */
+  private boolean isAwaitingTopLayer() {
+    return !isTopLayer() && !host.isTopLayerRecovered();
+  }
+
+  private boolean isTopLayer() {
+    return config.validators().getEngine().isTopLayer();
   }
 
   private long getRound() {

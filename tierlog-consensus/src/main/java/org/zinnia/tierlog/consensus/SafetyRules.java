@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.RollCallStatement;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.Checks;
@@ -171,6 +172,11 @@ final class SafetyRules {
   /** Signs a complaint. It promises nothing, so nothing is stored first. */
   Bytes signComplaint(long round) {
     return sign(new ComplaintStatement(state.getEngine(), round));
+  }
+
+  /** Answers a roll call, which promises nothing either. */
+  Bytes signRollCall(RollCallStatement statement) {
+    return sign(statement);
   }
 
   private Bytes sign(Statement statement) {

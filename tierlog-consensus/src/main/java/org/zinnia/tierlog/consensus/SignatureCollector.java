@@ -29,10 +29,18 @@ final class SignatureCollector {
   /** The members whose shares came through another replica, which may have altered them. */
   private final Set<Integer> forwardedMembers = new HashSet<>();
 
+  private int threshold;
+
   SignatureCollector(ValidatorSet validators, Peers peers, Statement statement) {
     this.validators = validators;
     this.peers = peers;
     this.statement = statement;
+    this.threshold = validators.getQuorum();
+  }
+
+  /** Returns no further aggregate until every validator has a valid share. */
+  void requireAllValidators() {
+    threshold = validators.getSize();
   }
 
   boolean hasShare(int member) {
@@ -45,18 +53,18 @@ final class SignatureCollector {
       return null;
     }
     uncheckedMembers.add(member);
-    if (shares.size() >= validators.getQuorum()) {
+    if (shares.size() >= threshold) {
       uncheckedMembers.stream().filter(other -> !peers.isAccepted(other)).forEach(shares::remove);
       uncheckedMembers.removeIf(other -> !peers.isAccepted(other));
     }
-    if (shares.size() < validators.getQuorum()) {
+    if (shares.size() < threshold) {
       return null;
     }
     if (!uncheckedMembers.isEmpty() && !isSumValid(uncheckedMembers)) {
       removeInvalidShares(uncheckedMembers);
     }
     uncheckedMembers.clear();
-    return shares.size() >= validators.getQuorum() ? validators.aggregate(shares) : null;
+    return shares.size() >= threshold ? validators.aggregate(shares) : null;
   }
 
   /** Like {@link #addShare}, but an invalid share is not held against {@code member}. */

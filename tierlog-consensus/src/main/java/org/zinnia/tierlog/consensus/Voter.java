@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
-import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -116,7 +115,7 @@ final class Voter {
 
   /** Answers what it can. */
   void poll(Supplier<Progress> progress, QuorumCertificate highest) {
-    // Like a vote, an answer waits for the proposals that could cast doubt on the disk.
+    // Like a vote, an answer waits for the proposals whose nonces could fence this process.
     if (requestedBase != null
         && (chain.hasReached(requestedBase.getProposal())
             || chain.hasReached(highest.getProposal()))) {
@@ -126,8 +125,7 @@ final class Voter {
       Proposal proposal = pending.getFirst().proposal();
       boolean isNeeded =
           new Rank(proposal.getView(), proposal.getHeight()).isAbove(highest.getRank());
-      VoteStatement statement = proposal.createVoteStatement();
-      if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign(statement))) {
+      if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign())) {
         return;
       }
       // The proposal stays pending, because the clock may yet be corrected.
@@ -136,30 +134,17 @@ final class Voter {
       }
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded) {
-        Runnable endorsement = recovery.prepareEndorsement(statement);
-        safety.tryVote(
-            message,
-            vote -> {
-              sendVote(vote);
-              endorsement.run();
-            });
+        safety.tryVote(message, this::sendVote);
       }
     }
   }
 
   private void answerView(QuorumCertificate base, Supplier<Progress> progress) {
-    ViewStatement statement = new ViewStatement(safety.getState().view(), base.statement());
-    if (!recovery.maySign(statement)) {
+    if (!recovery.maySign()) {
       return;
     }
     requestedBase = null;
-    Runnable endorsement = recovery.prepareEndorsement(statement);
-    Consumer<EngineMessage.ViewAnswer> release =
-        answer -> {
-          peers.send(leader, answer);
-          endorsement.run();
-        };
-    if (!safety.tryAnswerView(base, release)) {
+    if (!safety.tryAnswerView(base, answer -> peers.send(leader, answer))) {
       peers.send(leader, new EngineMessage.Report(progress.get()));
     }
   }

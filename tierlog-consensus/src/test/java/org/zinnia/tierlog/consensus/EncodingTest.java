@@ -20,6 +20,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewConflict;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.RollCallStatement;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -55,7 +56,10 @@ class EncodingTest {
             new EngineMessage.Keepalive(vote.getEngine(), view, 1000),
             new Resignation(vote.getEngine(), view),
             new NonceRequest(vote.getEngine(), ValidatorFixture.NONCE, true),
-            new EngineMessage.Endorsement(vote.getEngine(), ValidatorFixture.NONCE, Hash.ZERO),
+            new EngineMessage.RollCall(Hash.ZERO, progress),
+            new EngineMessage.RollCallAnswer(
+                new RollCallStatement(Hash.ZERO, vote.statement()), vote.signature()),
+            fixture.createRollCallResult(ValidatorFixture.NONCE, progress, fixture.others),
             new RecoveryQuery(vote.getEngine(), ValidatorFixture.NONCE, true),
             new RecoveryAnswer(ValidatorFixture.NONCE, progress, true));
     state = new EngineState(view, vote.statement(), commit, progress.complaints());

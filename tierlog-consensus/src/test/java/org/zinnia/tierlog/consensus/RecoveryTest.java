@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /** An engine that has just restarted, among scripted peers. */
 @ParameterizedClass
@@ -62,29 +64,137 @@ class RecoveryTest {
   }
 
   @Test
-  void resumesFromATrustedDiskAsSoonAsItsWitnessesAnswer() {
+  void resumesFromATrustedDiskAtOnceWhenAllValidatorsHaveAnswered() {
     assertThat(fixture.engine.isActive()).isFalse();
-    answerQuery(ValidatorFixture.NONCE);
+
+    completeRollCall(ValidatorFixture.NONCE);
+
     assertThat(fixture.engine.isActive()).isTrue();
+  }
+
+  @Test
+  void resumesAGraceAfterAQuorumHasAnswered() {
+    deliverRollCallResult(ValidatorFixture.NONCE, fixture.others);
+
+    fixture.runFor(fixture.config.getRollCallGraceMs() - 1);
+    assertThat(fixture.engine.isActive()).isFalse();
+
+    fixture.runFor(1);
+    assertThat(fixture.engine.isActive()).isTrue();
+  }
+
+  @Test
+  void doesNotResumeOnFewerAnswersThanAQuorum() {
+    deliverRollCallResult(ValidatorFixture.NONCE, fixture.others.subList(0, 2));
+    fixture.runFor(10 * STALL_MS);
+
+    assertThat(fixture.engine.isActive()).isFalse();
+  }
+
+  @Test
+  void locksOnACertificateThatArrivesDuringTheGrace() {
+    QuorumCertificate later = fixture.certify(fixture.createProposal(View.FIRST, fixture.genesis));
+    deliverRollCallResult(ValidatorFixture.NONCE, fixture.others);
+
+    fixture.deliver(leader, new EngineMessage.RollCall(Hash.ZERO, new Progress(later, null, null)));
+    fixture.runFor(fixture.config.getRollCallGraceMs());
+
+    assertThat(fixture.host.durableState.lock()).isEqualTo(later);
+  }
+
+  @Test
+  void answersARollCallOnlyAfterATimeoutWithoutACommit() {
+    QuorumCertificate commit =
+        commitNonce(commitNonce(fixture.genesis, ValidatorFixture.NONCE), new Nonce(8, 9));
+
+    fixture.deliver(
+        leader, new EngineMessage.RollCall(Hash.ZERO, new Progress(commit, commit, null)));
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
+    assertThat(fixture.host.takeSent(EngineMessage.RollCallAnswer.class)).isEmpty();
+
+    fixture.runFor(1);
+    assertThat(fixture.host.takeSent(EngineMessage.RollCallAnswer.class)).hasSize(1);
+  }
+
+  @Test
+  void reportsAHigherCertificateInPlaceOfAnAnswerToARollCall() {
+    QuorumCertificate later = fixture.certify(fixture.createProposal(View.FIRST, fixture.genesis));
+    fixture.deliver(leader, new Heartbeat(later));
+
+    fixture.deliver(
+        leader, new EngineMessage.RollCall(Hash.ZERO, new Progress(fixture.genesis, null, null)));
+    fixture.runFor(ValidatorFixture.ROUND_TRIP_MS);
+
+    assertThat(fixture.host.takeSent(EngineMessage.class))
+        .contains(new EngineMessage.Report(new Progress(later, null, null)))
+        .noneMatch(EngineMessage.RollCallAnswer.class::isInstance);
+  }
+
+  @Test
+  void aNonceThatWasDrawnBeforeARivalsCommitDoesNotCount() {
+    fixture.host.rivalNonces.add(new Nonce(6, 7));
+    fixture.host.nextNonce = new Nonce(8, 9);
+
+    QuorumCertificate commit =
+        commitNonce(commitNonce(fixture.genesis, new Nonce(6, 7)), ValidatorFixture.NONCE);
+    assertThat(fixture.engine.isActive()).isFalse();
+
+    commitNonce(commit, new Nonce(8, 9));
+    assertThat(fixture.engine.isActive()).isTrue();
+  }
+
+  @Test
+  void aFencedValidatorNeitherVotesNorRequestsANonce() {
+    QuorumCertificate commit = commitNonce(fixture.genesis, ValidatorFixture.NONCE);
+    fixture.host.sent.clear();
+
+    fixture.host.isFenced = true;
+    fixture.deliver(leader, fixture.createProposal(View.FIRST, commit));
+    fixture.runFor(STALL_MS);
+
+    assertThat(fixture.host.takeSent(EngineMessage.class))
+        .noneMatch(
+            message -> message instanceof Vote || message instanceof EngineMessage.NonceRequest);
+  }
+
+  /** Bug 335. */
+  @Test
+  void aForgottenOwnVoteAlsoCountsAfterTheNonceHasCommitted() {
+    QuorumCertificate commit = commitNonce(fixture.genesis, ValidatorFixture.NONCE);
+    VoteStatement statement =
+        fixture.createProposal(View.FIRST, commit).proposal().createVoteStatement();
+
+    fixture.deliver(
+        leader,
+        new Heartbeat(
+            new QuorumCertificate(
+                statement,
+                fixture.cluster.signAll(
+                    fixture.validators, statement, fixture.validators.getMembers()))));
+
+    assertThat(fixture.host.isDiskTrusted).isFalse();
+    assertThat(fixture.engine.isActive()).isFalse();
   }
 
   @Test
   void neverResumesFromAnUntrustedDisk() {
     fixture.host.isDiskTrusted = false;
-    answerQuery(ValidatorFixture.NONCE);
+    completeRollCall(ValidatorFixture.NONCE);
     fixture.runFor(10 * STALL_MS);
     assertThat(fixture.engine.isActive()).isFalse();
   }
 
   @Test
-  void resumesOnlyOnceItHoldsTheCommitThatAWitnessReports() {
+  void resumesOnlyOnceItHoldsTheCommitThatAPeerReports() {
     Propose first = fixture.createProposal(View.FIRST, fixture.genesis);
     QuorumCertificate commit =
         fixture.certify(fixture.createProposal(View.FIRST, fixture.certify(first)));
     fixture.deliver(
         leader,
-        new RecoveryAnswer(ValidatorFixture.NONCE, new Progress(commit, commit, null), true));
-    answerQuery(ValidatorFixture.NONCE);
+        fixture.createRollCallResult(
+            ValidatorFixture.NONCE,
+            new Progress(commit, commit, null),
+            fixture.validators.getMembers()));
     assertThat(fixture.engine.isActive()).isFalse();
 
     fixture.host.hold(first.proposal());
@@ -96,11 +206,11 @@ class RecoveryTest {
   void clearsAMarkerThatTheOtherTierSetsOnlyByANewNonce() {
     QuorumCertificate commit = commitNonce(fixture.genesis, ValidatorFixture.NONCE);
 
-    fixture.host.onDiskRollback();
+    fixture.host.nextNonce = new Nonce(8, 9);
+    fixture.host.onUnknownSignature();
     fixture.pollUntilIdle();
     assertThat(fixture.host.isDiskTrusted).isFalse();
 
-    fixture.engine.restartRecovery(new Nonce(8, 9));
     commitNonce(commit, new Nonce(8, 9));
     assertThat(fixture.host.isDiskTrusted).isTrue();
   }
@@ -119,7 +229,7 @@ class RecoveryTest {
 
   @Test
   void complainsAboutASilentFirstLeaderAfterTwoTimeouts() {
-    answerQuery(ValidatorFixture.NONCE);
+    completeRollCall(ValidatorFixture.NONCE);
 
     fixture.runFor(STALL_MS - 1);
     assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
@@ -142,7 +252,7 @@ class RecoveryTest {
 
   @Test
   void waitsForAFirstLeaderThatSendsHeartbeatsWhileItRecovers() {
-    answerQuery(ValidatorFixture.NONCE);
+    completeRollCall(ValidatorFixture.NONCE);
     fixture.runFor(STALL_MS - 1);
     fixture.deliver(leader, new Heartbeat(fixture.genesis));
 
@@ -151,12 +261,12 @@ class RecoveryTest {
   }
 
   @Test
-  void answersToAnEarlierIncarnationAreNoWitnesses() {
-    answerQuery(new Nonce(8, 9));
+  void aRollCallForAnEarlierProcessDoesNotCount() {
+    completeRollCall(new Nonce(8, 9));
     fixture.runFor(10 * STALL_MS);
     assertThat(fixture.engine.isActive()).isFalse();
 
-    answerQuery(ValidatorFixture.NONCE);
+    completeRollCall(ValidatorFixture.NONCE);
     assertThat(fixture.engine.isActive()).isTrue();
   }
 
@@ -171,7 +281,7 @@ class RecoveryTest {
             new QuorumCertificate(
                 statement, fixture.cluster.signAll(fixture.validators, statement, signers))));
 
-    answerQuery(ValidatorFixture.NONCE);
+    completeRollCall(ValidatorFixture.NONCE);
     fixture.runFor(10 * STALL_MS);
 
     assertThat(fixture.host.isDiskTrusted).isFalse();
@@ -189,11 +299,11 @@ class RecoveryTest {
 
   /** Bug 160: it may have voted in round 1 although the trusted members are still in round 0. */
   @Test
-  void aResumedLaneSkipsTheRoundThatItsWitnessesMayHaveAuthorised() {
+  void aResumedLaneSkipsTheRoundThatTheOthersMayHaveAuthorised() {
     stallLane(2);
 
     assertThat(isViewAnswered(1)).isFalse();
-    assertThat(isViewAnswered(2)).isTrue();
+    assertThat(isViewAnswered(2)).isEqualTo(!fixture.validators.getEngine().isTopLayer());
   }
 
   private boolean isViewAnswered(long round) {
@@ -208,7 +318,7 @@ class RecoveryTest {
 
   private void stallLane(int trustedCount) {
     fixture.host.isDiskTrusted = false;
-    fixture.host.isTopLayerDiskTrusted = true;
+    fixture.pollUntilIdle();
     for (int index = 0; index < fixture.others.size(); index++) {
       fixture.deliver(
           fixture.others.get(index),
@@ -231,9 +341,13 @@ class RecoveryTest {
     return commit;
   }
 
-  private void answerQuery(Nonce nonce) {
-    RecoveryAnswer answer =
-        new RecoveryAnswer(nonce, new Progress(fixture.genesis, null, null), true);
-    fixture.others.subList(0, 2).forEach(member -> fixture.deliver(member, answer));
+  private void completeRollCall(Nonce nonce) {
+    deliverRollCallResult(nonce, fixture.validators.getMembers());
+  }
+
+  private void deliverRollCallResult(Nonce nonce, List<Integer> signers) {
+    fixture.deliver(
+        fixture.others.getLast(),
+        fixture.createRollCallResult(nonce, new Progress(fixture.genesis, null, null), signers));
   }
 }

@@ -5,11 +5,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -25,7 +28,10 @@ final class ScriptedHost implements EngineHost, Chain {
   final List<Integer> accusedMembers = new ArrayList<>();
   EngineState durableState;
   boolean isDiskTrusted = true;
-  boolean isTopLayerDiskTrusted;
+  boolean isTopLayerRecovered = true;
+  boolean isFenced;
+  Nonce nextNonce = ValidatorFixture.NONCE;
+  final Set<Nonce> rivalNonces = new HashSet<>();
   boolean isLeaderCensoring;
   boolean hasSpareCapacity;
 
@@ -130,18 +136,43 @@ final class ScriptedHost implements EngineHost, Chain {
   }
 
   @Override
-  public boolean isTopLayerDiskTrusted() {
-    return isTopLayerDiskTrusted;
+  public boolean isTopLayerRecovered() {
+    return isTopLayerRecovered;
   }
 
   @Override
-  public void onDiskRollback() {
+  public boolean hasUncheckedBlocks() {
+    return false;
+  }
+
+  @Override
+  public boolean isFenced() {
+    return isFenced;
+  }
+
+  @Override
+  public Nonce getProcessNonce() {
+    return ValidatorFixture.NONCE;
+  }
+
+  @Override
+  public Nonce drawNonce() {
+    return nextNonce;
+  }
+
+  @Override
+  public boolean recordRivalNonce(Proposal proposal, Nonce nonce) {
+    return rivalNonces.remove(nonce);
+  }
+
+  @Override
+  public void onUnknownSignature() {
     isDiskTrusted = false;
   }
 
   @Override
-  public void onNonceCommitted() {
-    isDiskTrusted = true;
+  public void onStageChange(RecoveryStage stage) {
+    isDiskTrusted |= stage == RecoveryStage.NONCE_COMMITTED;
   }
 
   @Override

@@ -9,6 +9,8 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.RollCallCertificate;
+import org.zinnia.tierlog.consensus.message.RollCallStatement;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -25,6 +27,8 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleTree;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /** One validator under test, and the keys of all its peers. */
 final class ValidatorFixture {
@@ -60,9 +64,7 @@ final class ValidatorFixture {
             self,
             cluster.getVoteSigner(self),
             INTERVAL_MS,
-            Timing.derive(Parameters.derive(ROUND_TRIP_MS, 2, 1)),
-            others,
-            validators.getQuorum());
+            Timing.derive(Parameters.derive(ROUND_TRIP_MS, 2, 1)));
     host = new ScriptedHost(validators, () -> cluster.createPayload(validators.getEngine()));
   }
 
@@ -76,7 +78,7 @@ final class ValidatorFixture {
 
   /** Starts an engine from the durable state. */
   void startEngine(RecoveryStage stage) {
-    engine = new Engine(config, host, host, clock, host.durableState, NONCE, stage);
+    engine = new Engine(config, host, host, clock, host.durableState, stage);
     pollUntilIdle();
   }
 
@@ -144,6 +146,17 @@ final class ValidatorFixture {
   Complaint createComplaint(int member, long round) {
     Bytes signature = cluster.sign(member, new ComplaintStatement(validators.getEngine(), round));
     return new Complaint(round, signature, new Progress(genesis, null, null));
+  }
+
+  EngineMessage.RollCallResult createRollCallResult(
+      Nonce nonce, Progress progress, List<Integer> signers) {
+    MerkleTree tree = new MerkleTree(List.of(FreshnessProof.computeLeafHash(nonce)));
+    RollCallStatement statement =
+        new RollCallStatement(tree.computeRoot(), progress.highest().statement());
+    return new EngineMessage.RollCallResult(
+        new RollCallCertificate(statement, cluster.signAll(validators, statement, signers)),
+        tree.proveLeaf(0),
+        progress);
   }
 
   /** Returns a view after the first that another validator leads as candidate 0. */

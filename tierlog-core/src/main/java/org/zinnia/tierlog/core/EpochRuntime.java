@@ -18,7 +18,6 @@ import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.relay.RelayExemption;
-import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -85,6 +84,7 @@ final class EpochRuntime {
             exemption,
             context.diskTrust()::inspectBatch,
             topLayer::isCatchingUp);
+
     this.dissemination =
         new Dissemination(
             context.clock(),
@@ -132,14 +132,6 @@ final class EpochRuntime {
   /** Returns whether this replica votes in its own lane. */
   boolean isValidatorActive() {
     return validator != null && validator.getEngine().isActive();
-  }
-
-  /** Has each tier sign nothing more until it has recovered by its new nonce. */
-  void restartRecovery(Nonce topLayerNonce, Nonce laneNonce) {
-    topLayer.getEngine().restartRecovery(topLayerNonce);
-    if (validator != null) {
-      validator.getEngine().restartRecovery(laneNonce);
-    }
   }
 
   /** Returns whether this replica leads either tier. */

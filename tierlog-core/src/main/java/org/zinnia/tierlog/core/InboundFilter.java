@@ -100,7 +100,7 @@ public final class InboundFilter {
           PeerMessage.PromotionRequest _,
           PeerMessage.ClockQuery _,
           PeerMessage.TermQuery _,
-          PeerMessage.DiskQuery _,
+          PeerMessage.StartQuery _,
           PeerMessage.Sync(SyncMessage.Request _) ->
           true;
       case PeerMessage.Scoped scoped -> scoped.engine().epoch() > epoch;

@@ -89,11 +89,11 @@ public final class Replica {
   private final ReplySigner replySigner;
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
-  private final DiskVerifier diskVerifier;
   private final DiscardedLogFilter discardedLogFilter;
   private final OwnLogCheck ownLogCheck;
   private final TermExchange termExchange;
   private final TermLease termLease;
+  private final StartRegistry startRegistry;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
@@ -113,9 +113,6 @@ public final class Replica {
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
-
-  /** The height that the log is known to have had before such damage. */
-  private long formerTipHeight;
 
   /**
    * Resumes from what {@code store} holds.
@@ -146,7 +143,8 @@ public final class Replica {
         };
     Outbox outbox = new Outbox(keys.member(), observedNetwork, clock);
     DiskTrust diskTrust =
-        new DiskTrust(keys, epochs, store, syncQueue, store.getRecoveredState().marker());
+        new DiskTrust(
+            keys, epochs, store, syncQueue, listener, random, store.getRecoveredState().marker());
 
     this.context =
         new ReplicaContext(
@@ -177,7 +175,7 @@ public final class Replica {
             context.syncQueue());
     this.replyCollector = new ReplyCollector(context.clock(), context.outbox(), context.listener());
     this.nonceRequester = new NonceRequester(context);
-    this.diskVerifier = new DiskVerifier(context, this::restartRecovery);
+
     epochs.addVerifiedBoundaries(store.getBoundaries());
     this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
     this.ownLogCheck = new OwnLogCheck(context, discardedLogFilter);
@@ -185,6 +183,8 @@ public final class Replica {
     this.termLease = new TermLease(keys.member(), epochs, clock, outbox);
     this.governance = new GovernanceAdmission(context);
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, random);
+    this.startRegistry =
+        new StartRegistry(keys, epochs, store, syncQueue, outbox, clock, diskTrust);
     this.nextEpochProbe = context.createDeadline();
 
     resumeFromStore();
@@ -201,7 +201,7 @@ public final class Replica {
   private void resumeFromStore() {
     ReplicaStore store = context.store();
     isRestoringTip = getTipLag() > 0;
-    formerTipHeight = store.getCommittedHeight() + store.getSalvage().getLoggedTipLag();
+
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
     addStoredBoundaries(store.getBoundaries());
@@ -212,6 +212,7 @@ public final class Replica {
     runtime = new EpochRuntime(context, start, counters, executedStates);
     runtime.restore(recovered);
     termLease.onRestored(runtime.getTopLayer());
+    startRegistry.checkSkippedBlocks(context.random());
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(
@@ -346,14 +347,8 @@ public final class Replica {
 
   public RecoveryReport createRecoveryReport() {
     RecoveryReport report = runtime.getTopLayer().createRecoveryReport();
-    boolean isDiskTrusted = report.isDiskTrusted() && !diskVerifier.isDoubtUnanswered();
     if (!isRestoringTip) {
-      return new RecoveryReport(
-          report.nonce(),
-          isDiskTrusted,
-          report.highest(),
-          report.highestHeld(),
-          report.logHeight());
+      return report;
     }
     // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
     // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
@@ -364,7 +359,8 @@ public final class Replica {
             .max(Comparator.comparing(state -> state.getEngine().isTopLayer()));
     return new RecoveryReport(
         report.nonce(),
-        isDiskTrusted && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
+        report.isDiskTrusted()
+            && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
         stored.map(EngineState::lock).orElse(report.highest()),
         null,
         context.store().getCommittedHeight() + getTipLag());
@@ -403,21 +399,14 @@ public final class Replica {
         || plan.term() <= getEpoch().getTerm().number()) {
       return;
     }
-    Engine engine = runtime.getTopLayer().getEngine();
-    // A plan that the log has passed was for an earlier loss.
-    if (plan.containsNonce(engine.createRecoveryReport().nonce())
-        || (plan.intactMembers().contains(context.getSelf())
-            && !engine.getHighestCertificate().isAbove(plan.certificate()))) {
-      diskVerifier.onRecoveryPlan(plan);
-    }
     runtime.getTopLayer().onRecoveryPlan(plan);
   }
 
-  private void restartRecovery() {
-    long epoch = getEpoch().getNumber();
-    runtime.restartRecovery(
-        context.diskTrust().selectNonce(epoch, context.random()),
-        context.diskTrust().drawLaneNonce(epoch, context.random()));
+  /**
+   * Lets a simulated liar run this replica beside another with the same keys. It is then faulty.
+   */
+  public void ignoreRivalProcesses() {
+    context.diskTrust().ignoreRivals();
   }
 
   /** Delivers the result of {@link ReplicaStore#sync}. */
@@ -462,7 +451,7 @@ public final class Replica {
         continue;
       }
       pollMonitors();
-      diskVerifier.poll(runtime.getTopLayer().getEngine().getRecoveryStage());
+      startRegistry.poll();
       termExchange.poll();
       runtime.poll();
       entry.poll();
@@ -542,7 +531,6 @@ public final class Replica {
   }
 
   private void restoreTip() {
-    diskVerifier.poll(RecoveryStage.WAITING);
     termExchange.poll();
     history.poll();
     if (!ownLogCheck.isTipChecked()) {
@@ -551,9 +539,7 @@ public final class Replica {
     }
     snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
     backfill.poll();
-    if (context.store().getCommittedHeight() > formerTipHeight) {
-      context.diskTrust().onPossibleReplacement();
-    }
+
     CertifiedSnapshot stored = snapshotFetcher.findStoredSnapshot();
     if (stored != null) {
       installSnapshot(stored);
@@ -679,7 +665,6 @@ public final class Replica {
    */
   private void installSnapshot(CertifiedSnapshot snapshot) {
     discardedLogFilter.checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
-    context.diskTrust().requestRecheck();
     context.store().appendSnapshot(snapshot);
     context.syncQueue().runAfterSync(() -> {});
     resumeFromStore();
@@ -802,8 +787,9 @@ public final class Replica {
 
   private void onDiskCheck(int sender, PeerMessage.DiskCheck check) {
     switch (check) {
-      case PeerMessage.DiskQuery query -> diskVerifier.onQuery(sender, query);
-      case PeerMessage.DiskAnswer answer -> diskVerifier.onAnswer(sender, answer);
+      case PeerMessage.StartNotice notice -> startRegistry.onNotice(sender, notice);
+      case PeerMessage.StartQuery query -> startRegistry.onQuery(sender, query);
+      case PeerMessage.StartAnswer answer -> startRegistry.onAnswer(sender, answer);
       case PeerMessage.TermNotice notice -> {
         termExchange.onNotice(sender, notice);
         termLease.onNotice(sender, notice);
@@ -843,6 +829,7 @@ public final class Replica {
       case PeerMessage.Agreement(EngineMessage.Complaint _),
           PeerMessage.Agreement(EngineMessage.RoundStart _),
           PeerMessage.Agreement(EngineMessage.NewView _),
+          PeerMessage.Agreement(EngineMessage.RollCall _),
           PeerMessage.Agreement(EngineMessage.RecoveryQuery _)
           when sender != context.getSelf() ->
           history.serveBoundary(sender, message.engine().epoch());

@@ -60,7 +60,7 @@ public final class LaneFixture {
             shell,
             outbox,
             syncQueue,
-            new DiskTrust(shell.keys, epochs, shell.store, syncQueue, marker),
+            new DiskTrust(shell.keys, epochs, shell.store, syncQueue, shell, new Random(1), marker),
             new DiskMonitor(clock, syncQueue),
             new ClockMonitor(0, clock, outbox),
             new MisbehaviorRecord(clock, shell));
@@ -97,6 +97,7 @@ public final class LaneFixture {
             new RelayExemption(1, () -> false),
             context.diskTrust()::inspectBatch,
             () -> false);
+
     Dissemination dissemination =
         new Dissemination(
             context.clock(),

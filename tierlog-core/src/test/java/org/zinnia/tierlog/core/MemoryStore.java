@@ -11,11 +11,11 @@ import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
-import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
+import org.zinnia.tierlog.core.port.OutcomeTransfer.MissingOutcomes;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -25,9 +25,8 @@ import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.governance.DiskClaim;
-import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -36,12 +35,12 @@ import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** A store that starts empty and never crashes. It has no indexes, which only client reads use. */
-final class MemoryStore implements ReplicaStore, ClaimStore {
+final class MemoryStore implements ReplicaStore {
   private final List<BatchRecord> batches = new ArrayList<>();
   private final List<CommittedBlock> blocks = new ArrayList<>();
   private final List<OrderCertificate> boundaries = new ArrayList<>();
   private long position;
-  private DiskIdentity identity = DiskIdentity.NONE;
+  private long nonceHeight;
 
   @Override
   public RecoveredState getRecoveredState() {
@@ -85,34 +84,27 @@ final class MemoryStore implements ReplicaStore, ClaimStore {
   }
 
   @Override
-  public ClaimStore getClaimStore() {
-    return this;
-  }
-
-  @Override
-  public DiskIdentity getIdentity() {
-    return identity;
-  }
-
-  @Override
-  public boolean isInDoubt() {
-    return false;
-  }
-
-  @Override
-  public void appendIdentity(DiskIdentity nextIdentity, boolean isInDoubt) {
-    position++;
-    identity = nextIdentity;
-  }
-
-  @Override
-  public Map<Integer, DiskClaim> getPeerClaims() {
+  public Map<Integer, StartProof> readStartProofs() {
     return Map.of();
   }
 
   @Override
-  public void appendPeerClaim(int member, DiskClaim claim) {
+  public void replaceStartProofs(Map<Integer, StartProof> proofsByMember) {}
+
+  @Override
+  public long getDirectoryId() {
+    return 0;
+  }
+
+  @Override
+  public long getNonceHeight() {
+    return nonceHeight;
+  }
+
+  @Override
+  public void appendNonceHeight(long height) {
     position++;
+    nonceHeight = height;
   }
 
   @Override

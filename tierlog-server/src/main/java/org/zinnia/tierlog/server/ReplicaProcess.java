@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.DiscardedEpochException;
 import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.server.config.ReplacedKeysException;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -79,7 +80,9 @@ public final class ReplicaProcess {
         return runServer();
       } catch (RuntimeException e) {
         Throwable cause = e.getCause();
-        if (cause instanceof ReplacedKeysException || cause instanceof DiscardedLogException) {
+        if (cause instanceof ReplacedKeysException
+            || cause instanceof DiscardedLogException
+            || cause instanceof FencedProcessException) {
           logger.log(Level.ERROR, "stopping: " + cause.getMessage());
           return EXIT_INVALID_INPUT;
         }

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.ReplicaStatus;
-import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.protocol.Checks;
@@ -68,6 +68,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private final @Nullable Archiver archiver;
   private final FileCheckThread fileCheck;
   private final Transport transport;
+  private final LogService service;
   private volatile boolean isUpgradeDue;
 
   /**
@@ -123,8 +124,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       // Clients have their own pool, so that they cannot delay a peer that catches up.
       WorkerPool clientReads =
           addResource(new WorkerPool("client-read", readThreadCount, MAX_QUEUED_CLIENT_READS));
-      LogService service =
-          addResource(new LogService(epochs, self, protocol, store, store, clientReads));
+      service = addResource(new LogService(epochs, self, protocol, store, store, clientReads));
       workers =
           addResource(
               new ReplicaWorkers(
@@ -252,6 +252,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   }
 
   @Override
+  public boolean commitFreshNonce(Duration timeout) throws InterruptedException {
+    return service.commitFreshNonce(timeout);
+  }
+
+  @Override
   public long getMisbehaviorCount() {
     return workers.getMisbehaviorCount() + transport.getRejectionCount();
   }
@@ -331,19 +336,18 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private SegmentStore openStore(
       Disk disk, ReplicaConfig config, EpochChain epochs, ServerHooks hooks) throws IOException {
     Hash clusterId = epochs.getLatestEpoch().getClusterId();
-    long creationTimeMs =
-        hooks.convertCreationTimeMs(DataDirectory.readCreationTimeMs(config.dataDirectory()));
     SegmentStore store =
         addResource(SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT));
     epochs.addVerifiedBoundaries(store.getBoundaries());
     MarkFile mark = new MarkFile(config, clusterId);
     LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());
-    CommittedBlock lastBlock = store.getRecoveredState().tip().lastBlock();
-    store.attachMark(
-        mark,
-        epochs.getEpoch(store.getBoundaries().size()).getConfiguration().version() == 1
-            && lastBlock != null
-            && creationTimeMs < lastBlock.getCheckpoint().timestampMs());
+    Checks.checkArgument(
+        !store.needsMigration() || hooks.isMigrationConfirmed(),
+        "%s was last used before release 0.3.0, and may be an old copy. Run 'tierlog migrate' if it is the directory on which this member's replica last ran, and otherwise 'tierlog migrate --restored'",
+        config.dataDirectory());
+    if (!store.needsMigration() || store.migrateMark(mark).isPresent()) {
+      store.attachMark(mark);
+    }
     store.getRepairReport().ifPresent(report -> LOGGER.log(Level.WARNING, report));
     return store;
   }

@@ -85,11 +85,13 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   @Override
-  public void onDiskSuperseded() {
+  public void onDiskStale(String evidence) {
     System.getLogger(ReplicaServer.class.getName())
         .log(
             Level.WARNING,
-            "another data directory of this member has superseded this one; the replica catches up from its peers before it votes");
+            "the data directory is old: "
+                + evidence
+                + "; the replica catches up from its peers before it votes");
   }
 
   @Override

@@ -24,9 +24,9 @@ public interface ServerHooks extends ConnectionHooks {
     return disk;
   }
 
-  /** Returns the data directory's creation time, which no program can set on a file. */
-  default long convertCreationTimeMs(long creationTimeMs) {
-    return creationTimeMs;
+  /** Returns whether a start may take a directory of an earlier release as its member's latest. */
+  default boolean isMigrationConfirmed() {
+    return false;
   }
 
   /** Wraps the network that the replica sends through. */

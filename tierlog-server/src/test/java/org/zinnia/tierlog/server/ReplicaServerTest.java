@@ -117,6 +117,11 @@ class ReplicaServerTest {
         0,
         new ServerHooks() {
           @Override
+          public boolean isMigrationConfirmed() {
+            return true;
+          }
+
+          @Override
           public Disk decorateDisk(Disk disk) {
             return memory;
           }

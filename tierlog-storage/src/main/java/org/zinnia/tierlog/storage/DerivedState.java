@@ -41,7 +41,6 @@ final class DerivedState implements Encodable {
   private final UncommittedState uncommitted;
   private final DamageMap damage;
   private SafetyState safety;
-  private boolean isFromExtendedCheckpoint;
 
   /** The height of the highest execution snapshot at the opening. It is not encoded. */
   private long snapshotHeight;
@@ -62,7 +61,6 @@ final class DerivedState implements Encodable {
     safety = SafetyState.decode(in);
     // A checkpoint of release 0.1.0 ends here.
     if (in.hasRemaining()) {
-      isFromExtendedCheckpoint = true;
       index.decodeRelocations(in);
       damage.decodeLostBlocks(in);
     }
@@ -85,11 +83,6 @@ final class DerivedState implements Encodable {
 
   LogIndex getIndex() {
     return index;
-  }
-
-  /** Returns whether it was restored from a checkpoint that release 0.1.0 cannot have written. */
-  boolean isFromExtendedCheckpoint() {
-    return isFromExtendedCheckpoint;
   }
 
   synchronized SafetyState getSafetyState() {

@@ -27,13 +27,13 @@ final class HighWaterMark {
   /**
    * Compares the mark with a directory whose log ends with {@code safety}.
    *
-   * @param predatesMark whether the directory's log shows that it has never had a mark
+   * @param isMigration whether an operator vouches for a log that names no mark
    */
-  HighWaterMark(MarkStorage storage, Disk disk, SafetyState safety, boolean predatesMark) {
+  HighWaterMark(MarkStorage storage, Disk disk, SafetyState safety, boolean isMigration) {
     this.storage = storage;
     this.disk = disk;
     Mark mark = storage.readMark();
-    this.mismatch = findMismatch(mark, safety, predatesMark);
+    this.mismatch = findMismatch(mark, safety, isMigration);
     // A mark that cannot be advanced would keep matching today's backups, so it loses its id.
     this.ownMark = mismatch.isEmpty() && storage.isOverwritable() ? mark : null;
     this.id = ownMark == null ? storage.drawId() : ownMark.id();
@@ -54,7 +54,7 @@ final class HighWaterMark {
    * the wrong directory leaves the right one valid.
    */
   void onSynced(long safetyVersion, SafetyState latest) {
-    Mark next = new Mark(id, safetyVersion, latest.markId() == id);
+    Mark next = new Mark(id, safetyVersion);
     if (ownMark == null && !latest.marker().equals(RecoveryMarker.BOTH)) {
       storage.writeMark(next);
       ownMark = next;
@@ -70,12 +70,12 @@ final class HighWaterMark {
     }
   }
 
-  /** A directory that has never had a mark is adopted, unless its replica has had one. */
+  /** A migration overrides only the lack of evidence, never evidence against the directory. */
   private Optional<String> findMismatch(
-      @Nullable Mark mark, SafetyState safety, boolean predatesMark) {
+      @Nullable Mark mark, SafetyState safety, boolean isMigration) {
     long safetyVersion = safety.version();
     if (mark == null) {
-      return predatesMark && listIdFiles().isEmpty()
+      return isMigration && listIdFiles().isEmpty()
           ? Optional.empty()
           : Optional.of("the high-water mark is missing");
     }
@@ -84,7 +84,7 @@ final class HighWaterMark {
     }
     // Versions of different logs are unrelated, and a restore can leave the id file in place.
     if (!listIdFiles().equals(List.of(getIdFileName(mark)))
-        || (mark.isBound() && mark.id() != safety.markId())) {
+        || (!isMigration && mark.id() != safety.markId())) {
       return Optional.of("the high-water mark belongs to another data directory");
     }
     return safetyVersion >= mark.safetyVersion()

@@ -9,11 +9,10 @@ public interface MarkStorage {
    *
    * @param id also stored in the data directory that the mark belongs to
    * @param safetyVersion the version of that directory's last synced safety state
-   * @param isBound whether that state has the id too, as it never had in release 0.2.0
    */
-  record Mark(long id, long safetyVersion, boolean isBound) {
+  record Mark(long id, long safetyVersion) {
     /** Stands for a mark that is damaged, or is a copy. No data directory matches it. */
-    public static final Mark INVALID = new Mark(0, Long.MAX_VALUE, true);
+    public static final Mark INVALID = new Mark(0, Long.MAX_VALUE);
   }
 
   /** Returns null if there is no mark. */

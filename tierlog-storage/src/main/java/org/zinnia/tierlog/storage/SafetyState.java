@@ -3,14 +3,12 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.consensus.EngineState;
-import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 
 /**
  * What only this replica knows. Each change is stored whole, so damage to any earlier record loses
@@ -18,26 +16,28 @@ import org.zinnia.tierlog.protocol.governance.DiskIdentity;
  *
  * @param version increases with each change
  * @param engineStates the last state of each engine of one epoch
- * @param isInDoubt see {@link ClaimStore#isInDoubt}
+ * @param nonceHeight the height of the block with the last nonce by which this log started, or 0
  * @param markId the id of the only {@link HighWaterMark} that may vouch for this log, or 0
  */
 record SafetyState(
     long version,
     RecoveryMarker marker,
     List<EngineState> engineStates,
-    DiskIdentity identity,
-    boolean isInDoubt,
+    long nonceHeight,
     long markId)
     implements Encodable {
   /** A log counts as lost until a record, which only formatting writes at first, says otherwise. */
-  static final SafetyState INITIAL =
-      new SafetyState(0, RecoveryMarker.BOTH, List.of(), DiskIdentity.NONE, false, 0);
+  static final SafetyState INITIAL = new SafetyState(0, RecoveryMarker.BOTH, List.of(), 0, 0);
 
-  // Releases 0.1.0 and 0.2.0 wrote only the first flag.
+  // Releases 0.1.0 and 0.2.0 wrote only the first flag, and only 0.3.0 wrote the next two.
   private static final int TOP_LAYER_FLAG = 1;
   private static final int IDENTITY_FLAG = 2;
   private static final int DOUBT_FLAG = 4;
   private static final int MARK_ID_FLAG = 8;
+  private static final int NONCE_HEIGHT_FLAG = 16;
+
+  /** The size of the directory's identity in release 0.3.0. */
+  private static final int IDENTITY_BYTES = 3 * Long.BYTES;
 
   static SafetyState decode(Decoder in) {
     long version = in.readLong();
@@ -46,13 +46,18 @@ record SafetyState(
         "flags of the safety state",
         flags,
         0,
-        TOP_LAYER_FLAG | IDENTITY_FLAG | DOUBT_FLAG | MARK_ID_FLAG);
+        TOP_LAYER_FLAG | IDENTITY_FLAG | DOUBT_FLAG | MARK_ID_FLAG | NONCE_HEIGHT_FLAG);
+    RecoveryMarker marker = new RecoveryMarker((flags & TOP_LAYER_FLAG) != 0, in.readBoolean());
+    List<EngineState> engineStates = in.readList(Integer.MAX_VALUE, EngineState::decode);
+    if ((flags & IDENTITY_FLAG) != 0) {
+      var _ = in.readFixedBytes(IDENTITY_BYTES);
+    }
     return new SafetyState(
         version,
-        new RecoveryMarker((flags & TOP_LAYER_FLAG) != 0, in.readBoolean()),
-        in.readList(Integer.MAX_VALUE, EngineState::decode),
-        (flags & IDENTITY_FLAG) != 0 ? DiskIdentity.decode(in) : DiskIdentity.NONE,
-        (flags & DOUBT_FLAG) != 0,
+        // Release 0.3.0 had reason to suspect that another directory has replaced this one.
+        (flags & DOUBT_FLAG) != 0 ? RecoveryMarker.BOTH : marker,
+        engineStates,
+        (flags & NONCE_HEIGHT_FLAG) != 0 ? in.readLong() : 0,
         (flags & MARK_ID_FLAG) != 0 ? in.readLong() : 0);
   }
 
@@ -60,36 +65,27 @@ record SafetyState(
   public void encode(Encoder out) {
     int flags =
         (marker.topLayer() ? TOP_LAYER_FLAG : 0)
-            | (hasIdentity() ? IDENTITY_FLAG : 0)
-            | (isInDoubt ? DOUBT_FLAG : 0)
+            | (nonceHeight != 0 ? NONCE_HEIGHT_FLAG : 0)
             | (markId != 0 ? MARK_ID_FLAG : 0);
     out.writeLong(version).writeByte(flags).writeBoolean(marker.lane()).writeList(engineStates);
-    if (hasIdentity()) {
-      out.write(identity);
+    if (nonceHeight != 0) {
+      out.writeLong(nonceHeight);
     }
     if (markId != 0) {
       out.writeLong(markId);
     }
   }
 
-  boolean hasIdentity() {
-    return !identity.equals(DiskIdentity.NONE);
-  }
-
-  boolean isUnchangedSinceFormat() {
-    return equals(INITIAL.withMarker(RecoveryMarker.NONE));
-  }
-
   SafetyState withMarker(RecoveryMarker nextMarker) {
-    return new SafetyState(version + 1, nextMarker, engineStates, identity, isInDoubt, markId);
+    return new SafetyState(version + 1, nextMarker, engineStates, nonceHeight, markId);
   }
 
-  SafetyState withIdentity(DiskIdentity nextIdentity, boolean isNextInDoubt) {
-    return new SafetyState(version + 1, marker, engineStates, nextIdentity, isNextInDoubt, markId);
+  SafetyState withNonceHeight(long height) {
+    return new SafetyState(version + 1, marker, engineStates, height, markId);
   }
 
   SafetyState withMarkId(long nextMarkId) {
-    return new SafetyState(version + 1, marker, engineStates, identity, isInDoubt, nextMarkId);
+    return new SafetyState(version + 1, marker, engineStates, nonceHeight, nextMarkId);
   }
 
   SafetyState withEngineState(EngineState state) {
@@ -98,18 +94,13 @@ record SafetyState(
     List<EngineState> states = new ArrayList<>(getEngineStates(engine.epoch()));
     states.removeIf(other -> other.getEngine().equals(engine));
     states.add(state);
-    return new SafetyState(version + 1, marker, List.copyOf(states), identity, isInDoubt, markId);
+    return new SafetyState(version + 1, marker, List.copyOf(states), nonceHeight, markId);
   }
 
   /** Returns the state after the changes up to {@code lostVersion}, if known, have been lost. */
   SafetyState markLost(long lostVersion) {
     return new SafetyState(
-        Math.max(lostVersion, version + 1),
-        RecoveryMarker.BOTH,
-        engineStates,
-        identity,
-        isInDoubt,
-        markId);
+        Math.max(lostVersion, version + 1), RecoveryMarker.BOTH, engineStates, nonceHeight, markId);
   }
 
   /** Returns the last epoch in which the replica is known to have run an engine. */

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,6 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
-import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.ExecutionStore;
@@ -26,9 +26,9 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -51,10 +51,9 @@ import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
  * DamagedStoreException} on damage, which the next {@link #open} repairs.
  */
 public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoCloseable {
-  /** A file that each sync changes in place. */
-  public static final String WATERMARK_FILE_NAME = SyncWatermark.FILE_NAME;
 
   private final FailStopDisk disk;
+
   private final Disk.Lock directoryLock;
   private final StoreOptions options;
   private final List<String> findings;
@@ -77,7 +76,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   private final SegmentWriter writer;
   private final Checkpointer checkpointer;
-  private final StoredClaims claims;
+  private final StartProofFile startProofs;
   private @Nullable HighWaterMark mark;
 
   private SegmentStore(
@@ -96,7 +95,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     }
     findings.addAll(new LogRepair(disk, scan).repairLog(options.indexBufferBytes()));
     state = scan.getState();
-    claims = new StoredClaims(disk, state, safety -> appendRecord(new SafetyEntry(safety)));
+    startProofs = new StartProofFile(disk);
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex(), scan.getPosition());
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
@@ -188,17 +187,34 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   /**
    * Sets the recovery marker unless the store matches the mark in {@code storage}, which then
    * follows each sync. A replica calls it once, before it uses the store.
-   *
-   * @param mayBeOfFirstRelease whether the log has protocol version 1, and its files are no copies
    */
-  public void attachMark(MarkStorage storage, boolean mayBeOfFirstRelease) {
+  public void attachMark(MarkStorage storage) {
+    followMark(new HighWaterMark(storage, disk, state.getSafetyState(), /* isMigration= */ false));
+  }
+
+  /** Returns whether the log names no mark, as before release 0.3.0, and is not known to be old. */
+  public boolean needsMigration() {
     SafetyState safety = state.getSafetyState();
-    // Release 0.1.0 kept no mark, and ran only protocol version 1.
-    boolean isFromFirstRelease =
-        mayBeOfFirstRelease && !safety.hasIdentity() && !state.isFromExtendedCheckpoint();
-    mark =
-        new HighWaterMark(
-            storage, disk, safety, safety.isUnchangedSinceFormat() || isFromFirstRelease);
+    return safety.markId() == 0 && !safety.marker().equals(RecoveryMarker.BOTH);
+  }
+
+  /**
+   * Like {@link #attachMark} for a store that {@link #needsMigration}, on the caller's word that it
+   * is its member's latest. If a mark shows otherwise, it changes nothing and returns the cause.
+   */
+  public Optional<String> migrateMark(MarkStorage storage) {
+    Checks.checkState(needsMigration(), "%s needs no migration", disk);
+    HighWaterMark migrated =
+        new HighWaterMark(storage, disk, state.getSafetyState(), /* isMigration= */ true);
+    if (migrated.getMismatch().isEmpty()) {
+      followMark(migrated);
+    }
+    return migrated.getMismatch();
+  }
+
+  private void followMark(HighWaterMark attached) {
+    mark = attached;
+    SafetyState safety = state.getSafetyState();
     Optional<String> mismatch = mark.getMismatch();
     if (mismatch.isPresent() && !recoveredState.marker().equals(RecoveryMarker.BOTH)) {
       findings.add(mismatch.get() + "; the replica catches up from its peers before it votes");
@@ -206,10 +222,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       recoveredState = state.readRecoveredState(log);
     }
     sync();
-    // An identity makes the mark required, so it is stored after the first mark.
-    if (!safety.hasIdentity()) {
-      claims.appendIdentity(new DiskIdentity(0, 0, storage.drawId()), safety.isInDoubt());
-    }
+
     if (safety.markId() != mark.getId()) {
       appendRecord(new SafetyEntry(state.getSafetyState().withMarkId(mark.getId())));
     }
@@ -365,8 +378,28 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
-  public ClaimStore getClaimStore() {
-    return claims;
+  public Map<Integer, StartProof> readStartProofs() {
+    return startProofs.readProofs();
+  }
+
+  @Override
+  public void replaceStartProofs(Map<Integer, StartProof> proofsByMember) {
+    startProofs.replaceProofs(proofsByMember);
+  }
+
+  @Override
+  public long getDirectoryId() {
+    return state.getSafetyState().markId();
+  }
+
+  @Override
+  public long getNonceHeight() {
+    return state.getSafetyState().nonceHeight();
+  }
+
+  @Override
+  public void appendNonceHeight(long height) {
+    appendRecord(new SafetyEntry(state.getSafetyState().withNonceHeight(height)));
   }
 
   @Override
@@ -384,7 +417,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         }
       }
       long syncedPosition = writer.sync();
-      claims.syncFile();
+      startProofs.syncFile();
       if (mark != null) {
         mark.onSynced(writer.getWrittenVersion(), state.getSafetyState());
       }

@@ -15,6 +15,8 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /** A message of the agreement protocol. No certificate or signature in it has been verified. */
 public sealed interface EngineMessage extends Encodable {
@@ -156,20 +158,51 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /**
-   * From a restarted validator to its witnesses.
-   *
-   * @param needsEndorsements whether to send it an {@link Endorsement} of each later signature
+   * From an aggregator to all. It is answered with a {@link RollCallAnswer}, or with a {@link
+   * Report} of a higher certificate.
    */
-  record RecoveryQuery(EngineId engine, Nonce nonce, boolean needsEndorsements)
-      implements EngineMessage {
+  record RollCall(Hash nonceRoot, Progress progress) implements EngineMessage {
+    public RollCallStatement getStatement() {
+      return new RollCallStatement(nonceRoot, progress.highest().statement());
+    }
+
     @Override
     public EngineId getEngine() {
-      return engine;
+      return progress.getEngine();
     }
   }
 
-  /** Tells the validator that drew {@code nonce} what the sender has signed with a trusted disk. */
-  record Endorsement(EngineId engine, Nonce nonce, Hash statementDigest) implements EngineMessage {
+  /** To the aggregator of a {@link RollCall}. */
+  record RollCallAnswer(RollCallStatement statement, Bytes signature) implements EngineMessage {
+    @Override
+    public EngineId getEngine() {
+      return statement.engine();
+    }
+  }
+
+  /** From an aggregator to a validator whose nonce {@code noncePath} leads to the signed root. */
+  record RollCallResult(RollCallCertificate certificate, MerkleProof noncePath, Progress progress)
+      implements EngineMessage {
+    public boolean coversNonce(Nonce nonce) {
+      return noncePath
+          .computeRoot(FreshnessProof.computeLeafHash(nonce))
+          .equals(certificate.statement().nonceRoot());
+    }
+
+    @Override
+    public EngineId getEngine() {
+      return progress.getEngine();
+    }
+  }
+
+  /**
+   * From a starting validator: asks how far the receiver is.
+   *
+   * @param needsRollCall whether the receiver is also to aggregate a roll call that covers the
+   *     nonce
+   */
+  record RecoveryQuery(EngineId engine, Nonce nonce, boolean needsRollCall)
+      implements EngineMessage {
     @Override
     public EngineId getEngine() {
       return engine;

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.consensus.message;
 
 import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Endorsement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
@@ -11,6 +10,9 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryQuery;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Resignation;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RollCall;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallAnswer;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallResult;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewConflict;
@@ -26,6 +28,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** Encodes a message as a type byte and then its fields in declaration order. */
 final class EngineMessageCodec {
@@ -42,8 +45,10 @@ final class EngineMessageCodec {
   private static final int RECOVERY_ANSWER = 11;
   private static final int VIEW_CONFLICT = 12;
   private static final int RESIGNATION = 13;
-  private static final int ENDORSEMENT = 20;
   private static final int KEEPALIVE = 21;
+  private static final int ROLL_CALL = 22;
+  private static final int ROLL_CALL_ANSWER = 23;
+  private static final int ROLL_CALL_RESULT = 24;
 
   private EngineMessageCodec() {}
 
@@ -77,14 +82,20 @@ final class EngineMessageCodec {
           out.writeByte(RECOVERY_QUERY)
               .write(m.engine())
               .write(m.nonce())
-              .writeBoolean(m.needsEndorsements());
+              .writeBoolean(m.needsRollCall());
       case RecoveryAnswer m ->
           out.writeByte(RECOVERY_ANSWER)
               .write(m.nonce())
               .write(m.progress())
               .writeBoolean(m.isDiskTrusted());
-      case Endorsement m ->
-          out.writeByte(ENDORSEMENT).write(m.engine()).write(m.nonce()).write(m.statementDigest());
+      case RollCall m -> out.writeByte(ROLL_CALL).write(m.nonceRoot()).write(m.progress());
+      case RollCallAnswer m ->
+          out.writeByte(ROLL_CALL_ANSWER).write(m.statement()).writeFixedBytes(m.signature());
+      case RollCallResult m ->
+          out.writeByte(ROLL_CALL_RESULT)
+              .write(m.certificate())
+              .write(m.noncePath())
+              .write(m.progress());
     }
   }
 
@@ -109,7 +120,11 @@ final class EngineMessageCodec {
           new RecoveryQuery(EngineId.decode(in), Nonce.decode(in), in.readBoolean());
       case RECOVERY_ANSWER ->
           new RecoveryAnswer(Nonce.decode(in), Progress.decode(in), in.readBoolean());
-      case ENDORSEMENT -> new Endorsement(EngineId.decode(in), Nonce.decode(in), Hash.decode(in));
+      case ROLL_CALL -> new RollCall(Hash.decode(in), Progress.decode(in));
+      case ROLL_CALL_ANSWER -> new RollCallAnswer(RollCallStatement.decode(in), readSignature(in));
+      case ROLL_CALL_RESULT ->
+          new RollCallResult(
+              RollCallCertificate.decode(in), MerkleProof.decode(in), Progress.decode(in));
       default -> throw new DecodeException("unknown agreement message type " + type);
     };
   }

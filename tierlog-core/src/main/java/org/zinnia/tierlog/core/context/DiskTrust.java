@@ -2,9 +2,11 @@ package org.zinnia.tierlog.core.context;
 
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.port.ClaimStore;
+import org.zinnia.tierlog.consensus.RecoveryStage;
+import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -12,131 +14,206 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * The current {@link RecoveryMarker} and {@link DiskStatus}. Each change is stored before any later
- * signature is released.
+ * What a process's engines share about its right to sign, across tiers and epochs: the {@link
+ * RecoveryMarker}, and the evidence of the member's other processes. Each change is stored before
+ * any later signature is released. See docs/recovery.md.
  */
 public final class DiskTrust {
-  private final ReplacementNonces nonces;
-
+  private final int self;
+  private final StartNonces nonces;
   private final ReplicaStore store;
   private final SyncQueue syncQueue;
+  private final ReplicaListener listener;
+  private final RandomGenerator random;
   private RecoveryMarker marker;
-  private DiskStatus status;
-  private @Nullable Nonce pendingNonce;
-  private long nonceEpoch;
-  private long recheckCount;
+  private RecoveryStage topLayerStage = RecoveryStage.WAITING;
+  private Nonce processNonce;
+
+  /** Whether tier 2 has ever committed a nonce of this process. */
+  private boolean hasCommittedNonce;
+
+  /** The highest base height of a nonce of another process of this member. */
+  private long rivalBaseHeight = -1;
+
+  private boolean hasUncheckedBlocks;
+  private boolean isFenced;
+  private boolean ignoresRivals;
 
   public DiskTrust(
       Keyring keys,
       EpochChain epochs,
       ReplicaStore store,
       SyncQueue syncQueue,
+      ReplicaListener listener,
+      RandomGenerator random,
       RecoveryMarker marker) {
-    this.nonces = new ReplacementNonces(keys, epochs);
+    this.self = keys.member();
+    this.nonces = new StartNonces(keys, epochs, store.getDirectoryId());
     this.store = store;
     this.syncQueue = syncQueue;
+    this.listener = listener;
+    this.random = random;
     this.marker = marker;
-    if (marker.topLayer()) {
-      status = DiskStatus.REPLACEMENT;
-    } else {
-      status = store.getClaimStore().isInDoubt() ? DiskStatus.IN_DOUBT : DiskStatus.UNCHECKED;
-    }
-  }
-
-  public DiskStatus getStatus() {
-    return status;
-  }
-
-  public void setStatus(DiskStatus next) {
-    if (status == DiskStatus.IN_DOUBT || next == DiskStatus.IN_DOUBT) {
-      ClaimStore claims = store.getClaimStore();
-      claims.appendIdentity(claims.getIdentity(), next == DiskStatus.IN_DOUBT);
-    }
-    if (next == DiskStatus.REPLACEMENT) {
-      pendingNonce = null;
-    }
-    status = next;
-  }
-
-  /**
-   * Returns the nonce by which this replica recovers in tier 2 of {@code epoch}. It stays the same
-   * until it commits, so a recovery plan outlasts the installation of a snapshot.
-   */
-  public Nonce selectNonce(long epoch, RandomGenerator random) {
-    if (pendingNonce == null || nonceEpoch != epoch) {
-      Nonce drawn = Nonce.draw(random);
-      pendingNonce = status == DiskStatus.REPLACEMENT ? nonces.createNonce(epoch, drawn) : drawn;
-      nonceEpoch = epoch;
-    }
-    return pendingNonce;
-  }
-
-  /** Returns a new nonce for this replica's lane in {@code epoch}. */
-  public Nonce drawLaneNonce(long epoch, RandomGenerator random) {
-    Nonce drawn = Nonce.draw(random);
-    return marker.lane() ? nonces.createNonce(epoch, drawn) : drawn;
-  }
-
-  /** Looks for the nonce of a replacement of this disk, before {@code batch} is appended. */
-  public void inspectBatch(Proposal batch) {
-    for (Nonce nonce : batch.getNonces()) {
-      if (nonces.namesMember(nonce) && nonces.addForeignNonce(batch.getEngine().epoch(), nonce)) {
-        requestRecheck();
-      }
-    }
-  }
-
-  /** Looks for the nonce of a replacement of this disk, before {@code block} is appended. */
-  public void inspectBlock(Proposal block) {
-    for (Nonce nonce : block.getNonces()) {
-      if (nonces.namesMember(nonce)) {
-        // A start may lack the key of an earlier epoch, so it does not rely on the tag.
-        onPossibleReplacement();
-        if (nonces.addForeignNonce(block.getEngine().epoch(), nonce)) {
-          requestRecheck();
-        }
-      }
-    }
-  }
-
-  /** Voids all answers so far, since this process may have been replaced while it was cut off. */
-  public void requestRecheck() {
-    if (status != DiskStatus.REPLACEMENT) {
-      setStatus(DiskStatus.IN_DOUBT);
-    }
-    recheckCount++;
-  }
-
-  public long getRecheckCount() {
-    return recheckCount;
-  }
-
-  /** Reports that the next append may take the log past another disk's recovery. */
-  public void onPossibleReplacement() {
-    if (status == DiskStatus.UNCHECKED || status == DiskStatus.PROVISIONAL) {
-      setStatus(DiskStatus.IN_DOUBT);
-    }
-  }
-
-  /** Clears a lane's mark. That of tier 2 stays until peers have stored a new claim. */
-  public void onNonceCommitted(EngineId engine) {
-    if (engine.isTopLayer()) {
-      pendingNonce = null;
-    } else {
-      setTrusted(engine, true);
-    }
+    this.processNonce = Nonce.draw(random);
   }
 
   public boolean isTrusted(EngineId engine) {
     return !(engine.isTopLayer() ? marker.topLayer() : marker.lane());
   }
 
-  /** Sets or clears the mark of the tier that {@code engine} is in. */
-  public void setTrusted(EngineId engine, boolean isTrusted) {
-    RecoveryMarker next =
+  public boolean isTopLayerTrusted() {
+    return !marker.topLayer();
+  }
+
+  /** Makes this process faulty: it keeps signing beside other processes of its member. */
+  public void ignoreRivals() {
+    ignoresRivals = true;
+  }
+
+  /**
+   * Looks for the nonce of a later process, before {@code block} is held or appended. One whose
+   * base is below this directory's last nonce does not count: its process must draw another.
+   */
+  public void inspectBlock(Proposal block) {
+    block.getNonces().forEach(nonce -> onRival(block, nonces.findRival(block, nonce)));
+  }
+
+  /** Does the same before {@code batch} is appended. */
+  public void inspectBatch(Proposal batch) {
+    for (Nonce nonce : batch.getNonces()) {
+      onRival(batch, nonces.findRivalInLane(batch, store.getCommittedHeight(), nonce));
+    }
+  }
+
+  /**
+   * Sets whether peers have yet to confirm that the skipped blocks have no start of this member.
+   */
+  public void setSkippedBlocksUnchecked(boolean isUnchecked) {
+    hasUncheckedBlocks = isUnchecked;
+  }
+
+  /** Reports proof that a nonce of this member has committed at {@code height}. */
+  public void onStartProof(long height) {
+    if (height > store.getNonceHeight()) {
+      onLaterStart("this member started again at height " + height, /* isDiskOld= */ true);
+    }
+  }
+
+  public boolean hasUncheckedBlocks() {
+    return hasUncheckedBlocks;
+  }
+
+  public boolean isFenced() {
+    return isFenced;
+  }
+
+  boolean isTopLayerRecovered() {
+    return topLayerStage.isRecovered() && isTopLayerTrusted();
+  }
+
+  Nonce getProcessNonce() {
+    return processNonce;
+  }
+
+  Nonce drawNonce(EngineId engine) {
+    return nonces.drawNonce(engine.epoch(), store.getCommittedHeight(), random);
+  }
+
+  boolean recordRivalNonce(Proposal proposal, Nonce nonce) {
+    return proposal.getEngine().isTopLayer() && nonces.recordRivalNonce(proposal, nonce);
+  }
+
+  /**
+   * In tier 2, no earlier process signs above a committed nonce, so the signer is a later one. In a
+   * lane it may be an earlier one that has yet to see the nonce. A corrupted committee could also
+   * show such a signature at a time of its choice, so it then affects only the lane.
+   */
+  void onUnknownSignature(EngineId engine) {
+    if (ignoresRivals) {
+      return;
+    }
+    String evidence =
+        "a certificate of "
+            + engine
+            + " has a signature of this member that the data directory lacks";
+    if (engine.isTopLayer() && hasCommittedNonce) {
+      fenceProcess(evidence);
+    } else if (hasCommittedNonce) {
+      setTrusted(engine, false);
+    } else if (isTrusted(engine)) {
+      markStale(evidence);
+    }
+  }
+
+  void onStageChange(EngineId engine, RecoveryStage stage) {
+    if (stage == RecoveryStage.NONCE_COMMITTED) {
+      if (engine.isTopLayer() && topLayerStage != stage) {
+        onTopLayerNonceCommitted();
+      }
+      setTrusted(engine, !isFenced);
+    }
+    if (engine.isTopLayer()) {
+      topLayerStage = stage;
+    }
+  }
+
+  /** Sets or clears the marker of the tier that {@code engine} is in. */
+  void setTrusted(EngineId engine, boolean isTrusted) {
+    setMarker(
         engine.isTopLayer()
             ? new RecoveryMarker(!isTrusted, marker.lane())
-            : new RecoveryMarker(marker.topLayer(), !isTrusted);
+            : new RecoveryMarker(marker.topLayer(), !isTrusted));
+  }
+
+  private void onRival(Proposal proposal, StartNonces.@Nullable Rival rival) {
+    if (rival != null && rival.baseHeight() >= store.getNonceHeight() && !ignoresRivals) {
+      rivalBaseHeight = Math.max(rivalBaseHeight, rival.baseHeight());
+      onLaterStart(
+          "proposal %d of %s has the nonce of a later start"
+              .formatted(proposal.getHeight(), proposal.getEngine()),
+          rival.hasOtherDirectory());
+    }
+  }
+
+  private void onLaterStart(String evidence, boolean isDiskOld) {
+    if (ignoresRivals) {
+      return;
+    }
+    if (hasCommittedNonce) {
+      fenceProcess(evidence);
+    } else if (isDiskOld && isTopLayerTrusted()) {
+      markStale(evidence);
+    }
+  }
+
+  private void onTopLayerNonceCommitted() {
+    hasCommittedNonce = true;
+    if (rivalBaseHeight >= store.getCommittedHeight()) {
+      fenceProcess("a block above " + rivalBaseHeight + " has the nonce of a later start");
+    } else {
+      store.appendNonceHeight(store.getCommittedHeight());
+    }
+  }
+
+  private void markStale(String evidence) {
+    setMarker(RecoveryMarker.BOTH);
+    // A plan that named this process was for an earlier loss.
+    processNonce = Nonce.draw(random);
+    listener.onDiskStale(evidence);
+  }
+
+  private void fenceProcess(String evidence) {
+    if (!isFenced) {
+      isFenced = true;
+      setMarker(RecoveryMarker.BOTH);
+      syncQueue.runAfterSync(
+          () -> {
+            throw new FencedProcessException(self, evidence);
+          });
+    }
+  }
+
+  private void setMarker(RecoveryMarker next) {
     if (!next.equals(marker)) {
       marker = next;
       store.appendRecoveryMarker(next);

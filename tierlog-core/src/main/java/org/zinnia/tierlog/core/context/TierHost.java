@@ -11,6 +11,8 @@ import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** The part of hosting an engine that is the same in both tiers. */
 public abstract class TierHost implements EngineHost {
@@ -26,9 +28,7 @@ public abstract class TierHost implements EngineHost {
   protected final Engine createEngine(EngineConfig config, Chain chain, EpochStart start) {
     Optional<EngineState> stored =
         start.engineStates().stream().filter(state -> state.getEngine().equals(engine)).findAny();
-    if (start.recoveryStage() == RecoveryStage.NONCE_COMMITTED) {
-      onNonceCommitted();
-    } else if (stored.isEmpty() && !isTopLayerDiskTrusted()) {
+    if (stored.isEmpty() && !context.diskTrust().isTopLayerTrusted()) {
       // A nonce that an earlier epoch's lane committed says nothing about votes in this epoch.
       context.diskTrust().setTrusted(engine, false);
     }
@@ -38,9 +38,6 @@ public abstract class TierHost implements EngineHost {
         this,
         context.clock(),
         stored.orElseGet(() -> EngineState.createInitial(config.validators())),
-        engine.isTopLayer()
-            ? context.diskTrust().selectNonce(engine.epoch(), context.random())
-            : context.diskTrust().drawLaneNonce(engine.epoch(), context.random()),
         start.recoveryStage());
   }
 
@@ -71,25 +68,43 @@ public abstract class TierHost implements EngineHost {
   }
 
   @Override
-  public final boolean isTopLayerDiskTrusted() {
-    return context.diskTrust().isTrusted(getTopLayerId());
+  public final boolean hasUncheckedBlocks() {
+    return context.diskTrust().hasUncheckedBlocks();
   }
 
   @Override
-  public final boolean isDiskCheckPending() {
-    return !isTopLayerDiskTrusted() || !context.diskTrust().getStatus().maySign();
-  }
-
-  /** Both tiers share the disk, so both lose their trust in it. It becomes a replacement. */
-  @Override
-  public final void onDiskRollback() {
-    context.diskTrust().setTrusted(getTopLayerId(), false);
-    context.diskTrust().setTrusted(new EngineId(engine.epoch(), 0), false);
+  public final boolean isFenced() {
+    return context.diskTrust().isFenced();
   }
 
   @Override
-  public final void onNonceCommitted() {
-    context.diskTrust().onNonceCommitted(engine);
+  public final boolean isTopLayerRecovered() {
+    return context.diskTrust().isTopLayerRecovered();
+  }
+
+  @Override
+  public final Nonce getProcessNonce() {
+    return context.diskTrust().getProcessNonce();
+  }
+
+  @Override
+  public final Nonce drawNonce() {
+    return context.diskTrust().drawNonce(engine);
+  }
+
+  @Override
+  public final boolean recordRivalNonce(Proposal proposal, Nonce nonce) {
+    return context.diskTrust().recordRivalNonce(proposal, nonce);
+  }
+
+  @Override
+  public final void onUnknownSignature() {
+    context.diskTrust().onUnknownSignature(engine);
+  }
+
+  @Override
+  public final void onStageChange(RecoveryStage stage) {
+    context.diskTrust().onStageChange(engine, stage);
   }
 
   @Override
@@ -100,9 +115,5 @@ public abstract class TierHost implements EngineHost {
   @Override
   public boolean hasMisbehaved(int member) {
     return context.hasMisbehaved(member);
-  }
-
-  private EngineId getTopLayerId() {
-    return new EngineId(engine.epoch(), EngineId.TOP_LAYER);
   }
 }

@@ -66,9 +66,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
             context.getSelf(),
             context.getKeys(start.epoch()).voteSigner(),
             parameters.laneIntervalMs(),
-            epoch.getTiming(),
-            committee.getMembers().stream().filter(member -> member != context.getSelf()).toList(),
-            committee.getQuorum());
+            epoch.getTiming());
     this.engine = createEngine(config, lane.getChain(), start);
   }
 

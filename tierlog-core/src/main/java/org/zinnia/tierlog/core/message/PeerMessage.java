@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
@@ -21,7 +22,6 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
-import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
@@ -401,20 +401,14 @@ public sealed interface PeerMessage extends Encodable {
   /** A message that decides whether a disk may take part. */
   sealed interface DiskCheck extends PeerMessage {}
 
-  /** Asks a replica to store the sender's claim, unless it has one of that rank or higher. */
-  record DiskQuery(Nonce nonce, DiskClaim senderClaim) implements DiskCheck {}
+  /** Asks a replica to keep the sender's proof in place of its earlier one. */
+  record StartNotice(StartProof proof) implements DiskCheck {}
 
-  /**
-   * Answers the {@link DiskQuery} with {@code nonce}.
-   *
-   * @param receiverClaim the receiver's highest claim that the sender has stored durably
-   */
-  record DiskAnswer(
-      Nonce nonce,
-      @Nullable DiskClaim senderClaim,
-      @Nullable DiskClaim receiverClaim,
-      boolean isDiskTrusted)
-      implements DiskCheck {}
+  /** From a replica that has skipped blocks: asks for its own member's latest proof. */
+  record StartQuery(Nonce nonce) implements DiskCheck {}
+
+  /** Answers the {@link StartQuery} with {@code nonce}. */
+  record StartAnswer(Nonce nonce, @Nullable StartProof proof) implements DiskCheck {}
 
   /**
    * Announces the sender's term, after a recovery plan. Only boundaries can prove it.

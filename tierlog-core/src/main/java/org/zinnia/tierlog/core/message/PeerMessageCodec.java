@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -28,7 +29,6 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
-import org.zinnia.tierlog.protocol.governance.DiskClaim;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -71,11 +71,12 @@ public final class PeerMessageCodec {
   private static final int RELAY_ECHO = 28;
   private static final int CLOCK_QUERY = 29;
   private static final int CLOCK_REPLY = 30;
-  private static final int DISK_QUERY = 31;
-  private static final int DISK_ANSWER = 32;
+  private static final int START_QUERY = 31;
+  private static final int START_ANSWER = 32;
   private static final int TERM_NOTICE = 33;
   private static final int TERM_QUERY = 34;
   private static final int OVERLOAD_END = 35;
+  private static final int START_NOTICE = 45;
 
   private PeerMessageCodec() {}
 
@@ -161,14 +162,10 @@ public final class PeerMessageCodec {
               .write(m.stream())
               .writeLong(m.sequence())
               .writeBoolean(m.isDuplicate());
-      case PeerMessage.DiskQuery m ->
-          out.writeByte(DISK_QUERY).write(m.nonce()).write(m.senderClaim());
-      case PeerMessage.DiskAnswer m ->
-          out.writeByte(DISK_ANSWER)
-              .write(m.nonce())
-              .writeOptional(m.senderClaim())
-              .writeOptional(m.receiverClaim())
-              .writeBoolean(m.isDiskTrusted());
+      case PeerMessage.StartNotice m -> out.writeByte(START_NOTICE).write(m.proof());
+      case PeerMessage.StartQuery m -> out.writeByte(START_QUERY).write(m.nonce());
+      case PeerMessage.StartAnswer m ->
+          out.writeByte(START_ANSWER).write(m.nonce()).writeOptional(m.proof());
       case PeerMessage.TermNotice m ->
           out.writeByte(TERM_NOTICE)
               .writeLong(m.term())
@@ -236,13 +233,10 @@ public final class PeerMessageCodec {
       case BUNDLE_REFUSAL ->
           new BundleRefusal(
               EngineId.decode(in), StreamId.decode(in), in.readLong(), in.readBoolean());
-      case DISK_QUERY -> new PeerMessage.DiskQuery(Nonce.decode(in), DiskClaim.decode(in));
-      case DISK_ANSWER ->
-          new PeerMessage.DiskAnswer(
-              Nonce.decode(in),
-              in.readOptional(DiskClaim::decode),
-              in.readOptional(DiskClaim::decode),
-              in.readBoolean());
+      case START_NOTICE -> new PeerMessage.StartNotice(StartProof.decode(in));
+      case START_QUERY -> new PeerMessage.StartQuery(Nonce.decode(in));
+      case START_ANSWER ->
+          new PeerMessage.StartAnswer(Nonce.decode(in), in.readOptional(StartProof::decode));
       case TERM_NOTICE ->
           new PeerMessage.TermNotice(
               in.readLong(),

@@ -79,6 +79,9 @@ final class BlockProcessor {
             log.batches(),
             log.runs());
     context.diskTrust().inspectBlock(next);
+    if (context.diskTrust().isFenced()) {
+      return null;
+    }
     context.store().appendCommit(block);
     chain.advanceRoot(next.getRef());
     inbox.removeReached();

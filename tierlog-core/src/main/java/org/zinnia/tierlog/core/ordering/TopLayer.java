@@ -27,7 +27,6 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -114,20 +113,13 @@ public final class TopLayer extends TierHost {
     this.certificationMonitor = new CertificationMonitor(context.clock(), epoch);
     this.lanes = lanes;
     this.flow = flow;
-    ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(context.getSelf()));
-
     EngineConfig config =
         new EngineConfig(
             epoch.getValidators(),
             context.getSelf(),
             context.getKeys(epoch).voteSigner(),
             parameters.blockIntervalMs(),
-            epoch.getTiming(),
-            epoch.getCommitteesFrom(context.getSelf()).stream()
-                .flatMap(set -> set.getMembers().stream())
-                .filter(member -> member != context.getSelf())
-                .toList(),
-            committee.getQuorum());
+            epoch.getTiming());
     this.engine = createEngine(config, chain, start);
     this.fetcher =
         new BlockFetcher(

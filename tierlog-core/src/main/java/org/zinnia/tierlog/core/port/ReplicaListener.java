@@ -53,6 +53,6 @@ public interface ReplicaListener {
     return OptionalInt::empty;
   }
 
-  /** Reports that a peer has proved that another data directory has replaced this one. */
-  default void onDiskSuperseded() {}
+  /** Reports that {@code evidence} has shown a trusted data directory to be old. */
+  default void onDiskStale(String evidence) {}
 }

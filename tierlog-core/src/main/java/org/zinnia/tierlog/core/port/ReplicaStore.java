@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.core.port;
 
+import java.util.Map;
 import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -65,7 +67,19 @@ public interface ReplicaStore extends LogStore {
 
   void appendRecoveryMarker(RecoveryMarker marker);
 
-  ClaimStore getClaimStore();
+  /** Returns a random id, which changes when the data directory is found to be a copy. */
+  long getDirectoryId();
+
+  /** Returns the height of the block with the last nonce by which this directory started, or 0. */
+  long getNonceHeight();
+
+  void appendNonceHeight(long height);
+
+  /** Returns the peers' proofs by member, or none if their file is damaged. */
+  Map<Integer, StartProof> readStartProofs();
+
+  /** Stores a copy of the peers' proofs during the next sync. */
+  void replaceStartProofs(Map<Integer, StartProof> proofsByMember);
 
   /** Returns a position that {@link #sync} reaches once everything appended so far is durable. */
   long getAppendedPosition();

@@ -172,7 +172,9 @@ public final class HistoryServer {
       case BlockRequest request ->
           getQueue(request.blockHeight())
               .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
-      case PeerMessage.Agreement(EngineMessage.RecoveryQuery _) when engine.isTopLayer() -> {
+      case PeerMessage.Agreement(EngineMessage.RecoveryQuery _),
+          PeerMessage.Agreement(EngineMessage.RollCall _)
+          when engine.isTopLayer() -> {
         if (engine.epoch() < lastEpoch) {
           serveBoundary(peer, engine.epoch());
         } else {

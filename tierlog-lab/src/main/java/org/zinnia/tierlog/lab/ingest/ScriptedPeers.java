@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,6 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
 
   private final Map<Integer, Transport> transportsByMember = new HashMap<>();
   private final List<Transport> laneSenders = new ArrayList<>();
-  private final List<Transport> witnesses = new CopyOnWriteArrayList<>();
   private final Transport topLayerLeader;
 
   private long votedHeight;
@@ -74,12 +72,6 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
     }
     for (int receiver : listReceivers(epoch, measuredMember)) {
       openTransport(receiver);
-    }
-    ValidatorSet ownCommittee = epoch.getCommittees().get(epoch.getLane(measuredMember));
-    for (int member : ownCommittee.getMembers()) {
-      if (member != measuredMember && witnesses.size() + 1 < ownCommittee.getQuorum()) {
-        witnesses.add(openTransport(member));
-      }
     }
   }
 
@@ -147,10 +139,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   public synchronized void onMessage(int sender, InboundMessage inbound) {
     if (inbound.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
       relayedByteCount += delivery.body().getLength();
-    } else if (inbound.getMessage() instanceof PeerMessage.DiskQuery query) {
-      PeerMessage answer =
-          new PeerMessage.DiskAnswer(query.nonce(), null, query.senderClaim(), true);
-      witnesses.forEach(witness -> witness.send(measuredMember, answer));
+
     } else if (inbound.getMessage() instanceof PeerMessage.Agreement(EngineMessage message)) {
       if (message instanceof EngineMessage.NonceRequest request) {
         log.requestNonce(request.engine(), request.nonce());

@@ -144,6 +144,8 @@ public class Liar implements ServerHooks {
     if (!expected.equals(current == null ? Plan.HONEST : current.plan())) {
       closePipeline();
       if (!expected.lies().isEmpty()) {
+        // The coalition, or a twin, signs what this replica has not.
+        replica.ignoreRivalProcesses();
         StepClock clock = new StepClock(nowMs, wallClockMs);
         clock.setTime(nowMs, wallClockMs);
         pipeline =

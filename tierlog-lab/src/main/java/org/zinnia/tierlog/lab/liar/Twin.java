@@ -20,8 +20,6 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
-import org.zinnia.tierlog.protocol.governance.DiskClaim;
-import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -76,6 +74,7 @@ final class Twin extends Behavior implements ReplicaListener {
             new SplittableRandom(clock.getWallClockMs() * Limits.MAX_MEMBERS + self),
             clock.getNowMs(),
             clock.getWallClockMs());
+    second.ignoreRivalProcesses();
   }
 
   @Override
@@ -91,10 +90,7 @@ final class Twin extends Behavior implements ReplicaListener {
       secondSideConnections.add(connection);
     } else if (message instanceof PeerMessage.Scoped scoped && scoped.engine().equals(FIRST_SIDE)) {
       secondSideConnections.remove(connection);
-    } else if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryAnswer _)) {
-      second.onMessage(sender, inbound);
-      return true;
-    } else if (message instanceof PeerMessage.DiskAnswer) {
+    } else if (isAnswerToStart(message)) {
       second.onMessage(sender, inbound);
       return true;
     } else if (context.isInSecondHalf(sender) || secondSideConnections.contains(connection)) {
@@ -152,8 +148,7 @@ final class Twin extends Behavior implements ReplicaListener {
     second.onExecuted(summary);
   }
 
-  private void sendToSide(boolean isSecond, Collection<Integer> members, PeerMessage original) {
-    PeerMessage message = hideClaim(original);
+  private void sendToSide(boolean isSecond, Collection<Integer> members, PeerMessage message) {
     EngineId side = isSecond ? SECOND_SIDE : FIRST_SIDE;
     multicastExcept(
         members,
@@ -161,10 +156,9 @@ final class Twin extends Behavior implements ReplicaListener {
         message.getTrafficClass() == TrafficClass.BULK
             ? new PeerMessage.BatchResponseEnd(side)
             : new PeerMessage.RelayPause(side, false));
-    // One half may have too few witnesses, and a twin that starts late cannot split the first view.
-    boolean isQuery =
-        message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _)
-            || message instanceof PeerMessage.DiskQuery;
+    // One half is too small for a roll call, and a twin that starts late cannot split the first
+    // view.
+    boolean isQuery = message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _);
     multicastExcept(
         members,
         member ->
@@ -175,17 +169,8 @@ final class Twin extends Behavior implements ReplicaListener {
     }
   }
 
-  /** Peers never get a formatted disk's true claim, so neither replica learns of the other. */
-  private static PeerMessage hideClaim(PeerMessage message) {
-    return switch (message) {
-      case PeerMessage.DiskQuery query when query.senderClaim().identity().generation() == 0 ->
-          new PeerMessage.DiskQuery(
-              query.nonce(),
-              new DiskClaim(new DiskIdentity(0, -1, 0), 0, query.senderClaim().signature()));
-      case PeerMessage.DiskAnswer answer ->
-          new PeerMessage.DiskAnswer(
-              answer.nonce(), null, answer.receiverClaim(), answer.isDiskTrusted());
-      default -> message;
-    };
+  private static boolean isAnswerToStart(PeerMessage message) {
+    return message instanceof PeerMessage.Agreement(EngineMessage.RecoveryAnswer _)
+        || message instanceof PeerMessage.Agreement(EngineMessage.RollCallResult _);
   }
 }

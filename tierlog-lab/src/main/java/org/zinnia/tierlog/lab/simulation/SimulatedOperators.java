@@ -49,7 +49,7 @@ final class SimulatedOperators {
     List<Machine> machines = listVoters();
     boolean needsPlan =
         machines.stream().filter(machine -> machine.createRecoveryReport().isDiskTrusted()).count()
-            < Quorums.getEndorsementThreshold(machines.size());
+            < Quorums.getQuorum(machines.size());
     if (waitUntilAll(ReplicaStatus::isActive)) {
       return false;
     }

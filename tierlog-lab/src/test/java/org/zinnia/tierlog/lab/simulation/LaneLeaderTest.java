@@ -63,10 +63,7 @@ class LaneLeaderTest {
     cluster.getScheduler().runFor(3000);
     Runnable healing =
         Fixtures.partition(cluster, committee.stream().map(cluster.getMachines()::get).toList());
-    client.createInstruction();
-    cluster.getScheduler().runFor(2400);
 
-    healing.run();
     cluster.addObserver(
         new Observer() {
           @Override
@@ -77,6 +74,10 @@ class LaneLeaderTest {
             }
           }
         });
+    client.createInstruction();
+    cluster.getScheduler().runFor(2400);
+
+    healing.run();
     cluster.getScheduler().runFor(3000);
 
     assertThat(client.getSavedCount()).isOne();

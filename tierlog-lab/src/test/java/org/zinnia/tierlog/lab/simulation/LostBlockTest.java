@@ -304,7 +304,7 @@ class LostBlockTest {
     deleteEverywhere(cluster, List.of("log-nodes.index"));
     cluster.runFor(10_000);
 
-    assertThat(cluster.readSurvivingItems().size()).isEqualTo(expected.size());
+    assertThat(cluster.readSurvivingItems()).containsAllEntriesOf(expected);
   }
 
   /** Bug 9. */
@@ -322,6 +322,7 @@ class LostBlockTest {
   private static void checkCopyOfUncertifiedBlocks(boolean hasOneSource) {
     RepairCluster cluster = new RepairCluster(14);
     Map<Item, Object> expected = loseEverywhere(cluster, /* isWholeSegment= */ true);
+    cluster.checkItems(cluster.machines.getLast(), expected);
     Machine wiped = cluster.machines.getFirst();
     Salvage salvage = RepairCluster.getStore(wiped).getSalvage();
     cluster.removeCertificatesUpTo(

@@ -12,10 +12,10 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -24,7 +24,6 @@ import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
-import org.zinnia.tierlog.protocol.governance.DiskIdentity;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -37,7 +36,7 @@ class ReplacedProcessTest {
   /** The engines whose messages the members' first hosts drop. */
   private Predicate<EngineId> isDropped = _ -> false;
 
-  /** Bug 228. Three of five members can endorse the other two. */
+  /** Bug 228. */
   @ParameterizedTest(name = "memberCount={0}, receivesBlocks={1}")
   @CsvSource({"4, true", "4, false", "5, false"})
   void replacedProcessesSignNothingAndLeaveTheirReplacementsTrusted(
@@ -64,6 +63,9 @@ class ReplacedProcessTest {
     isDropped = engine -> engine.isTopLayer() && !receivesBlocks;
     heals.forEach(Runnable::run);
     cluster.getScheduler().runFor(STALL_MS);
+    if (receivesBlocks) {
+      assertThat(replaced).allMatch(machine -> machine.getFenceCount() == 1);
+    }
     replaced.forEach(Machine::killProcess);
     isDropped = _ -> false;
     replacements.forEach(Machine::startProcess);
@@ -114,12 +116,43 @@ class ReplacedProcessTest {
     heal.run();
     cluster.getScheduler().runFor(STALL_MS);
 
-    assertThat(survivor.getStatus().isActive()).isFalse();
+    assertThat(survivor.getFenceCount()).isOne();
   }
 
-  /** Bug 232: with the lower claim, it would leave the other disk trusted after it has voted. */
+  /** Bug 342. */
+  @ParameterizedTest(name = "isDiskEmpty={0}")
+  @ValueSource(booleans = {false, true})
+  void ofTwoProcessesWithOneMembersKeysTheEarlierExits(boolean isDiskEmpty) {
+    startCluster(4, 3);
+    if (isDiskEmpty) {
+      getMachine(4).wipeDisk();
+    }
+
+    getMachine(4).startProcess();
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(getMachine(3).getFenceCount()).isOne();
+    waitUntilActive(getMachine(4));
+    getMachine(0).killProcess();
+    commitBlocks(8);
+  }
+
+  /** Bug 342. */
   @Test
-  void aReplacementThatIsReplacedBeforeItsSecondNonceCommitsClaimsAgain() {
+  void ofTwoProcessesThatStartTogetherExactlyOneExits() {
+    startCluster(4, 3);
+    List<Machine> rivals = Fixtures.getMachines(cluster, 3, 4);
+
+    restartOnEmptyDisks(rivals);
+
+    assertThat(rivals).map(Machine::getFenceCount).containsExactlyInAnyOrder(0, 1);
+    getMachine(0).killProcess();
+    commitBlocks(8);
+  }
+
+  /** Bugs 214 and 232: it must not leave the other disk trusted after it has voted. */
+  @Test
+  void aReplacementThatIsReplacedBeforeItsNonceCommitsSupersedesTheOtherInTurn() {
     startCluster(4, 3);
     Machine first = getMachine(3);
     Machine second = getMachine(4);
@@ -134,7 +167,7 @@ class ReplacedProcessTest {
                 && message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
                 && request.engine().isTopLayer()
                 && nonces.add(request.nonce())
-                && nonces.size() == 2) {
+                && nonces.size() == 1) {
               heals.add(Fixtures.partition(cluster, List.of(first)));
             }
           }
@@ -143,13 +176,17 @@ class ReplacedProcessTest {
     assertThat(first.getStatus().isActive()).isFalse();
     restartOnEmptyDisks(List.of(second));
     waitUntilActive(second);
-    DiskIdentity superseded = getIdentity(second);
     second.killProcess();
 
     heals.forEach(Runnable::run);
     waitUntilActive(first);
 
-    assertThat(getIdentity(first)).matches(identity -> identity.isAbove(superseded));
+    first.killProcess();
+    getMachine(0).killProcess();
+    second.startProcess();
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(second.getStatus().isActive()).isFalse();
   }
 
   /** Each of {@code movingMembers} gets a second machine, which is not started. */
@@ -195,10 +232,6 @@ class ReplacedProcessTest {
 
   private Machine getMachine(int index) {
     return cluster.getMachines().get(index);
-  }
-
-  private static DiskIdentity getIdentity(Machine machine) {
-    return ((ReplicaStore) machine.getLog()).getClaimStore().getIdentity();
   }
 
   private void commitBlocks(int blockCount) {

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
@@ -21,6 +20,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -30,7 +30,7 @@ class SupersededDiskTest {
 
   private Cluster cluster;
 
-  /** None of the replica's witnesses runs during its move, and no certificate has a later vote. */
+  /** None of the replica's committee runs during its move, and no certificate has a later vote. */
   @ParameterizedTest(name = "usesSnapshot={0}")
   @ValueSource(booleans = {false, true})
   void anEarlierHostCompletesNoQuorumButRecoversByItsNonce(boolean usesSnapshot) {
@@ -163,70 +163,47 @@ class SupersededDiskTest {
     cluster.getScheduler().runFor(2 * STALL_MS);
 
     assertThat(cluster.getCommittedHeight()).isEqualTo(height);
-    assertThat(frozen).noneMatch(machine -> machine.getStatus().isActive());
+    assertThat(frozen).allMatch(machine -> machine.getFenceCount() == 1);
+
     Fixtures.getMachines(cluster, 0, 3).forEach(Machine::startProcess);
     frozen.forEach(this::startAndWaitUntilActive);
   }
 
-  /**
-   * Bug 214: an earlier host that has cleared the first nonce must meet another after the claim.
-   */
-  @Test
-  void aReplacementVotesOnlyAfterANonceThatFollowsItsClaim() {
-    AtomicLong claimHeight = new AtomicLong();
-    ServerHooks hooks =
+  /** Otherwise one liar could stop any replica that has ever been restarted. */
+  @ParameterizedTest(name = "isDiskEmptied={0}")
+  @ValueSource(booleans = {false, true})
+  void aRepeatedNonceOfAnEarlierProcessDoesNotFenceTheLaterOne(boolean isDiskEmptied) {
+    List<Nonce> nonces = new ArrayList<>();
+    ServerHooks recorder =
         Fixtures.rewriteMessages(
             message -> {
-              if (message instanceof PeerMessage.DiskQuery query
-                  && query.senderClaim().identity().generation() > 0) {
-                claimHeight.compareAndSet(0, cluster.getCommittedHeight());
+              if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery query)
+                  && query.engine().isTopLayer()) {
+                nonces.add(query.nonce());
               }
               return message;
             });
-    cluster =
-        Fixtures.startCluster(
-            ClusterSpec.create(4, 1, NetworkProfile.LOCAL)
-                .withMachine(3, new ClusterSpec.MachineSpec(3, hooks, true)),
-            Invariant::createSafetyInvariants);
-    Machine machine = cluster.getMachines().get(3);
-    commitBlocks(8);
-    machine.wipeDisk();
-
-    startAndWaitUntilActive(machine);
-
-    LogStore log = machine.getLog();
-    assertThat(claimHeight).hasPositiveValue();
-    assertThat(LongStream.rangeClosed(claimHeight.get() + 1, log.getCommittedHeight()))
-        .anyMatch(height -> !log.readBlock(height).proposal().getNonces().isEmpty());
-  }
-
-  /** Bug 183: otherwise one liar could make every running replica ask all others in each block. */
-  @Test
-  void aForgedReplacementNonceCastsNoDoubtOnARunningReplica() {
-    AtomicInteger queryCount = new AtomicInteger();
-    ServerHooks counter =
-        Fixtures.rewriteMessages(
-            message -> {
-              queryCount.addAndGet(message instanceof PeerMessage.DiskQuery ? 1 : 0);
-              return message;
-            });
-    Nonce forged = new Nonce(0x7265_0000_0000_0001L, 2);
     ServerHooks forger =
         Fixtures.rewriteMessages(
             message ->
                 message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
                         && cluster.getCommittedHeight() >= 8
                     ? new PeerMessage.Agreement(
-                        new EngineMessage.NonceRequest(request.engine(), forged, false))
+                        new EngineMessage.NonceRequest(request.engine(), nonces.getFirst(), false))
                     : message);
     cluster =
         Fixtures.startCluster(
             ClusterSpec.create(4, 1, NetworkProfile.LOCAL)
-                .withMachine(0, new ClusterSpec.MachineSpec(0, counter, true))
+                .withMachine(0, new ClusterSpec.MachineSpec(0, recorder, true))
                 .withMachine(3, new ClusterSpec.MachineSpec(3, forger, false)),
             _ -> List.of());
     commitBlocks(8);
-    queryCount.set(0);
+    Machine victim = cluster.getMachines().getFirst();
+    victim.killProcess();
+    if (isDiskEmptied) {
+      victim.wipeDisk();
+    }
+    startAndWaitUntilActive(victim);
 
     cluster.getMachines().get(3).killProcess();
     cluster.getMachines().get(3).startProcess();
@@ -234,67 +211,113 @@ class SupersededDiskTest {
 
     LogStore log = cluster.getMachines().getFirst().getLog();
     assertThat(LongStream.rangeClosed(8, log.getCommittedHeight()))
-        .anyMatch(height -> log.readBlock(height).proposal().getNonces().contains(forged));
-    assertThat(queryCount).hasValue(0);
+        .anyMatch(
+            height -> log.readBlock(height).proposal().getNonces().contains(nonces.getFirst()));
+    assertThat(victim.getStatus().isActive()).isTrue();
   }
 
-  /** The restarted three cannot tell this from a power cut at the time of the snapshots. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 2: a rollback of whole machines leaves no trace on any reachable replica",
-      withExceptions = AssertionError.class)
-  void rolledBackMachinesAndALaggingReplicaDoNotForkTheLog() {
-    cluster =
-        Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 0);
-    commitBlocks(8);
-    Machine lagging = cluster.getMachines().get(3);
-    List<Machine> rolledBack = Fixtures.getMachines(cluster, 1, 2);
-    lagging.killProcess();
-    rolledBack.forEach(Machine::backUpDisk);
-    commitBlocks(8);
-    cluster.getMachines().getFirst().killProcess();
-    rolledBack.forEach(Machine::rollBackDisk);
-    cluster.getScheduler().runFor(1000);
+  /**
+   * Bugs 2 and 133: two of the machines are rolled back, which is more than f. With the lagging
+   * ones they are a quorum, and no intact replica is among the first to answer.
+   */
+  @ParameterizedTest(name = "memberCount={0}")
+  @ValueSource(ints = {4, 6})
+  void rolledBackMachinesAndLaggingReplicasKeepTheBlocksOfOneThatAnswersLate(int memberCount) {
+    Proposal committed = rollBackMachines(memberCount, 2);
 
-    lagging.startProcess();
-    rolledBack.forEach(Machine::startProcess);
+    cluster
+        .getMachines()
+        .subList(memberCount - Quorums.getQuorum(memberCount), memberCount)
+        .forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(cluster.getSpec().parameters().roundTripMs());
+    cluster.getMachines().getFirst().startProcess();
+
+    assertEveryLogHas(committed);
+  }
+
+  /** Bugs 2 and 133: one intact replica is in every quorum, whichever the others are. */
+  @ParameterizedTest(name = "memberCount={0}")
+  @ValueSource(ints = {4, 6, 7})
+  void upToFRolledBackMachinesInABareQuorumDoNotForkTheLog(int memberCount) {
+    Proposal committed = rollBackMachines(memberCount, Quorums.getFaultTolerance(memberCount));
+
+    cluster
+        .getMachines()
+        .subList(memberCount - Quorums.getQuorum(memberCount), memberCount)
+        .forEach(Machine::startProcess);
+
+    assertEveryLogHas(committed);
+  }
+
+  /** Bug 2: it used to vote once its committee had answered. */
+  @Test
+  void aRestartedMachineWaitsForItsNonceWhileTheLogCommits() {
+    AtomicBoolean isNonceDropped = new AtomicBoolean();
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(isNonceDropped.get()
+                && message.getMessage()
+                    instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _));
+          }
+        };
+    cluster =
+        Fixtures.startCluster(
+            Fixtures.addHooks(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), hooks),
+            Invariant::createSafetyInvariants);
+    commitBlocks(8);
+    Machine machine =
+        cluster
+            .getMachines()
+            .get((cluster.getMachines().getFirst().getStatus().topLayerLeader() + 1) % 4);
+
+    isNonceDropped.set(true);
+    machine.killProcess();
+    machine.startProcess();
 
     assertThat(
             cluster
                 .getScheduler()
-                .runUntil(() -> rolledBack.getFirst().getStatus().isActive(), STALL_MS))
+                .runUntil(
+                    () -> machine.getStatus().isActive() || machine.getStatus().isLaneActive(),
+                    STALL_MS))
         .isFalse();
+    isNonceDropped.set(false);
+    startAndWaitUntilActive(machine);
   }
 
-  /** Release 0.2.0 moved a replica without a claim or a replacement's nonce, as a restart does. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 133: a move under 0.2.0 left no trace on any reachable replica",
-      withExceptions = AssertionError.class)
-  void hostsThatWereLeftUnderThePreviousReleaseDoNotForkTheLog() {
-    cluster = Fixtures.startCluster(ClusterSpec.create(6, 1, NetworkProfile.LOCAL), _ -> List.of());
-    List<Machine> moved = Fixtures.getMachines(cluster, 2, 3);
-    List<Machine> returning = Fixtures.getMachines(cluster, 2, 3, 4, 5);
+  /**
+   * Has a bare quorum of the first machines commit blocks, rolls its last {@code rollbackCount}
+   * back, stops all, and returns one of those blocks.
+   */
+  private Proposal rollBackMachines(int memberCount, int rollbackCount) {
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(memberCount, 1, NetworkProfile.LOCAL), _ -> List.of());
+    int quorum = Quorums.getQuorum(memberCount);
+    List<Machine> rolledBack = cluster.getMachines().subList(quorum - rollbackCount, quorum);
     commitBlocks(8);
-    returning.forEach(Machine::killProcess);
-    moved.forEach(Machine::backUpDisk);
-    moved.forEach(Machine::startProcess);
+    cluster.getMachines().subList(quorum, memberCount).forEach(Machine::killProcess);
+    rolledBack.forEach(Machine::backUpDisk);
     commitBlocks(8);
-    long height = cluster.getCommittedHeight() - 2;
-    Proposal committed = moved.getFirst().getLog().readBlock(height).proposal();
+    Proposal committed =
+        rolledBack.getFirst().getLog().readBlock(cluster.getCommittedHeight() - 2).proposal();
+
     cluster.getMachines().forEach(Machine::killProcess);
     cluster.getScheduler().runFor(STALL_MS);
+    rolledBack.forEach(Machine::rollBackDisk);
+    return committed;
+  }
 
-    moved.forEach(Machine::rollBackDisk);
-    returning.forEach(Machine::startProcess);
+  /** A rolled-back machine that meets its own vote abstains, so the log may not grow further. */
+  private void assertEveryLogHas(Proposal committed) {
     cluster.getScheduler().runFor(STALL_MS);
-
-    assertThat(returning)
-        .map(Machine::getLog)
+    assertThat(cluster.getMachines())
+        .filteredOn(machine -> machine.getStatus() != null)
         .allMatch(
-            log ->
-                log.getCommittedHeight() < height
-                    || log.readBlock(height).proposal().equals(committed));
+            machine ->
+                machine.getLog().readBlock(committed.getHeight()).proposal().equals(committed));
   }
 
   /** Starts three committees of four, of which any two are a bare quorum. */

@@ -14,11 +14,6 @@ public final class Quorums {
     return Math.ceilDiv(2 * size, 3);
   }
 
-  /** Returns the size of a subset that shares a correct validator with every quorum. */
-  public static int getEndorsementThreshold(int size) {
-    return size - getQuorum(size) + getFaultTolerance(size) + 1;
-  }
-
   /** Returns how many matching replies a client needs from a committee: more than a third. */
   public static int getReplyThreshold(int size) {
     return size / 3 + 1;

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.api;
 
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +39,9 @@ final class FreshnessProver {
 
   /** A commit may outlast a call, so a retry with the same nonce finds its round among these. */
   private static final int MAX_STARTED_ROUNDS = 8;
+
+  /** Stands for a member id. Only the single round in flight limits the replica's own checks. */
+  private static final int READINESS_CHECK = -1;
 
   private static final class Round {
     /** By the identity of each call's leaf, so that a cancelled call removes only its own. */
@@ -92,6 +96,12 @@ final class FreshnessProver {
         .setOrderCertificate(WireBytes.encodeField(Objects.requireNonNull(round.order)))
         .setProof(WireBytes.encodeField(new FreshnessProof(path, round.blocks)))
         .build();
+  }
+
+  /** Returns whether a round that is newer than this call has committed by the deadline. */
+  boolean commitFreshNonce(long deadlineNs) throws InterruptedException {
+    Hash leaf = FreshnessProof.computeLeafHash(Nonce.draw(new SecureRandom()));
+    return awaitCommittedRound(READINESS_CHECK, leaf, deadlineNs) != null;
   }
 
   /** Returns whether {@link #onCommitted} needs the next block. It takes no lock. */
@@ -163,8 +173,10 @@ final class FreshnessProver {
 
   private void startRound(int member, long nowNs) {
     int replicaCount = epochs.getLatestEpoch().getValidators().getSize();
-    nextStartNsByMember.put(
-        member, nowNs + TimeUnit.SECONDS.toNanos(replicaCount) / MAX_ROUNDS_PER_S);
+    if (member != READINESS_CHECK) {
+      nextStartNsByMember.put(
+          member, nowNs + TimeUnit.SECONDS.toNanos(replicaCount) / MAX_ROUNDS_PER_S);
+    }
     Round round = openRound;
     openRound = new Round();
     round.buildTree();

@@ -4,6 +4,7 @@ import io.grpc.Attributes;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -119,6 +120,11 @@ public final class LogService implements BindableService, AutoCloseable {
             REPLY_REQUEST_INTERVAL_MS,
             REPLY_REQUEST_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns whether a block that is newer than this call has committed within {@code timeout}. */
+  public boolean commitFreshNonce(Duration timeout) throws InterruptedException {
+    return freshness.commitFreshNonce(System.nanoTime() + timeout.toNanos());
   }
 
   @Override

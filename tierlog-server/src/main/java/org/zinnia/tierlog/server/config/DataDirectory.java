@@ -1,18 +1,20 @@
 package org.zinnia.tierlog.server.config;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
 
-/** Creates the data directory of a replica that has never signed anything. */
+/** Creates a data directory, or migrates an existing one, so that its replica trusts it. */
 public final class DataDirectory {
   private DataDirectory() {}
 
@@ -26,32 +28,69 @@ public final class DataDirectory {
   }
 
   /**
-   * Returns when the files were created, which for a copy is after the last block of their log.
-   * Returns {@link Long#MAX_VALUE} if they are missing, or if their times were set after their last
-   * write, as by a copy over an earlier one. Opening the store writes them.
-   */
-  public static long readCreationTimeMs(Path dataDirectory) throws IOException {
-    Path file = dataDirectory.resolve(SegmentStore.WATERMARK_FILE_NAME);
-    return Files.exists(file)
-            && Files.getAttribute(file, "unix:ctime").equals(Files.getLastModifiedTime(file))
-        ? Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis()
-        : Long.MAX_VALUE;
-  }
-
-  /**
    * Formats a missing or empty directory, so that the replica may vote from the genesis on. Never
    * use it to replace a lost disk: a replica that starts on an unformatted one catches up first.
    *
    * @param genesis has passed {@link Genesis#verifyKeys}, which is needed once for all members
    */
   public static void format(Path dataDirectory, Genesis genesis, int member) {
-    SegmentStore.format(new FileDisk(dataDirectory), genesis.computeClusterId(), member);
+    try {
+      // Only the data directory of this config is used.
+      writeStoreAndMark(
+          new ReplicaConfig(member, dataDirectory, dataDirectory, dataDirectory), genesis);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** Also writes the first high-water mark, so that no copy of the directory is trusted. */
+  /** Also binds the first mark to the key file, so that no snapshot of the directory is trusted. */
   public static void formatWithMark(ReplicaConfig config, Genesis genesis) throws IOException {
+    writeStoreAndMark(config, genesis).bindToKeys(config.keyDirectory());
+  }
+
+  /** Migrates a directory that is its member's latest. */
+  public static boolean migrate(ReplicaConfig config, Genesis genesis) throws IOException {
+    return migrate(config, genesis, /* isRestored= */ false);
+  }
+
+  /**
+   * Gives a stopped replica's directory of release 0.1.0 or 0.2.0 a high-water mark, and returns
+   * whether it needed one.
+   *
+   * @param isRestored whether it may be an old copy, whose replica must catch up before it votes
+   * @throws IllegalArgumentException if {@code isRestored} is false, and a mark shows otherwise
+   */
+  public static boolean migrate(ReplicaConfig config, Genesis genesis, boolean isRestored)
+      throws IOException {
+    Checks.checkArgument(
+        !isEmpty(config.dataDirectory()),
+        "%s is missing or empty, expected a data directory",
+        config.dataDirectory());
     Hash clusterId = genesis.computeClusterId();
-    format(config.dataDirectory(), genesis, config.member());
+    try (SegmentStore store =
+        SegmentStore.open(config.openDisk(), clusterId, config.member(), StoreOptions.DEFAULT)) {
+      if (!store.needsMigration()) {
+        return false;
+      }
+      MarkFile mark = new MarkFile(config, clusterId);
+      if (isRestored) {
+        store.attachMark(mark);
+        return true;
+      }
+      Optional<String> mismatch = store.migrateMark(mark);
+      Checks.checkArgument(
+          mismatch.isEmpty(),
+          "%s is not the member's latest data directory: %s. Migrate it with --restored",
+          config.dataDirectory(),
+          mismatch.orElse(""));
+      return true;
+    }
+  }
+
+  private static MarkFile writeStoreAndMark(ReplicaConfig config, Genesis genesis)
+      throws IOException {
+    Hash clusterId = genesis.computeClusterId();
+    SegmentStore.format(new FileDisk(config.dataDirectory()), clusterId, config.member());
     try (SegmentStore store =
         SegmentStore.open(
             new FileDisk(config.dataDirectory()),
@@ -59,8 +98,11 @@ public final class DataDirectory {
             config.member(),
             StoreOptions.DEFAULT)) {
       MarkFile mark = MarkFile.createInDataDirectory(config, clusterId);
-      store.attachMark(mark, /* mayBeOfFirstRelease= */ false);
-      mark.bindToKeys(config.keyDirectory());
+      // The mark of an earlier directory of this member makes the new one untrusted.
+      if (store.migrateMark(mark).isPresent()) {
+        store.attachMark(mark);
+      }
+      return mark;
     }
   }
 }

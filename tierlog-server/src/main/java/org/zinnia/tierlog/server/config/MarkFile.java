@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.storage.MarkStorage;
+import org.zinnia.tierlog.storage.MarkStorage.Mark;
 
 /**
  * A replica's high-water mark, as a file beside its key directory. Where that is read-only the file
@@ -66,7 +67,7 @@ public final class MarkFile implements MarkStorage {
    * @param generation grows with each write, and so outranks a mark in a read-only location
    */
   private record Content(long generation, Identity identity, Mark mark) {
-    /** A bound mark has one more byte. */
+    /** A mark of release 0.3.0 has one more byte, which means nothing. */
     static final int BYTES = 5 * Long.BYTES;
 
     /** Reads {@code file}, which is the mark at {@code markPath} or its draft. */
@@ -82,13 +83,11 @@ public final class MarkFile implements MarkStorage {
           new Identity(in.getLong(), in.getLong())
               .matches(current, resolveAnchor(markPath, generation));
       return new Content(
-          generation,
-          current,
-          isOriginal ? new Mark(in.getLong(), in.getLong(), size > BYTES) : Mark.INVALID);
+          generation, current, isOriginal ? new Mark(in.getLong(), in.getLong()) : Mark.INVALID);
     }
 
     byte[] encode() {
-      return ByteBuffer.allocate(mark.isBound() ? BYTES + 1 : BYTES)
+      return ByteBuffer.allocate(BYTES)
           .putLong(generation)
           .putLong(identity.inode())
           .putLong(identity.creationTimeNs())

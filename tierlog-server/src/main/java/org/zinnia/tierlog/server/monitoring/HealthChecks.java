@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.monitoring;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,27 @@ public final class HealthChecks {
     }
     ReplicaStatus status = replica.getStatus();
     return checkHistory(status).or(replica::findArchiveFailure).or(() -> checkDiskLatency(status));
+  }
+
+  /**
+   * Like {@link #checkReadiness}, but as of a block that is newer than the request. A status alone
+   * may be that of a paused process whose member has moved on to another.
+   */
+  static Optional<String> confirmReadiness(@Nullable MonitoredReplica replica) {
+    Optional<String> failure = checkReadiness(replica, getMonotonicMs());
+    if (replica == null || failure.isPresent()) {
+      return failure;
+    }
+    try {
+      if (!replica.commitFreshNonce(Duration.ofMillis(PROBE_TIMEOUT_MS))) {
+        return Optional.of(
+            "no block has been committed within " + PROBE_TIMEOUT_MS + " ms of this request");
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.of("the check was interrupted");
+    }
+    return checkReadiness(replica, getMonotonicMs());
   }
 
   private static Optional<String> checkDiskLatency(ReplicaStatus status) {

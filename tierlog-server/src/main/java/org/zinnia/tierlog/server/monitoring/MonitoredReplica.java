@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.monitoring;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.core.ReplicaStatus;
@@ -27,4 +28,7 @@ public interface MonitoredReplica {
 
   /** Completes once the protocol thread has handled the events that it has now. */
   CompletableFuture<Void> probeProtocolThread();
+
+  /** Returns whether the replica has committed a block that is newer than this call, in time. */
+  boolean commitFreshNonce(Duration timeout) throws InterruptedException;
 }

@@ -62,9 +62,7 @@ public final class MonitoringServer implements AutoCloseable {
         case "/livez" -> sendCheck(exchange, HealthChecks.checkLiveness(replica));
         case "/servingz" ->
             sendCheck(exchange, HealthChecks.checkService(replica, HealthChecks.getMonotonicMs()));
-        case "/readyz" ->
-            sendCheck(
-                exchange, HealthChecks.checkReadiness(replica, HealthChecks.getMonotonicMs()));
+        case "/readyz" -> sendCheck(exchange, HealthChecks.confirmReadiness(replica));
         default -> sendText(exchange, 404, "expected /metrics, /livez, /servingz or /readyz");
       }
     }

@@ -9,14 +9,13 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -30,12 +29,13 @@ class MarkFileTest {
   @TempDir Path root;
   private Predicate<Path> isWritable = _ -> true;
   private boolean usesCreationTimes = true;
-  private int protocolVersion = 1;
 
   @BeforeEach
   void formatStore() throws IOException {
     Files.createDirectories(root.resolve("host/etc/keys"));
     SegmentStore.format(new FileDisk(root.resolve("host/var/data")), Hash.ZERO, 0);
+    copyTree("host", "unmarked");
+    assertThat(migrateStore("host")).isEmpty();
   }
 
   @Test
@@ -56,7 +56,7 @@ class MarkFileTest {
     SegmentStore frozen =
         SegmentStore.open(
             new FileDisk(root.resolve("host/var/data")), Hash.ZERO, 0, StoreOptions.DEFAULT);
-    frozen.attachMark(openMark("host", "data"), protocolVersion == 1);
+    frozen.attachMark(openMark("host", "data"));
     if (isCopy) {
       copyTree("host/var/data", "host/var/next");
     }
@@ -72,7 +72,7 @@ class MarkFileTest {
   }
 
   @Test
-  void adoptsADirectoryWithoutAMarkOnlyOnce() throws IOException {
+  void distrustsACopyFromBeforeTheFirstStart() throws IOException {
     copyTree("host/var/data", "host/var/backup");
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.NONE);
     assertThat(runReplica("host", "backup")).isEqualTo(RecoveryMarker.BOTH);
@@ -129,12 +129,14 @@ class MarkFileTest {
   }
 
   @Test
-  void trustsAndBindsAMarkOfTheSecondRelease() throws IOException {
-    openMark("host", "data").writeMark(new MarkStorage.Mark(7, 1, false));
-    Files.createFile(root.resolve("host/var/data/mark-id-7"));
+  void migratesAMarkOfTheSecondReleaseUnlessItIsAheadOfTheLog() throws IOException {
+    openMark("unmarked", "data").writeMark(new MarkStorage.Mark(7, 2));
+    Files.createFile(root.resolve("unmarked/var/data/mark-id-7"));
+    assertThat(migrateStore("unmarked")).get().asString().contains("old copy");
 
-    assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.NONE);
-    assertThat(openMark("host", "data").readMark().isBound()).isTrue();
+    openMark("unmarked", "data").writeMark(new MarkStorage.Mark(7, 1));
+    assertThat(migrateStore("unmarked")).isEmpty();
+    assertThat(runReplica("unmarked", "data")).isEqualTo(RecoveryMarker.NONE);
   }
 
   /** Bug 1. */
@@ -153,25 +155,16 @@ class MarkFileTest {
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
   }
 
-  /**
-   * Bug 1: release 0.2.0 stored no identity, but its checkpoint or its protocol version shows it.
-   */
-  @ParameterizedTest
-  @CsvSource({"1, false, true", "2, false, false", "1, true, false"})
-  void adoptsAUsedDirectoryWithoutAMarkOnlyIfTheFirstReleaseCanHaveWrittenIt(
-      int version, boolean keepsCheckpoint, boolean isTrusted) throws IOException {
-    Path data = root.resolve("host/var/data");
-    try (SegmentStore store =
-        SegmentStore.open(new FileDisk(data), Hash.ZERO, 0, StoreOptions.DEFAULT)) {
-      store.appendRecoveryMarker(RecoveryMarker.NONE);
+  /** Bug 283. Release 0.1.0 had no mark, and the log of 0.2.0 did not name its mark. */
+  @ParameterizedTest(name = "hasMark={0}")
+  @ValueSource(booleans = {false, true})
+  void distrustsALogThatNamesNoMark(boolean hasMark) throws IOException {
+    if (hasMark) {
+      openMark("unmarked", "data").writeMark(new MarkStorage.Mark(7, 1));
+      Files.createFile(root.resolve("unmarked/var/data/mark-id-7"));
     }
-    if (!keepsCheckpoint) {
-      Files.delete(data.resolve("index-checkpoint"));
-    }
-    protocolVersion = version;
 
-    assertThat(runReplica("host", "data"))
-        .isEqualTo(isTrusted ? RecoveryMarker.NONE : RecoveryMarker.BOTH);
+    assertThat(runReplica("unmarked", "data")).isEqualTo(RecoveryMarker.BOTH);
   }
 
   /** Bug 2: the copy is from just before a crash, and the file gets its inode number again. */
@@ -181,12 +174,12 @@ class MarkFileTest {
       throws IOException, InterruptedException {
     usesCreationTimes = hasCreationTimes;
     MarkFile file = openMark("host", "data");
-    file.writeMark(new MarkStorage.Mark(7, 1, true));
+    file.writeMark(new MarkStorage.Mark(7, 1));
     byte[] earlierContent = Files.readAllBytes(file.getPath());
     // File times advance with the kernel's tick.
     Thread.sleep(50);
-    file.writeMark(new MarkStorage.Mark(7, 2, true));
-    assertThat(openMark("host", "data").readMark()).isEqualTo(new MarkStorage.Mark(7, 2, true));
+    file.writeMark(new MarkStorage.Mark(7, 2));
+    assertThat(openMark("host", "data").readMark()).isEqualTo(new MarkStorage.Mark(7, 2));
 
     ByteBuffer.wrap(earlierContent)
         .putLong(Long.BYTES, (long) Files.getAttribute(file.getPath(), "unix:ino"));
@@ -200,7 +193,7 @@ class MarkFileTest {
   void readsACompleteDraftAndIgnoresATornOne() throws IOException {
     MarkFile file = openMark("host", "data");
     Path draft = Path.of(file.getPath() + ".draft");
-    MarkStorage.Mark mark = new MarkStorage.Mark(7, 1, true);
+    MarkStorage.Mark mark = new MarkStorage.Mark(7, 1);
     file.writeMark(mark);
     Files.createFile(draft);
     assertThat(openMark("host", "data").readMark()).isEqualTo(mark);
@@ -214,6 +207,7 @@ class MarkFileTest {
   @Test
   void failsOnAMarkThatCannotBeReadInsteadOfAdoptingTheDirectory() throws IOException {
     Path mark = root.resolve("host/etc/mark-0-" + Hash.ZERO);
+    Files.delete(mark);
     Files.createSymbolicLink(mark, mark);
 
     assertThatThrownBy(() -> runReplica("host", "data")).isInstanceOf(FileSystemException.class);
@@ -248,7 +242,7 @@ class MarkFileTest {
     Path data = root.resolve(host, "var", dataName);
     try (SegmentStore store =
         SegmentStore.open(new FileDisk(data), Hash.ZERO, 0, StoreOptions.DEFAULT)) {
-      store.attachMark(openMark(host, dataName), protocolVersion == 1);
+      store.attachMark(openMark(host, dataName));
       store.appendRecoveryMarker(finalMarker);
       store.sync();
       return store.getRecoveredState().marker();
@@ -274,15 +268,11 @@ class MarkFileTest {
     }
   }
 
-  /** Bug 283. */
-  @Test
-  void givesNoCreationTimeForFilesWhoseTimesACopyHasSet() throws IOException {
-    Path data = root.resolve("host/var/data");
-    assertThat(DataDirectory.readCreationTimeMs(data)).isLessThan(Long.MAX_VALUE);
-
-    Files.setLastModifiedTime(
-        data.resolve(SegmentStore.WATERMARK_FILE_NAME), FileTime.fromMillis(1));
-
-    assertThat(DataDirectory.readCreationTimeMs(data)).isEqualTo(Long.MAX_VALUE);
+  private Optional<String> migrateStore(String host) throws IOException {
+    try (SegmentStore store =
+        SegmentStore.open(
+            new FileDisk(root.resolve(host, "var", "data")), Hash.ZERO, 0, StoreOptions.DEFAULT)) {
+      return store.migrateMark(openMark(host, "data"));
+    }
   }
 }

@@ -82,6 +82,8 @@ class MonitoringServerTest {
             .containsAll(readMetricNames("deploy/alerts.yml"))
             .containsAll(readMetricNames("deploy/grafana-dashboard.json"));
       }
+      // Bug 310: its last commit is recent, but it cannot know what has happened since.
+      assertThat(fetchPage("/readyz")).startsWith("503");
       assertThat(
               HealthChecks.checkReadiness(
                   replica, HealthChecks.getMonotonicMs() + 2 * HealthChecks.MAX_COMMIT_AGE_MS))

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
@@ -35,12 +37,13 @@ public final class Machine {
   private final List<SimulatedSubmitCall> submitCalls = new ArrayList<>();
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk backup;
-  private final MemoryMarkStorage mark = new MemoryMarkStorage();
+  private final MemoryMarkStorage mark;
   private MarkStorage.@Nullable Mark backupMark;
   private @Nullable ReplicaProcess process;
   private final InjectedIndexDamage injectedDamage = new InjectedIndexDamage();
   private @Nullable Processor processor;
   private boolean hasLostDisk;
+  private int fenceCount;
   private boolean isDiskHung;
   private long clockSkewMs;
   private int stopCount;
@@ -54,7 +57,17 @@ public final class Machine {
     this.index = index;
     this.spec = spec;
     this.observer = observer;
+    this.mark = new MemoryMarkStorage(index);
     SegmentStore.format(disk, cluster.getEpoch(0).getClusterId(), spec.member());
+    try (SegmentStore store =
+        SegmentStore.open(
+            disk,
+            cluster.getEpoch(0).getClusterId(),
+            spec.member(),
+            cluster.getSpec().storeOptions())) {
+      Checks.checkState(store.migrateMark(mark).isEmpty(), "a new machine has a mark");
+    }
+    this.backupMark = mark.readMark();
     this.backup = disk.copy();
   }
 
@@ -69,6 +82,11 @@ public final class Machine {
   /** Returns whether its disk has been replaced at any time. */
   public boolean hasLostDisk() {
     return hasLostDisk;
+  }
+
+  /** Returns how many of its processes have exited because a later one had taken over. */
+  public int getFenceCount() {
+    return fenceCount;
   }
 
   /** Returns the status of the running replica, or null. */
@@ -116,7 +134,7 @@ public final class Machine {
               cluster.getEpoch(0).getClusterId(),
               getMember(),
               cluster.getSpec().storeOptions());
-      store.attachMark(mark, cluster.getEpoch(0).getConfiguration().version() == 1);
+      store.attachMark(mark);
       boolean isChecked = false;
       try {
         observer.onStarted(this, store);
@@ -312,6 +330,16 @@ public final class Machine {
 
   int getExtraExecutionMs() {
     return extraExecutionMs;
+  }
+
+  /** Ends the process, or the run if no other machine has this member's keys. */
+  void onFenced(FencedProcessException cause) {
+    if (cluster.getMachines().stream().filter(other -> other.getMember() == getMember()).count()
+        == 1) {
+      throw cause;
+    }
+    fenceCount++;
+    killProcess();
   }
 
   void deliverMessage(int sender, InboundMessage message) {

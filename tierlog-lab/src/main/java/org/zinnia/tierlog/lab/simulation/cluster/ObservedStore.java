@@ -1,13 +1,13 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
-import org.zinnia.tierlog.core.port.ClaimStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -69,8 +70,28 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
-  public ClaimStore getClaimStore() {
-    return store.getClaimStore();
+  public Map<Integer, StartProof> readStartProofs() {
+    return store.readStartProofs();
+  }
+
+  @Override
+  public void replaceStartProofs(Map<Integer, StartProof> proofsByMember) {
+    store.replaceStartProofs(proofsByMember);
+  }
+
+  @Override
+  public long getDirectoryId() {
+    return store.getDirectoryId();
+  }
+
+  @Override
+  public long getNonceHeight() {
+    return store.getNonceHeight();
+  }
+
+  @Override
+  public void appendNonceHeight(long height) {
+    store.appendNonceHeight(height);
   }
 
   @Override

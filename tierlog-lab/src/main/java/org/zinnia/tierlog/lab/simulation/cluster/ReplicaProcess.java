@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -382,6 +383,8 @@ final class ReplicaProcess implements ReplicaListener {
       } catch (DamagedStoreException | DiscardedEpochException _) {
         machine.killProcess();
         machine.startProcess();
+      } catch (FencedProcessException e) {
+        machine.onFenced(e);
       } catch (UncheckedIOException e) {
         if (!isDiskFailureExpected) {
           throw e;

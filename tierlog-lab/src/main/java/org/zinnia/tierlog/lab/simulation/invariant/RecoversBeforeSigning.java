@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -19,38 +20,38 @@ import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * After a start, a replica signs in an engine only once it holds a proposal with its nonce, there
- * or in tier 2 of an earlier epoch. Unless its data directory was emptied or restored since the
- * last such proposal, the answers of its witnesses are enough. Otherwise it may sign only what
- * enough others have, or, in a later round than the one it assumes, under a plan that names its
- * nonce or in a lane that has lost its quorum of disks.
+ * After a start, a replica signs in an engine only once a proposal with its nonce has committed,
+ * there or in tier 2 of an earlier epoch. Unless its data directory was emptied or restored since
+ * the last such proposal, the answers of a quorum to a roll call since its start are enough.
+ * Otherwise it may sign only in a later round than the one it assumes, under a plan that names its
+ * process or in a lane that has lost its quorum of disks.
  */
 public final class RecoversBeforeSigning implements Invariant {
   private final Cluster cluster;
   private final Map<Machine, Incarnation> incarnations = new HashMap<>();
 
-  /** For a machine that has lost its data, the engines in which it has held its nonce since. */
+  /** For a machine that has lost its data, the engines in which its nonce has committed since. */
   private final Map<Machine, Set<EngineId>> enginesSinceLoss = new HashMap<>();
 
-  private final Map<Nonce, Set<Machine>> witnessesByNonce = new HashMap<>();
-  private final Map<Statement, BitSet> signersByStatement = new HashMap<>();
-
   /**
-   * One process, with the engines in which it is known to have recovered, and the plans that name
-   * it.
+   * One process, with the engines in which it is known to have recovered, the members that have
+   * answered a roll call since it started, and the plans that name it.
    */
   private record Incarnation(
-      Map<Nonce, EngineId> nonces, Set<EngineId> recoveredEngines, List<RecoveryPlan> plans) {}
+      Set<Nonce> nonces,
+      List<Proposal> nonceBatches,
+      Set<EngineId> recoveredEngines,
+      Map<EngineId, BitSet> rollCallAnswers,
+      List<RecoveryPlan> plans) {}
 
   public RecoversBeforeSigning(Cluster cluster) {
     this.cluster = cluster;
@@ -67,13 +68,20 @@ public final class RecoversBeforeSigning implements Invariant {
 
   @Override
   public void onStarted(Machine machine, ReplicaStore store) {
-    incarnations.put(machine, new Incarnation(new HashMap<>(), new HashSet<>(), new ArrayList<>()));
+    incarnations.put(
+        machine,
+        new Incarnation(
+            new HashSet<>(),
+            new ArrayList<>(),
+            new HashSet<>(),
+            new HashMap<>(),
+            new ArrayList<>()));
   }
 
   @Override
   public void onRecoveryPlan(Machine machine, RecoveryPlan plan) {
     Incarnation incarnation = getIncarnation(machine);
-    if (incarnation.nonces().keySet().stream().anyMatch(plan::containsNonce)) {
+    if (plan.containsNonce(machine.createRecoveryReport().nonce())) {
       incarnation.plans().add(plan);
     }
   }
@@ -82,43 +90,76 @@ public final class RecoversBeforeSigning implements Invariant {
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
     switch (message) {
       case PeerMessage.Agreement(EngineMessage.RecoveryQuery query) ->
-          getIncarnation(machine).nonces().put(query.nonce(), query.engine());
+          getIncarnation(machine).nonces().add(query.nonce());
       case PeerMessage.Agreement(EngineMessage.NonceRequest request) when !request.forwarded() ->
-          getIncarnation(machine).nonces().put(request.nonce(), request.engine());
+          getIncarnation(machine).nonces().add(request.nonce());
       case PeerMessage.PromotionRequest request ->
-          getIncarnation(machine).nonces().put(request.promotion().nonce(), request.engine());
-      case PeerMessage.Agreement(EngineMessage.RecoveryAnswer answer) ->
-          witnessesByNonce.computeIfAbsent(answer.nonce(), _ -> new HashSet<>()).add(machine);
+          getIncarnation(machine).nonces().add(request.promotion().nonce());
+      case PeerMessage.Agreement(EngineMessage.RollCallAnswer answer) ->
+          recordAnswer(machine, answer.getEngine());
+      // An aggregator's answer to itself is not sent.
+      case PeerMessage.Agreement(EngineMessage.RollCall call) ->
+          recordAnswer(machine, call.getEngine());
       default -> {}
+    }
+  }
+
+  private void recordAnswer(Machine machine, EngineId engine) {
+    for (Incarnation incarnation : incarnations.values()) {
+      incarnation
+          .rollCallAnswers()
+          .computeIfAbsent(engine, _ -> new BitSet())
+          .set(machine.getMember());
     }
   }
 
   @Override
   public void onProposalAppended(Machine machine, Proposal proposal) {
-    Incarnation incarnation = getIncarnation(machine);
-    if (proposal.listNoncesWithPromotion().stream().anyMatch(incarnation.nonces()::containsKey)) {
-      incarnation.recoveredEngines().add(proposal.getEngine());
-      if (enginesSinceLoss.containsKey(machine)) {
-        enginesSinceLoss.get(machine).add(proposal.getEngine());
+    if (!proposal.getEngine().isTopLayer() && hasNonce(machine, proposal)) {
+      getIncarnation(machine).nonceBatches().add(proposal);
+    }
+  }
+
+  /** A lane's commit shows in the lock, unless that is already of a later view. */
+  @Override
+  public void onEngineStateAppended(Machine machine, EngineState state) {
+    QuorumCertificate lock = state.lock();
+    for (Proposal batch : getIncarnation(machine).nonceBatches()) {
+      if (batch.getEngine().equals(state.getEngine())
+          && (lock.isCommit()
+              ? lock.getCommitted().height() >= batch.getHeight()
+              : lock.getView().isAbove(batch.getView()))) {
+        recordRecovery(machine, batch.getEngine());
       }
     }
   }
 
   @Override
   public void onCommitted(Machine machine, BlockContents contents) {
-    onProposalAppended(machine, contents.block().proposal());
+    if (hasNonce(machine, contents.block().proposal())) {
+      recordRecovery(machine, contents.block().proposal().getEngine());
+    }
+  }
+
+  private boolean hasNonce(Machine machine, Proposal proposal) {
+    return proposal.listNoncesWithPromotion().stream()
+        .anyMatch(getIncarnation(machine).nonces()::contains);
+  }
+
+  private void recordRecovery(Machine machine, EngineId engine) {
+    getIncarnation(machine).recoveredEngines().add(engine);
+    if (enginesSinceLoss.containsKey(machine)) {
+      enginesSinceLoss.get(machine).add(engine);
+    }
   }
 
   @Override
   public void onSignatureSent(Machine machine, Statement statement) {
-    BitSet signers = signersByStatement.computeIfAbsent(statement, _ -> new BitSet());
     if (!hasRecovered(machine, statement.engine())
-        && !isEndorsed(statement.engine(), signers)
         && !isCoveredByPlan(machine, statement)
         && !mayResumeLane(machine, statement)) {
       throw createViolation("%s signs %s before it has recovered", machine, statement);
     }
-    signers.set(machine.getMember());
   }
 
   private boolean hasRecovered(Machine machine, EngineId engine) {
@@ -127,11 +168,12 @@ public final class RecoversBeforeSigning implements Invariant {
       return true;
     }
     return isDiskTrusted(machine, engine)
-        && incarnation.nonces().entrySet().stream()
+        && incarnation.rollCallAnswers().entrySet().stream()
             .anyMatch(
                 entry ->
-                    covers(Set.of(entry.getValue()), engine)
-                        && hasWitnessQuorum(machine, entry.getKey(), entry.getValue()));
+                    covers(Set.of(entry.getKey()), engine)
+                        && entry.getValue().cardinality() + countLiars()
+                            >= cluster.getValidators(entry.getKey()).getQuorum());
   }
 
   /** A plan covers its term's rounds after the first, up to that term's first epoch. */
@@ -179,18 +221,6 @@ public final class RecoversBeforeSigning implements Invariant {
   private static boolean covers(Set<EngineId> engines, EngineId engine) {
     return engines.contains(engine)
         || engines.stream().anyMatch(other -> other.isTopLayer() && other.epoch() < engine.epoch());
-  }
-
-  private boolean hasWitnessQuorum(Machine machine, Nonce nonce, EngineId engine) {
-    Epoch epoch = cluster.getEpoch(engine.epoch());
-    return 1 + witnessesByNonce.getOrDefault(nonce, Set.of()).size() + countLiars()
-        >= epoch.getCommittees().get(epoch.getLane(machine.getMember())).getQuorum();
-  }
-
-  /** The 1 is the leader, whose signature is not seen before its certificate. */
-  private boolean isEndorsed(EngineId engine, BitSet signers) {
-    return 1 + signers.cardinality() + countLiars()
-        >= Quorums.getEndorsementThreshold(cluster.getValidators(engine).getSize());
   }
 
   private Incarnation getIncarnation(Machine machine) {

@@ -1,0 +1,42 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tierlog migrate}. */
+@Command(
+    name = "migrate",
+    description = "Confirm that a data directory of release 0.1.0 or 0.2.0 is its member's latest.")
+final class MigrateCommand implements Callable<Integer> {
+  record Result(int member, String dataDirectory, boolean migrated) {}
+
+  @Mixin ConfigOption configOption = new ConfigOption();
+  @Mixin Output output = new Output();
+
+  @Option(
+      names = "--restored",
+      description = "The directory may be an old copy, so the replica catches up before it votes.")
+  boolean isRestored;
+
+  @Override
+  public Integer call() throws IOException {
+    ReplicaConfig config = configOption.readConfig();
+    boolean isMigrated =
+        DataDirectory.migrate(config, GenesisFile.read(config.genesisFile()), isRestored);
+
+    Result result = new Result(config.member(), config.dataDirectory().toString(), isMigrated);
+    output.printResult(
+        result,
+        () ->
+            isMigrated
+                ? "migrated " + result.dataDirectory()
+                : result.dataDirectory() + " needs no migration");
+    return ExitCodes.SUCCESS;
+  }
+}
