@@ -1,5 +1,7 @@
 # Bug 6: a brief step of the clocks moved the log's time for good
 
+**How it ended.** No wrong time makes a gateway pay twice any more: it forgets a key only if it refuses its retries. See [permanent-keys.md](permanent-keys.md).
+
 **Found by** two independent model testers.
 
 **How it showed.** All clocks read two days ahead for 5 s. The log's time stayed there, so valid payments expired and a gateway forgot its

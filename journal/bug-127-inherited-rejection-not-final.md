@@ -1,5 +1,7 @@
 # Bug 127: a rejection expired with another transaction's older record
 
+**How it ended.** Rejections are permanent, so they are no longer renewed. See [permanent-keys.md](permanent-keys.md).
+
 **Found by** an independent model tester, who attacked the fix of bug 120. Two transactions with one `TxId`, amount and payee bank got `RC01` 50 minutes apart.
 With a retention of one hour, the second settled 30 minutes after its rejection.
 

@@ -1,5 +1,7 @@
 # Bug 128: a complete key table could be verified by only one block
 
+**How it ended.** A lost last record is verified by the terms of the log. If a plan has given up its index, the gateway refuses to pay. See [permanent-keys.md](permanent-keys.md).
+
 **Found by** an independent model tester, who attacked the fix of bug 46. All replicas lost a gateway's last payment and the blocks from 4 to 6.5 s later.
 The gateway repeated "cannot verify the key table" and answered 503.
 

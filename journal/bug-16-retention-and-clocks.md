@@ -1,5 +1,7 @@
 # Bug 16: changed retentions and wrong clocks moved a key's expiry
 
+**How it ended.** No key expires into a new one any more, so neither a retention nor a clock decides what is paid. See [permanent-keys.md](permanent-keys.md).
+
 **Found by** independent model testers. After a raised retention a key was paid twice. After a lowered one, an expired row hid the key's
 new payment. A fast host clock kept a key too long.
 

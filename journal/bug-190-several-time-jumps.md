@@ -1,5 +1,7 @@
 # Bug 190: several jumps of the log's time expired a key
 
+**How it ended.** The search for jumps is deleted, because no clock decides what is paid. See [permanent-keys.md](permanent-keys.md).
+
 **Found by** an independent model tester, in the fix of [bug 6](bug-06-clock-step.md).
 
 **How it showed.** Replicas started 14, 28 and 42 h ahead, and were corrected. A restarted gateway with a right clock paid a two-minute-old key again.

@@ -1,5 +1,7 @@
 # Bug 46, gateways: one lost block stopped all of a member's gateways
 
+**How it ended.** What remains is a limit: without the block or a table that has read it, the gateway refuses to pay, now however old the block is. See [permanent-keys.md](permanent-keys.md).
+
 **Found by** independent model testers, who damaged the last announcement, or the member's first record, on all replicas.
 
 **Cause.** A start had to read old entries that it does not need.
