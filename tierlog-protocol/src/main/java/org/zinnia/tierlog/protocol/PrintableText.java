@@ -29,7 +29,20 @@ public final class PrintableText {
     return escapeDocument(text).replace("\n", "\n  | ");
   }
 
+  /** Returns whether {@code text} needs no escapes for certain, far faster than a pattern does. */
+  public static boolean isPrintableAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static String escapeMatches(Pattern pattern, String text) {
+    if (isPrintableAscii(text)) {
+      return text;
+    }
     return pattern
         .matcher(text)
         .replaceAll(

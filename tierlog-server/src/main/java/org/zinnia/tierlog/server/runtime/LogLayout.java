@@ -39,7 +39,10 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
       message += ": " + cause.getClassName() + ": " + cause.getMessage();
     }
     if (format == LogFormat.TEXT) {
-      String line = time + " " + level + " " + CONTROL_CHARACTERS.matcher(message).replaceAll(" ");
+      if (!PrintableText.isPrintableAscii(message)) {
+        message = CONTROL_CHARACTERS.matcher(message).replaceAll(" ");
+      }
+      String line = time + " " + level + " " + message;
       return PrintableText.escapeMessage(stackTrace == null ? line : line + "\n" + stackTrace)
           + "\n";
     }
