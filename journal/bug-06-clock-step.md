@@ -74,9 +74,6 @@ or if stopped replicas' virtual machines are paused overnight. The log would the
 
 A start thus counts as its member's word that the clock is right. If a quorum's clocks share a wrong time, it becomes the log's once more than `f` members have started with it or lie.
 
-**A fix is left to try for starts that no operator has asked for.** By reading, from an independent model tester's lead: a restart after a crash, for an upgrade, or within the process to repair the store also forgets a step that was noticed.
-Handing the reference to the next start, unless an operator has stopped the replica, would cover those. It has not been reproduced or tried.
-
 | Design, rejected by reasoning | Why |
 |---|---|
 | Lower the time after the correction, by rule or by a governance record | It contradicts those proofs |
@@ -90,7 +87,7 @@ A voter knows only its own clock, and cannot tell a lying leader's timestamp fro
 error is tolerated in correct clocks and delays, a liar can use. A tolerance of zero commits nothing. A median of signed clock readings would bound the error by that of the correct clocks,
 but only if they were fresh, and freshness is judged with the same tolerance. A smaller constant is possible, and would stop the log for smaller faults: the lab's `skew_clock` puts clocks 60 s apart.
 
-## Not merged: keeping the reference across automatic restarts
+## Keeping the reference across automatic restarts
 
-Replicas and gateways stored their clock offset with the boot id, and deleted it on SIGTERM, so that an operator's restart still confirmed a step.
-On real processes, a crash during a step moved the log's time and paid twice without it, and held with it (one run each). It had no full test run, so it was not merged. A reboot or a lost directory would still lose the reference.
+A first attempt was left unmerged for lack of a test run. In 0.4.0 a replica stores its clock offset with the boot id, and deletes it on SIGTERM, so only an operator's restart confirms a step (`ClockReferenceTest`).
+The rest is a limit: `LogTimeTest.aWrongTimeThatAQuorumBootsWithIsNeverLoweredAndStopsNoCommit` replaces the expected failure. A reboot or a lost directory would still lose the reference.

@@ -484,6 +484,11 @@ public final class Replica {
             checkpoint.executedHeight());
   }
 
+  /** Returns the monitor whose reference the shell keeps across automatic restarts. */
+  public ClockMonitor getClockMonitor() {
+    return context.clockMonitor();
+  }
+
   public EpochChain getEpochs() {
     return context.epochs();
   }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -75,10 +76,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   /** Returns once the replica exists. No event may be passed before. */
-  void startReplica(ReplicaFactory factory) {
+  void startReplica(OptionalLong clockOffsetMs, ReplicaFactory factory) {
     Runnable creation =
         () -> {
           replica = factory.createReplica(getReplicaTimeMs(), hooks.getWallClockMs());
+          clockOffsetMs.ifPresent(advanceClock().getClockMonitor()::restoreReference);
           status = replica.getStatus();
           loggedStatus = status;
           pollTask.requestRun();

@@ -69,6 +69,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private final FileCheckThread fileCheck;
   private final Transport transport;
   private final LogService service;
+  private final ClockReferenceFile clockReference;
   private volatile boolean isUpgradeDue;
 
   /**
@@ -103,6 +104,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     EpochChain epochs = new EpochChain(firstEpoch);
     ReplicaKeyring keyring =
         new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto());
+    clockReference = new ClockReferenceFile(config.dataDirectory());
     ReplicaEndpoints endpoints;
     try {
       // A new store is bound to the member id, so a wrong id or key must fail before it is created.
@@ -138,6 +140,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   readThreadCount));
       Network network = hooks.decorateNetwork(transport);
       protocol.startReplica(
+          clockReference.readOffsetMs(),
           (nowMs, wallClockMs) ->
               new Replica(
                   epochs,
@@ -153,6 +156,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   wallClockMs));
 
       workers.requestExecution();
+      addResource(
+          new BackgroundTask(
+              "saving the clock reference",
+              lifecycle,
+              () -> clockReference.followReplica(protocol)));
       fileCheck = addResource(new FileCheckThread(store, disk, lifecycle));
       addResource(new ScrubThread(store, lifecycle));
       ArchiveConfig archive = config.archive();
@@ -200,7 +208,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       addResource(
           new BackgroundTask("the upgrade watch", lifecycle, () -> stopForUpgrade(upgrade)));
     } catch (IOException | RuntimeException | Error e) {
-      close();
+      closeResources();
       throw e;
     }
     long height = getStatus().checkpoint().height();
@@ -273,6 +281,14 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   /** Stops the threads, then closes the store. It must not be called from a hook. */
   @Override
   public synchronized void close() {
+    // Neither a failure nor an upgrade has stopped the replica, so its operator has.
+    if (lifecycle.isRunning()) {
+      clockReference.deleteFile();
+    }
+    closeResources();
+  }
+
+  private synchronized void closeResources() {
     lifecycle.stop();
     while (!resources.isEmpty()) {
       try {

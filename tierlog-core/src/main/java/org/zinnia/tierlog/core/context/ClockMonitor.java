@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.context;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -60,6 +61,16 @@ public final class ClockMonitor {
       peerClocks.clearReplies();
     }
     wasClockTrusted = isClockTrusted();
+  }
+
+  /** Returns the Unix time less the monotonic time at the reference, if there is one. */
+  public OptionalLong getReferenceOffsetMs() {
+    return reference == null ? OptionalLong.empty() : OptionalLong.of(reference.offsetMs());
+  }
+
+  /** Takes over the reference of an earlier process that had the same monotonic clock. */
+  public void restoreReference(long offsetMs) {
+    reference = new Reading(monotonicMs, offsetMs);
   }
 
   public long getMonotonicMs() {

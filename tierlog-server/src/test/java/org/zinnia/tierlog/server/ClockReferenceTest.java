@@ -1,0 +1,115 @@
+package org.zinnia.tierlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.server.Conditions.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.server.config.DataDirectory;
+
+/** Bug 6: only an operator's restart confirms a step of the clock. */
+@Timeout(180)
+class ClockReferenceTest {
+  private final List<ReplicaServer> servers = new ArrayList<>();
+  private final AtomicLong clockStepMs = new AtomicLong();
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory);
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      DataDirectory.formatWithMark(cluster.getConfig(member), cluster.getEpoch().getGenesis());
+    }
+    startServers();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      Path file = getReferenceFile(member);
+      waitUntil("the reference is stored", () -> Files.exists(file) && Files.size(file) > 0);
+    }
+    clockStepMs.set(Duration.ofHours(1).toMillis());
+  }
+
+  @AfterEach
+  void closeServers() {
+    servers.forEach(ReplicaServer::close);
+    servers.clear();
+  }
+
+  @Test
+  void aRestartAfterAFailureDoesNotConfirmAStep() throws Exception {
+    failServers();
+    startServers();
+
+    for (ReplicaServer server : servers) {
+      assertThat(server.getStatus().clockFault()).contains("the clock has stepped");
+    }
+    clockStepMs.set(0);
+    long correctedAtMs = System.currentTimeMillis();
+    waitUntil("the log commits", () -> getLogTimeMs() >= correctedAtMs);
+    assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
+  }
+
+  @Test
+  void anOperatorsRestartConfirmsAStep() throws Exception {
+    closeServers();
+    startServers();
+
+    waitUntilStepIsInLog();
+  }
+
+  @Test
+  void aReferenceOfAnotherBootIsIgnored() throws Exception {
+    failServers();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      Path file = getReferenceFile(member);
+      Files.writeString(
+          file, Files.readString(file).replaceFirst("^[^ ]+", new UUID(0, 0).toString()));
+    }
+    startServers();
+
+    waitUntilStepIsInLog();
+  }
+
+  private void waitUntilStepIsInLog() throws Exception {
+    waitUntil(
+        "the log has the new time",
+        () -> getLogTimeMs() > System.currentTimeMillis() + clockStepMs.get() / 2);
+  }
+
+  private long getLogTimeMs() {
+    return servers.getFirst().getStatus().checkpoint().timestampMs();
+  }
+
+  private Path getReferenceFile(int member) {
+    return cluster.getConfig(member).dataDirectory().resolve(ClockReferenceFile.NAME);
+  }
+
+  private void failServers() {
+    servers.forEach(
+        server -> server.getHandle().reportFailure(new IllegalStateException("injected")));
+    closeServers();
+  }
+
+  private void startServers() throws IOException {
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public long getWallClockMs() {
+            return System.currentTimeMillis() + clockStepMs.get();
+          }
+        };
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      servers.add(ReplicaServer.start(cluster.getConfig(member), hooks));
+    }
+  }
+}
