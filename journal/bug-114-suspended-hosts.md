@@ -1,5 +1,7 @@
 # Bug 114: the log waited five minutes after its hosts were suspended
 
+**The hidden pause is a limit** since 0.4.0. `LogTimeTest.afterAHiddenPauseNothingIsBackdatedAndMoreThanFRestartsResumeTheLog` replaces both expected failures.
+
 **Found by** an independent model tester. Three of four hosts were suspended for 130 s. The log resumed after 300 s, against 1 s before the fix of bug 6.
 
 **Cause.** `CLOCK_MONOTONIC` stops during a suspend, so the correct wall clock seemed to have stepped.

@@ -1,5 +1,7 @@
 # Bug 117: the log halted when its quorum needed a slow disk
 
+**The remaining latency is a limit** since 0.4.0. `HungDiskTest.aQuorumThatNeedsASlowDiskSavesOnlyAfterItsSyncs` replaces the expected failure.
+
 **Found by** an independent model tester.
 
 **How it showed.** Each sync of one of four replicas took 1.5 or 3 s. It was ready and spare, so another was stopped. No block committed in 90 s and 27 rounds.

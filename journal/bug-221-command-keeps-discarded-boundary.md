@@ -1,5 +1,7 @@
 # Bug 221: a command kept a discarded log's configuration
 
+**Closed in 0.4.0,** which never runs beside replicas of 0.2.0, so every plan starts a term. The expected failure is gone. What an earlier plan of 0.2.0 has left behind is a [limit](../docs/recovery.md#leases).
+
 **Found by** an independent model tester. While a replica ran on a discarded log with a key rotation, 1 of 10 `status` commands printed `NO QUORUM`, though the log committed.
 
 **Cause.** `EpochChain` only grew, and replicas were asked only for later boundaries. A client thus kept those of the first member that it asked, and could even append the resumed log's to them.

@@ -1,5 +1,7 @@
 # Bug 260: a receipt took the outcome of another log's instruction
 
+**Closed in 0.4.0,** which never runs beside replicas of 0.2.0, so every plan starts a term. The expected failure is gone. What an earlier plan of 0.2.0 has left behind is a [limit](../docs/recovery.md#leases).
+
 **Found by** a model developer, who looked for the mistake of bug 221 elsewhere.
 
 **How it showed.** A plan dropped a settled payment, and a payment without funds took its index. The latter's receipt, with the outcome fields of the former's, passed `verify` as `settled`.

@@ -1,5 +1,7 @@
 # Bug 270: a request that spanned a recovery plan reported another payment's outcome
 
+**Closed in 0.4.0,** which never runs beside replicas of 0.2.0, so every plan starts a term. The expected failure is gone. What an earlier plan of 0.2.0 has left behind is a [limit](../docs/recovery.md#leases).
+
 **Found by** a model developer, who read the gateway for the mistake of [bug 225](bug-225-paused-writer-misses-plan.md).
 
 **How it showed.** Four replicas were restored from backups while 30 pacs.008 requests were in progress at a gateway that was not paused. Each exceeded the balance, yet four got `ACSC`. With the fix, none did (one run each).

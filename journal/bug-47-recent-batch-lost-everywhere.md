@@ -1,5 +1,7 @@
 # Bug 47: the log halts if all replicas crash and lose the same recent batch
 
+**A limit** since 0.4.0. The expected failure is deleted; `LostBlockTest.reportsARecentBatchThatAllHaveLostAndResumesFromOneBackup` has the same fault, and asserts the wait.
+
 **Found by** the project's own documentation. **Open.**
 
 **How it shows.** If the batch is above every stored execution snapshot, all replicas wait for it after the crash.

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -29,17 +28,15 @@ class DiscardedBoundaryTest extends ClientTestBase {
     assertThat(fetchBoundaries(HOLDER)).isEqualTo(cluster.getLog().getBoundaries());
   }
 
+  /** They may only lag, and a client that dropped the boundary would accept revoked keys again. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 221: nothing orders the two logs of a plan of 0.2.0, so more epochs win",
-      withExceptions = AssertionError.class)
-  void theResumedLogsBoundariesWinAfterAPlanWithoutTerms() {
+  void replicasOfTheSameTermCannotTakeABoundaryBack() {
     FakeLog backup = cluster.copyLog();
     endEpochs(1);
     cluster.restoreLog(backup, 1);
     fetchBoundaries(HOLDER);
 
-    assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
+    assertThat(fetchBoundaries(RESUMED)).hasSize(1);
   }
 
   @Test

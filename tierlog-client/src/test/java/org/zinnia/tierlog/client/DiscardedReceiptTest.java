@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** A discarded log and the resumed one each have a receipt for index 0. */
@@ -77,24 +76,6 @@ class DiscardedReceiptTest extends ClientTestBase {
       ReceiptFile file = new EpochChainFile(path).expandReceipt(writer.compactReceipt(receipt));
       assertThat(file.epochBoundaries()).isEqualTo(cluster.getLog().getBoundaries());
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 260: a plan of 0.2.0 starts no term",
-      withExceptions = AssertionError.class)
-  void aFileWithTheOutcomeOfAnotherLogOfTheSameTermIsInvalid() throws Exception {
-    FakeLog backup = cluster.copyLog();
-    cluster.setOutcome(Outcome.SETTLED);
-    Receipt dropped = client.proveOutcome(saveText(client, "dropped")).join();
-    cluster.restoreLog(backup, 0);
-    cluster.setOutcome(Outcome.INSUFFICIENT_FUNDS);
-    client = connectFifoClient();
-    ReceiptFile forged =
-        replaceOutcome(client.proveOutcome(saveText(client, "unpaid")).join(), dropped);
-
-    assertThatThrownBy(
-        () -> new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged));
   }
 
   private ReceiptFile replaceOutcome(Receipt receipt, Receipt outcomeSource) {

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -126,41 +125,42 @@ class LogTimeTest {
     assertProgressAtTrueTime();
   }
 
+  /** Bug 6: the replicas see what a power cut of an hour would show, and certify its expiries. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 6: a quorum that starts with a wrong time sees what an outage would show",
-      withExceptions = AssertionError.class)
-  void aQuorumThatStartsWithAWrongTimeDoesNotMoveTheLogsTime() {
+  void aWrongTimeThatAQuorumBootsWithIsNeverLoweredAndStopsNoCommit() {
     machines.forEach(Machine::killProcess);
     setAllSkewsMs(HOUR_MS);
     machines.forEach(Machine::startProcess);
     runFor(20_000);
+    long wrongTimeMs = leader.getStatus().checkpoint().timestampMs();
 
-    assertThat(getLogTimeOffsetMs()).isLessThan(MAX_DRIFT_MS);
+    setAllSkewsMs(0);
+    machines.forEach(LogTimeTest::restartProcess);
+    addClient(leader);
+    new ProgressResumes(cluster).measureRecoveryMs();
+    runFor(MINUTE_MS);
+
+    assertThat(leader.getStatus().checkpoint().timestampMs())
+        .isBetween(wrongTimeMs, wrongTimeMs + 5000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 114: a pause that the monotonic clocks do not count looks like a step",
-      withExceptions = AssertionError.class)
-  void theLogResumesAtOnceAfterHypervisorsHavePausedAllHosts() {
-    setAllSkewsMs(3 * MINUTE_MS);
+  /** Bug 114: a pause that the monotonic clocks do not count looks like a wrong step. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void afterAHiddenPauseNothingIsBackdatedAndMoreThanFRestartsResumeTheLog(int pauseMinutes) {
+    long pauseMs = pauseMinutes * MINUTE_MS;
+    setAllSkewsMs(pauseMs);
     SimulatedClient client = addClient(leader);
     runFor(5000);
+    assertThat(client.getSavedCount()).isZero();
+    assertThat(leader.getStatus().clockFault()).contains("restart the replica if it is correct");
 
-    assertThat(client.getSavedCount()).isPositive();
-  }
+    followers.subList(0, 2).forEach(LogTimeTest::restartProcess);
+    new ProgressResumes(cluster).measureRecoveryMs();
+    runFor(1000);
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 114: no timestamp is right both after this pause and after a wrong step",
-      withExceptions = AssertionError.class)
-  void theLogResumesAtOnceAfterAPauseOfAnHour() {
-    SimulatedClient client = addClient(leader);
-    setAllSkewsMs(HOUR_MS);
-    runFor(5000);
-
-    assertThat(client.getSavedCount()).isPositive();
+    assertThat(getTrueTimeMs() + pauseMs - findFirstOrderingBlock().timestampMs())
+        .isLessThan(MAX_DRIFT_MS);
   }
 
   @ParameterizedTest

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -556,24 +555,7 @@ class LostBlockTest {
     cluster.waitUntilCurrent();
   }
 
-  /** Bug 47: no intact byte determines the ledger after the lost batch. */
-  @Test
-  @ExpectedToFail(
-      value =
-          "Bug 47: the log halts if all replicas crash and lose a batch above their stored state",
-      withExceptions = AssertionError.class)
-  void goesOnAfterAllCrashAndLoseABatchAboveTheStoredState() {
-    RepairCluster cluster = new RepairCluster(6);
-    for (Machine machine : cluster.machines) {
-      long position = RepairCluster.findBatchPosition(machine, cluster.getLogSize() - 1);
-      machine.damageDisk(_ -> cluster.flipLogByte(machine, position));
-    }
-    cluster.machines.forEach(Machine::startProcess);
-
-    cluster.waitUntilCurrent();
-  }
-
-  /** Bug 47: no replica said why it waited. */
+  /** Bug 47: no intact byte determines the ledger after the lost batch, so the replicas wait. */
   @Test
   void reportsARecentBatchThatAllHaveLostAndResumesFromOneBackup() {
     RepairCluster cluster = new RepairCluster(17);

@@ -109,6 +109,15 @@ class RecoveryPlanTest {
         .hasMessageContaining("member 3 holds blocks above height 0");
   }
 
+  /** Bugs 221, 260 and 270: only its term tells the resumed log from the discarded one. */
+  @Test
+  void everyPlanStartsALaterTerm() {
+    assertThatThrownBy(
+            () -> new RecoveryPlan(lost.highest(), 0, List.of(), List.of(), LossConsent.NONE))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("term");
+  }
+
   /** Bug 8. */
   @Test
   void aReportWithoutACertificateOfTheEpochConfirmsNoIntactDisk() {
