@@ -56,3 +56,7 @@ times are for the last sixth.
 | 18 million dated keys, 3 million retained | 328 to 346 MB from 9 million on | Grows by 8 B a key while the cache fills; with the small cache it levels off at 156 MB | 6 µs, 1.2 µs with the small cache |
 
 0.3.0 kept 2 B for each key outside its cache. Not measured: a table whose filters exceed the page cache, and a rebuild from a long history.
+
+End to end, 30,000 payments/s over gRPC, with four replicas, the load and the gateway all on the same 4 cores, one run each: 0.3.0 delivered
+29,633/s at a p99 of 384 ms with 36 s of the gateway's CPU, and this build 29,601/s at 5.1 s with 60 s. A profiled run reached 27,756/s.
+This build also logs every payment, and the thread that escapes those lines had 36% of the samples. No run separated the two changes.
