@@ -188,7 +188,7 @@ public final class LogCursor implements BlockSource, CommitReader {
       }
     }
     if (found == null || found.batches().contains(StoredBatch.ABSENT)) {
-      throw new DamagedStoreException("the block is damaged, or has not been backfilled");
+      throw new DamagedStoreException("block " + nextHeight + " is damaged, or has not been backfilled");
     }
     nextHeight++;
     return found;
