@@ -67,3 +67,13 @@ Two allowances for 0.1.0 were to go as well, but stored data needs both. A repli
 the bundle limit. A directory of 0.1.0 may end with a certified boundary that `BlockProcessor` would otherwise refuse. The other mentions of earlier releases are decoders of stored files.
 
 `lab up` activates the missing versions itself. A lab has no operators to do so, and its gateways would answer 503 for good.
+
+Three runs had 4 replicas, a gateway of 0.3.0 and 64 retrying payers, all on 4 cores that other jobs shared. In each, the payee got exactly one credit for each key, every key replayed its index, and the audit passed.
+
+| Upgrade | Keys | Longest time without a payment |
+|---|---|---|
+| Staged, and the gateway restarted | 9,464 | 33 s |
+| Staged, with a new gateway started beforehand | 10,872 | 19 s |
+| Gateway killed, `lab down`, the new `lab up` | 4,171 | 26 s |
+
+The staged runs include 8 s in which the script waited on purpose, and the payers' timeout of 10 s. The old gateway paid nothing under version 4, but its requests hung instead of failing.

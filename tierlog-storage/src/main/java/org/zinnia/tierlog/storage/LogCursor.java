@@ -188,7 +188,8 @@ public final class LogCursor implements BlockSource, CommitReader {
       }
     }
     if (found == null || found.batches().contains(StoredBatch.ABSENT)) {
-      throw new DamagedStoreException("block " + nextHeight + " is damaged, or has not been backfilled");
+      throw new DamagedStoreException(
+          "block " + nextHeight + " is damaged, or has not been backfilled");
     }
     nextHeight++;
     return found;
