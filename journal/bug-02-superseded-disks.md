@@ -1,5 +1,7 @@
 # Bug 2: old disks with a matching mark were trusted, and the log forked
 
+**How it ended.** [Every start is now possibly stale](every-start-is-stale.md): while a quorum of others votes, no rollback matters. In a cold start an unnoticed one counts toward f, which no protocol can avoid. The rest of this page is the earlier record.
+
 **Found by** an independent model tester (the earlier host), and in the project's own docs (the other triggers).
 
 **How it showed.** Two of six replicas moved to new hosts, and later started again on their earlier ones. With two lagging replicas they saved index 6 twice.
@@ -17,7 +19,7 @@
 | A snapshot of one volume | The guide now puts the data on a volume of its own. If one volume has both, every replayed block's certificate is searched for a forgotten vote, not only the latest |
 | The first start after 0.1.0 | The same search. A 0.1.0 backup that is restored after that start meets the mark or the claim |
 
-[docs/recovery.md](../docs/recovery.md#superseded-disks) has the rules. They only hold a validator back, so the Spin model is unchanged.
+[docs/recovery.md](../docs/recovery.md#evidence-of-an-old-disk) has the rules. They only hold a validator back, so the Spin model is unchanged.
 
 ## Options
 

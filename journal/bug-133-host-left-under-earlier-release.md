@@ -1,5 +1,7 @@
 # Bug 133: a host that was left under 0.2.0 can still fork the log
 
+**How it ended.** [Every start is now possibly stale](every-start-is-stale.md), and a directory of 0.2.0 no longer starts until its operator has migrated it. The rest of this page is the earlier record.
+
 **Found by** an independent model tester. **Open;** an upgrade step avoids it.
 
 **How it showed.** Two of six replicas moved under 0.2.0. After the upgrade they started on their earlier hosts, beside two that had not yet run this version. Two payments settled at one index.

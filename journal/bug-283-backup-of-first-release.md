@@ -1,5 +1,7 @@
 # Bug 283: backups of 0.1.0 forked the log after the upgrade
 
+**How it ended.** Fixed. A start refuses a directory whose log names no mark until `tierlog migrate` has run, and the checks of file times are deleted. The rest of this page is the earlier record.
+
 **Found by** an independent model tester, in 2 of 2 runs. Three of four members lost their hosts and restored backups from before the upgrade. They were ready without a plan, and two payments settled at one index.
 
 **Cause.** Release 0.1.0 kept no mark, so a directory that only it had written was trusted on any host without one.

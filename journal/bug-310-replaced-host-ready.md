@@ -1,4 +1,6 @@
-# Bug 310: a replaced host passes `/readyz` when it wakes (open)
+# Bug 310: a replaced host passes `/readyz` when it wakes
+
+**How it ended.** Fixed. `/readyz` now has a fresh nonce committed before it answers, and a fenced process commits no further block. `MonitoringServerTest` asks just after the peers have stopped. The rest of this page is the earlier record.
 
 **Found by** an independent model tester, once, on real processes. It has not been reproduced.
 

@@ -32,4 +32,4 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 
 - After several archive losses and repairs of an upgraded replica, its backfill restored only about one block a second. It stayed unready.
 - After three of five disks were emptied and both survivors had changed their hosts, `recovery propose` reached only the empty replicas. With four members they are a quorum: the draft resumed from block 0, named the missing survivor and warned. Signed regardless, it discarded a saved payment (one run). That became [bug 333](bug-333-plan-ignores-offline-replica.md).
-- The planted bug `wiped-disk-trusted` is no longer caught. A wider patch, whose empty disk does not start as a replacement, passed 500 seeds too.
+

@@ -14,7 +14,7 @@ Take four replicas, of which 1 and 2 start on empty disks. Replica 3 has the log
 - In run B, 0, 1 and 2 had committed block h + 1, and a client has its receipt. Replica 3 was slow, and 0 is the one liar, or is only unreachable.
 
 Replicas 1 to 3 hold the same bytes and get the same messages in both. If they resume by themselves in A, they do so in B, and reuse the receipt's index. A protocol that keeps saved instructions must therefore halt in A.
-It can resume only where the answers include a correct, intact member of every quorum, which takes `n - q + f + 1` of them. [Endorsements](../docs/recovery.md#endorsements) reach that bound, and the Spin model finds conflicting certificates with one fewer.
+It can resume only where the answers include a correct, intact member of every quorum, which takes `n - q + f + 1` of them. Endorsements, [since deleted](every-start-is-stale.md), reached that bound, and the Spin model found conflicting certificates with one fewer.
 
 Below it, only knowledge from outside can tell A from B, such as the members' receipts. That is the plan. If its signers are wrong, block h + 1 is lost although its receipt verifies: no replica that takes part has it, and an offline verifier cannot learn of a later plan.
 
