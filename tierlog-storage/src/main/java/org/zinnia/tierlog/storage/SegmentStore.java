@@ -192,6 +192,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     followMark(new HighWaterMark(storage, disk, state.getSafetyState(), /* isMigration= */ false));
   }
 
+  /** Returns the number of changes of the safety state, which the high-water mark follows. */
+  public long getSafetyVersion() {
+    return state.getSafetyState().version();
+  }
+
   /** Returns whether the log names no mark, as before release 0.3.0, and is not known to be old. */
   public boolean needsMigration() {
     SafetyState safety = state.getSafetyState();

@@ -43,6 +43,7 @@ public final class Machine {
   private final InjectedIndexDamage injectedDamage = new InjectedIndexDamage();
   private @Nullable Processor processor;
   private boolean hasLostDisk;
+  private boolean isBackupUnopened;
   private int fenceCount;
   private boolean isDiskHung;
   private long clockSkewMs;
@@ -134,6 +135,7 @@ public final class Machine {
               cluster.getEpoch(0).getClusterId(),
               getMember(),
               cluster.getSpec().storeOptions());
+      checkForCompleteBackup(store);
       store.attachMark(mark);
       boolean isChecked = false;
       try {
@@ -246,6 +248,7 @@ public final class Machine {
     // A mark that has not moved since the backup shows nothing, and nothing has been signed.
     boolean isMarkUnchanged = Objects.equals(mark.readMark(), backupMark);
     replaceDisk(backup.copy(), isMarkUnchanged ? DiskLoss.ROLLED_BACK : DiskLoss.RESTORED);
+    isBackupUnopened = !isMarkUnchanged;
   }
 
   /**
@@ -346,6 +349,18 @@ public final class Machine {
     if (process != null) {
       process.deliverMessage(sender, message);
     }
+  }
+
+  /** A backup from between a write and its sync has all that the later mark covers. */
+  private void checkForCompleteBackup(SegmentStore store) {
+    MarkStorage.Mark current = mark.readMark();
+    if (isBackupUnopened
+        && current != null
+        && current.id() == store.getDirectoryId()
+        && current.safetyVersion() <= store.getSafetyVersion()) {
+      observer.onDiskLost(this, DiskLoss.ROLLED_BACK);
+    }
+    isBackupUnopened = false;
   }
 
   private void replaceDisk(MemoryDisk replacement, DiskLoss loss) {
