@@ -21,4 +21,4 @@ Catching every exception was no option, since a replica with a broken invariant 
 
 **Result.** Without the fix of bug 330, 5 of the 15 seeds with a recovery plan failed, at `NextEpoch.getTerm`, in the check of accessors. With that check off, 100 such seeds did not
 stop a replica: the message needs three fields right at once. The check of accessors is therefore what finds this kind, and a fault that needs several exact fields and no accessor can still escape.
-The fuzzer has found no other exception.
+In its final form, all 4 of its 20 default seeds with a plan fail without that fix. It has found no other exception, but one broken signing rule, [bug 410](bug-410-commit-vote-above-last-vote.md).

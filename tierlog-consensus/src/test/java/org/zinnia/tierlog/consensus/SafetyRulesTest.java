@@ -71,7 +71,16 @@ class SafetyRulesTest {
     assertThat(safety.tryCommitVote(certificate, released::add)).as("a second time").isFalse();
   }
 
-  /** A commit vote for the sibling would make a correct validator look like a double signer. */
+  /** Bug 410: a lying committee can certify an earlier view's proposal in a later view. */
+ @Test void noCommitVoteRanksAboveTheLastVote() {
+ Propose first = hold(View.FIRST, genesis.getProposal(), genesis);
+ safety.tryVote(first, released::add);
+ safety.enterView(SECOND);
+ VoteStatement statement = new VoteStatement(genesis.statement().engine(), SECOND, getRef(first), null);
+
+ assertThat(safety.tryCommitVote(new QuorumCertificate(statement, fixture.certify(first).signature()), released::add)).isFalse(); }
+
+ /** A commit vote for the sibling would make a correct validator look like a double signer. */
   @Test
   void noCommitVoteIsCastOnAnotherBranchOrInALaterView() {
     Propose first = hold(View.FIRST, genesis.getProposal(), genesis);

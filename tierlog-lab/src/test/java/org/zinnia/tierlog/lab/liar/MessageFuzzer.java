@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.liar;
 
+import org.zinnia.tierlog.core.message.SyncMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -184,7 +185,7 @@ public final class MessageFuzzer implements Observer {
       addSample(unwrapMessage(message));
       int period = message instanceof PeerMessage.Scoped ? mutationPeriod : 2;
       if (isEnabled && context != null && random.nextInt(period) == 0) {
-        sendMutant(members.stream().filter(context::isHonest).toList(), () -> message);
+        sendMutant(members.stream().filter(context::isHonest).toList(), () -> random.nextBoolean() ? message : unwrapMessage(message));
       }
       network.multicast(members, message);
     }
@@ -246,10 +247,7 @@ public final class MessageFuzzer implements Observer {
       try {
         Object value = source.get();
         for (int count = (2 + random.nextInt(9)) / 3; count > 0; count--) {
-          value =
-              value instanceof PeerMessage.BatchDelivery batch && random.nextInt(3) == 0
-                  ? mutateBundles(batch)
-                  : mutator.mutateValue(value, fieldFilter, changedFields);
+          value = random.nextInt(3) == 0 && (value instanceof PeerMessage.BatchDelivery || value instanceof SyncMessage.OrderedBatch) ? mutateBundles(value, changedFields) : mutator.mutateValue(value, fieldFilter, changedFields);
         }
         frame = Flooder.wrapMessage(value).toBytes();
       } catch (IllegalArgumentException | DecodeException _) {
@@ -263,9 +261,10 @@ public final class MessageFuzzer implements Observer {
       }
     }
 
-    /** Changes the body of {@code batch}, and gives its proposal the matching digest. */
-    private Object mutateBundles(PeerMessage.BatchDelivery batch) {
-      BatchBundles contents = new BatchBundles(BatchBody.parseBundles(batch.body()));
+    /** Changes the body of the batch in {@code message}, and gives its proposal the matching digest. */
+    private Object mutateBundles(Object message, Set<String> changedFields) {
+ SyncMessage.OrderedBatch batch = message instanceof PeerMessage.BatchDelivery delivery ? new SyncMessage.OrderedBatch(delivery.proposal(), delivery.body()) : (SyncMessage.OrderedBatch) message;
+ BatchBundles contents = new BatchBundles(BatchBody.parseBundles(batch.body()));
       Variant variant =
           Variant.createBatch(
               ((BatchBundles) mutator.mutateValue(contents, _ -> true, new HashSet<>())).bundles());
@@ -277,8 +276,8 @@ public final class MessageFuzzer implements Observer {
               original.getJustify(),
               original.getNonces(),
               variant.payload());
-      return new PeerMessage.BatchDelivery(
-          proposal, batch.viewCertificate(), batch.pulled(), variant.body());
+      if (!variant.body().equals(batch.body())) { changedFields.add(MessageSchema.formatType(message.getClass()) + ".body"); }
+ return message instanceof PeerMessage.BatchDelivery delivery ? new PeerMessage.BatchDelivery(proposal, delivery.viewCertificate(), delivery.pulled(), variant.body()) : new SyncMessage.OrderedBatch(proposal, variant.body());
     }
 
     /** Commits {@code batch}, if the coalition is a quorum of its committee. */
