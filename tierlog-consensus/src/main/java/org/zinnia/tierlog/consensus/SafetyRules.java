@@ -95,7 +95,8 @@ final class SafetyRules {
    */
   boolean tryCommitVote(QuorumCertificate certificate, Consumer<EngineMessage.Vote> release) {
     if (!certificate.getView().equals(state.view())
-        || !certificate.isAbove(state.lock()) || certificate.getRank().isAbove(state.lastVoted().getRank())
+        || !certificate.isAbove(state.lock())
+        || certificate.getRank().isAbove(state.lastVoted().getRank())
         || !chain.isAncestor(certificate.getProposal(), state.lastVoted().proposal())) {
       return false;
     }

@@ -72,15 +72,22 @@ class SafetyRulesTest {
   }
 
   /** Bug 410: a lying committee can certify an earlier view's proposal in a later view. */
- @Test void noCommitVoteRanksAboveTheLastVote() {
- Propose first = hold(View.FIRST, genesis.getProposal(), genesis);
- safety.tryVote(first, released::add);
- safety.enterView(SECOND);
- VoteStatement statement = new VoteStatement(genesis.statement().engine(), SECOND, getRef(first), null);
+  @Test
+  void noCommitVoteRanksAboveTheLastVote() {
+    Propose first = hold(View.FIRST, genesis.getProposal(), genesis);
+    safety.tryVote(first, released::add);
+    safety.enterView(SECOND);
+    VoteStatement statement =
+        new VoteStatement(genesis.statement().engine(), SECOND, getRef(first), null);
 
- assertThat(safety.tryCommitVote(new QuorumCertificate(statement, fixture.certify(first).signature()), released::add)).isFalse(); }
+    assertThat(
+            safety.tryCommitVote(
+                new QuorumCertificate(statement, fixture.certify(first).signature()),
+                released::add))
+        .isFalse();
+  }
 
- /** A commit vote for the sibling would make a correct validator look like a double signer. */
+  /** A commit vote for the sibling would make a correct validator look like a double signer. */
   @Test
   void noCommitVoteIsCastOnAnotherBranchOrInALaterView() {
     Propose first = hold(View.FIRST, genesis.getProposal(), genesis);

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.lab.liar;
 
-import org.zinnia.tierlog.core.message.SyncMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
@@ -30,6 +30,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -95,20 +96,25 @@ public final class MessageFuzzer implements Observer {
   private void addSample(Object message) {
     List<Object> samples =
         samplesByType.computeIfAbsent(message.getClass(), _ -> new ArrayList<>());
-    Set<Class<?>> classes = new HashSet<>();
-    ValueMutator.collectClasses(message, classes);
-    boolean isNovel =
-        classesByType.computeIfAbsent(message.getClass(), _ -> new HashSet<>()).addAll(classes);
-    if (isNovel) {
-      novelSamples.add(message);
-    }
-    if (isNovel || samples.size() < MAX_SAMPLES_PER_TYPE || random.nextInt(4) == 0) {
+
+    if (recordIfNovel(message) || samples.size() < MAX_SAMPLES_PER_TYPE || random.nextInt(4) == 0) {
       pool.addValue(message);
+      if (message instanceof PeerMessage.BundleForward forward) {
+        // Only evidence has summaries, and few runs produce any.
+        pool.addValue(BundleSummary.compute(forward.bundle()));
+      }
     }
     samples.addFirst(message);
     if (samples.size() > MAX_SAMPLES_PER_TYPE) {
       samples.remove(random.nextInt(16) == 0 ? random.nextInt(1, samples.size()) : 1);
     }
+  }
+
+  private boolean recordIfNovel(Object message) {
+    Set<Class<?>> classes = new HashSet<>();
+    ValueMutator.collectClasses(message, classes);
+    return classesByType.computeIfAbsent(message.getClass(), _ -> new HashSet<>()).addAll(classes)
+        && novelSamples.add(message);
   }
 
   private static Object unwrapMessage(PeerMessage message) {
@@ -144,6 +150,8 @@ public final class MessageFuzzer implements Observer {
 
     @Override
     public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+      // The coalition forges this replica's own signatures.
+      replica.ignoreRivalProcesses();
       long nextPollMs = replica.poll();
       if (context == null) {
         context =
@@ -185,7 +193,9 @@ public final class MessageFuzzer implements Observer {
       addSample(unwrapMessage(message));
       int period = message instanceof PeerMessage.Scoped ? mutationPeriod : 2;
       if (isEnabled && context != null && random.nextInt(period) == 0) {
-        sendMutant(members.stream().filter(context::isHonest).toList(), () -> random.nextBoolean() ? message : unwrapMessage(message));
+        sendMutant(
+            members.stream().filter(context::isHonest).toList(),
+            () -> random.nextBoolean() ? message : unwrapMessage(message));
       }
       network.multicast(members, message);
     }
@@ -228,7 +238,7 @@ public final class MessageFuzzer implements Observer {
           coveredTargets.addAll(changedFields);
           coveredTargets.add(MessageSchema.formatType(mutant.getClass()));
           coveredTargets.add(MessageSchema.formatType(unwrapMessage(mutant).getClass()));
-          if (random.nextInt(8) == 0) {
+          if (recordIfNovel(unwrapMessage(mutant)) || random.nextInt(8) == 0) {
             addSample(unwrapMessage(mutant));
           }
           if (mutant instanceof PeerMessage.BatchDelivery batch
@@ -247,7 +257,12 @@ public final class MessageFuzzer implements Observer {
       try {
         Object value = source.get();
         for (int count = (2 + random.nextInt(9)) / 3; count > 0; count--) {
-          value = random.nextInt(3) == 0 && (value instanceof PeerMessage.BatchDelivery || value instanceof SyncMessage.OrderedBatch) ? mutateBundles(value, changedFields) : mutator.mutateValue(value, fieldFilter, changedFields);
+          value =
+              random.nextInt(3) == 0
+                      && (value instanceof PeerMessage.BatchDelivery
+                          || value instanceof SyncMessage.OrderedBatch)
+                  ? mutateBundles(value, changedFields)
+                  : mutator.mutateValue(value, fieldFilter, changedFields);
         }
         frame = Flooder.wrapMessage(value).toBytes();
       } catch (IllegalArgumentException | DecodeException _) {
@@ -261,10 +276,15 @@ public final class MessageFuzzer implements Observer {
       }
     }
 
-    /** Changes the body of the batch in {@code message}, and gives its proposal the matching digest. */
+    /**
+     * Changes the body of the batch in {@code message}, and gives its proposal the matching digest.
+     */
     private Object mutateBundles(Object message, Set<String> changedFields) {
- SyncMessage.OrderedBatch batch = message instanceof PeerMessage.BatchDelivery delivery ? new SyncMessage.OrderedBatch(delivery.proposal(), delivery.body()) : (SyncMessage.OrderedBatch) message;
- BatchBundles contents = new BatchBundles(BatchBody.parseBundles(batch.body()));
+      SyncMessage.OrderedBatch batch =
+          message instanceof PeerMessage.BatchDelivery delivery
+              ? new SyncMessage.OrderedBatch(delivery.proposal(), delivery.body())
+              : (SyncMessage.OrderedBatch) message;
+      BatchBundles contents = new BatchBundles(BatchBody.parseBundles(batch.body()));
       Variant variant =
           Variant.createBatch(
               ((BatchBundles) mutator.mutateValue(contents, _ -> true, new HashSet<>())).bundles());
@@ -276,8 +296,13 @@ public final class MessageFuzzer implements Observer {
               original.getJustify(),
               original.getNonces(),
               variant.payload());
-      if (!variant.body().equals(batch.body())) { changedFields.add(MessageSchema.formatType(message.getClass()) + ".body"); }
- return message instanceof PeerMessage.BatchDelivery delivery ? new PeerMessage.BatchDelivery(proposal, delivery.viewCertificate(), delivery.pulled(), variant.body()) : new SyncMessage.OrderedBatch(proposal, variant.body());
+      if (!variant.body().equals(batch.body())) {
+        changedFields.add(MessageSchema.formatType(message.getClass()) + ".body");
+      }
+      return message instanceof PeerMessage.BatchDelivery delivery
+          ? new PeerMessage.BatchDelivery(
+              proposal, delivery.viewCertificate(), delivery.pulled(), variant.body())
+          : new SyncMessage.OrderedBatch(proposal, variant.body());
     }
 
     /** Commits {@code batch}, if the coalition is a quorum of its committee. */

@@ -214,9 +214,15 @@ final class ValueMutator {
           Decoder.decodeAll(byteMutator.mutate(bundle.toBytes()), Bundle::decode);
       case List<?> list -> mutateList(list, getElementType(type));
       case Map<?, ?> map ->
-          putEntry(map, (int) mutateNumber(0), generateValue(getRawType(getElementType(type))));
+          putEntry(map, drawKey(type), generateValue(getRawType(getElementType(type))));
       case null, default -> generateValue(getRawType(type));
     };
+  }
+
+  private Object drawKey(AnnotatedType map) {
+    Class<?> type =
+        getRawType(((AnnotatedParameterizedType) map).getAnnotatedActualTypeArguments()[0]);
+    return generateValue(type);
   }
 
   private long mutateNumber(long number) {
