@@ -6,7 +6,7 @@ An independent model tester tried tierlog as a bank would, and could not adopt i
 class did commit, but clients refused the unknown outcome codes, there was no query, and one immediate outcome cannot say "queued,
 settled later". The author also had to write a Merkle tree and snapshots.
 
-This entry holds the design for all of that. The last section says which parts are built. [merkle-state.md](merkle-state.md) has the state and
+This entry holds the design for all of that. The last section lists what is not built yet. [merkle-state.md](merkle-state.md) has the state and
 its measurements, and [settlement-rules.md](settlement-rules.md) the ledger's rules.
 
 ## Modules

@@ -15,3 +15,82 @@ Keys that differ only in their last byte share a page, and the pages are the lea
 - Keys are not hashed, so pages are in key order. Adjacent pages prove a range or an absence, and the same proof is a snapshot's chunk, which a receiver checks on arrival.
   Chosen keys can make a path at most as long as the key has bits.
 - A table has one key length. Otherwise the pages of `ab` and `abc` would interleave, and no stem would be prefix-free.
+
+## Roofline
+
+All figures are from a 32-vCPU AMD EPYC guest (2.6 GHz, SHA-NI, 1 MiB of L2 for each core and one L3 of 32 MiB) that other builds shared, at a load average of 10 to 55.
+Equal runs differ by up to 15%. The JDK hashes about 1.35 GB/s, and an inner node in about 130 ns.
+
+At 120,000/s a summary follows 48,000 transfers, or 96,000 updates of a million rows.
+
+- **A leaf for each row** needs one leaf hash and about log2(1,000,000 / 96,000) + 1 = 4.4 inner hashes for an update. That is 1.3 µs of hashing for a
+  transfer, before any cache miss, against 0.62 µs for everything in release 0.3.0.
+- **Pages of 256** are all dirty, so a summary hashes and copies the whole table: 131 bytes for a transfer at 6 bytes a row, or 97 ns of hashing and 10 for the branches. Reading the batch and recording outcomes
+  take about 150 ns, and two overlapped cache misses and the copy perhaps 60. So the bound is about 0.32 µs.
+- **The mix** has 2.5 µs. A profile gives 0.25 µs to hashing, so its bound is memory latency and not SHA-256.
+
+## Candidates
+
+`StateBenchmark` makes the same trie into each structure by its choice of keys. It is not a tuned implementation of each. Two runs, with uniform updates; the heap includes about 11 MB of the JVM's own.
+
+| Structure | ns for an update, digests included | Heap for a million rows | Proof of one row |
+|---|---|---|---|
+| A leaf for each hashed key, as in a sparse Merkle tree | 4,119-4,524 | 244 MB | 700 B |
+| A leaf for each key, in key order | 3,939-4,597 | 244 MB | 734 B |
+| Pages of 16 | 1,312-1,343 | 32 MB | 688 B |
+| Pages of 64 | 311-507 | 21 MB | 908 B |
+| **Pages of 256** | 154-229 | 19 MB | 1,992 B |
+
+Not measured: a trie in RocksDB, which adds a native call to each access; and a multiset hash, which proves no row.
+
+## Steps
+
+`ExecutionBenchmark` with a million accounts, in ns of CPU for an instruction. Release 0.3.0 takes 591 to 658 for a plain transfer. A single figure is a single run.
+
+| Step | Plain, uniform | Mix |
+|---|---|---|
+| Byte arrays for every access, accounts of 10 bytes, an expiry leaf for each reservation | 1,218 | |
+| Prefetching for plain transfers | 1,162 | 4,013 |
+| `getLong` and `putLong`, accounts of 6 bytes, and expiries grouped by second; not measured apart | 974 | 2,302 |
+| A page cache with four probes and Fibonacci hashing | 745-845 | 2,717 |
+| Prefetching in three loops | 755-795 | |
+| An undo log and event buffers that are reused | 757-835 | 2,386 |
+| Prefetching for the other instructions | | 2,188-2,201 |
+
+Removing one thing from the final code, which took 732 to 770 and 1,912 to 2,083 in those series:
+
+| Variant | Result |
+|---|---|
+| No prefetching | Plain: 887 |
+| No events for plain transfers | Plain: 654-762 |
+| A page for each reservation, instead of one for 32 ids | Mix: 2,501 |
+| A page for 256 ids | Mix: 2,071-2,120 |
+
+What was wrong:
+
+- The byte array interface was expected to cost 150 ns a transfer. With 10,000 accounts, where misses and hashing vanish, it cost 400.
+- The first cache was direct-mapped, with consecutive stems in consecutive entries. Once its hash changed, two members' runs of pages overlapped
+  as a whole, and a third of the time went to descents and the slow path.
+- Three prefetch loops and the reused buffers gained nothing measurable. The buffers save about 80 allocated bytes a transfer.
+- An iterative path copy, together with a cheaper way to make each payload's read-only buffer, was slower in three pairs of runs: 782-828 against 729-754. It was dropped.
+
+## Result
+
+[docs/ledger.md](../docs/ledger.md#cost) has the final figures. **The mix meets its goal, and the plain transfer does not.** The two builds ran at the same time, and exchanged CPUs in each of three rounds.
+
+| Plain transfers | Release 0.3.0 | Now | Ratio of medians |
+|---|---|---|---|
+| 10,000 accounts | 248-254 | 396-440 | 1.71 |
+| 1,000,000 accounts | 609-641 | 725-764 | 1.22 |
+| 1,000,000 accounts, Zipf payees | 570-621 | 762-768 | 1.28 |
+| 10,000,000 accounts | 2,591-2,962 | 3,161-3,468 | 1.20 |
+
+Up to a million accounts, the difference is 0.14 to 0.18 µs, or 2% of a core at 120,000/s. The profile has no single cause: events take about 50 ns, the payload's wrappers about 50, and
+four checked accesses with an undo log the rest. The benchmark has four members, so it omits the 300 feed accumulators that a real block updates.
+
+What to try next, with the share of the profile that each could remove:
+
+1. Execute from the batch in place. Reading it allocates, zeroes, copies and checksums 400 bytes a transfer: 95 ns, and it evicts the pages' objects from L2.
+2. Pass a run as one buffer with offsets, and give the application one reused view: up to 70 ns.
+3. Encode an event's index as a difference from the previous one: about 15 ns.
+4. Where a second core is free, hash a summary on another thread: 190 ns of the execution thread.

@@ -1,5 +1,7 @@
 # The state digest
 
+This is the ledger before protocol version 4. [merkle-state.md](merkle-state.md) describes its successor.
+
 ## Problem
 
 Checkpoints certify a state digest, and clients want balances with a proof against it. The digest is
