@@ -110,5 +110,5 @@ In the order in which to build them. Version 4's formats may change until it is 
    `ExecutionStore`, `CertifiedSnapshot` and `SnapshotSource` still take a list, with a limit of 1,280 MiB. A download should also keep its verified
    chunks when it changes source. For a state above the heap, a frozen page can become a reference into the mapped snapshot file, and `prefetchRows` the place where it is read.
 7. **The ledger through the gateway:** HTTP and gRPC calls for the new instructions, with the key in their attachment, and a pacs.008 as one leg in its own currency.
-   Until then, a gateway should refuse a participants file whose currency is not `default_currency`, and count opened accounts in a statement's memory quota.
+   The gateway must also count opened accounts in a statement's memory quota.
 8. **The example application and the guide,** then `lab up --application`, `bench` and `simulate`, and a settlement day under faults.

@@ -33,6 +33,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -186,6 +187,20 @@ public final class FakeCluster implements AutoCloseable {
             current.committeeCount(),
             current.parameters());
     commitProposal(proposal);
+  }
+
+  public void changeApplication(ApplicationSpec application) {
+    Configuration current = log.getLatest().epoch.getConfiguration();
+    commitProposal(
+        new GovernanceProposal(
+            current.number() + 1,
+            1_000_000,
+            List.of(),
+            List.of(),
+            current.committeeCount(),
+            current.parameters(),
+            null,
+            application));
   }
 
   public void activateNextVersion() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** Settles the transactions of a pacs.008. It blocks. Thread-safe. */
@@ -42,6 +44,7 @@ public final class FileSettlement {
   private final Quota memory =
       new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");
   private final Participants participants;
+  private final Supplier<Configuration> configurationSupplier;
   private final int member;
   private final MessageCipher cipher;
   private final WriterRouter router;
@@ -52,6 +55,7 @@ public final class FileSettlement {
 
   FileSettlement(
       Participants participants,
+      Supplier<Configuration> configurationSupplier,
       int member,
       MessageCipher cipher,
       WriterRouter router,
@@ -60,6 +64,7 @@ public final class FileSettlement {
       FreshCheckpoints checkpoints,
       Duration timeout) {
     this.participants = participants;
+    this.configurationSupplier = configurationSupplier;
     this.member = member;
     this.cipher = cipher;
     this.router = router;
@@ -84,6 +89,7 @@ public final class FileSettlement {
     try (Quota.Lease lease = memory.acquireLease(0)) {
       long logTimeMs =
           checkpoints.fetchCheckpoint(System.nanoTime() + timeout.toNanos()).timestampMs();
+      checkCurrency();
       long configurationNumber = cipher.getConfigurationNumber();
       PaymentFile file =
           readFile(
@@ -105,6 +111,17 @@ public final class FileSettlement {
             termCheck.run();
             sink.accept(report);
           });
+    }
+  }
+
+  /** A transaction becomes a plain transfer, which moves the ledger's default currency. */
+  private void checkCurrency() {
+    String currency = configurationSupplier.get().application().settings().get("default_currency");
+    if (currency != null && !currency.equalsIgnoreCase(participants.currency())) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          "this gateway's participants file has currency %s, expected the ledger's default_currency %s"
+              .formatted(participants.currency(), currency));
     }
   }
 

@@ -92,6 +92,7 @@ public final class GatewayService {
             ? null
             : new FileSettlement(
                 participants,
+                identity::getConfiguration,
                 member,
                 cipher,
                 router,

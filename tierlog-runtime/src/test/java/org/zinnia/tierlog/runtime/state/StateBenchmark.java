@@ -1,12 +1,13 @@
 package org.zinnia.tierlog.runtime.state;
 
-import org.zinnia.tierlog.application.LongCodec;
-import java.util.function.LongUnaryOperator;
 import java.lang.management.ManagementFactory;
-import org.zinnia.tierlog.application.Query;
-import org.zinnia.tierlog.protocol.state.RowPage;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import org.zinnia.tierlog.application.LongCodec;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.state.RowPage;
+
 /**
  * Compares Merkle structures, by choosing keys under which the trie becomes each of them. A summary
  * follows every 96,000 uniform updates of a million rows. journal/merkle-state.md has the results.
