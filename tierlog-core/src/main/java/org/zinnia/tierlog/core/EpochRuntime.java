@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.context.EpochStart;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
+import org.zinnia.tierlog.core.context.TierServices;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Dissemination;
 import org.zinnia.tierlog.core.lane.Lane;
@@ -17,6 +17,8 @@ import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.relay.RelayExemption;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -40,26 +42,28 @@ final class EpochRuntime {
   private final @Nullable LaneValidator validator;
 
   EpochRuntime(
-      ReplicaContext context,
+      TierServices services,
+      ReplicaStore store,
+      ReplicaListener listener,
       EpochStart start,
       StreamCounters counters,
       ExecutedStates executedStates) {
     this.epoch = start.epoch();
-    this.self = context.getSelf();
+    this.self = services.outbox().getSelf();
     this.ownLane = epoch.getLane(self);
     this.flow =
         new FlowControl(
-            context.clock(),
-            context.store(),
-            context.listener(),
+            services.clock(),
+            store,
+            listener,
             epoch.getTiming(),
             epoch.getParameters().laneWindowBytes(),
             epoch.getLaneCount());
     this.lanes =
         IntStream.range(0, epoch.getLaneCount())
-            .mapToObj(lane -> new Lane(context.clock(), start, lane))
+            .mapToObj(lane -> new Lane(services.clock(), start, lane))
             .toList();
-    this.topLayer = new TopLayer(context, start, lanes, flow, counters, executedStates);
+    this.topLayer = new TopLayer(services, store, start, lanes, flow, counters, executedStates);
     this.exemption =
         new RelayExemption(
             epoch.getValidators().getSize(),
@@ -69,8 +73,8 @@ final class EpochRuntime {
                     || isRecentlyDeposed());
     this.mempool =
         new Mempool(
-            context.clock(),
-            context.outbox(),
+            services.clock(),
+            services.outbox(),
             epoch,
             lanes,
             flow,
@@ -82,25 +86,25 @@ final class EpochRuntime {
             lanes,
             flow,
             exemption,
-            context.diskTrust()::inspectBatch,
+            services.diskTrust()::inspectBatch,
             topLayer::isCatchingUp);
 
     this.dissemination =
         new Dissemination(
-            context.clock(),
-            context.outbox(),
-            context.random(),
-            context.store(),
-            context.misbehavior(),
+            services.clock(),
+            services.outbox(),
+            services.random(),
+            store,
+            services.misbehavior(),
             environment);
     this.validator =
         !lanes.get(ownLane).getCommittee().contains(self)
             ? null
             : dissemination.attachVoter(
-                context.keys(),
+                services.keys(),
                 publisher ->
                     new LaneValidator(
-                        context,
+                        services,
                         start,
                         lanes.get(ownLane),
                         mempool,

@@ -7,7 +7,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -29,14 +30,16 @@ final class GovernanceAdmission {
       int maxUnreadyCount,
       Consumer<Optional<String>> resultListener) {}
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
   private final Deadline deadline;
   private int maxProtocolVersion = ProtocolVersion.LATEST;
   private @Nullable Check check;
 
-  GovernanceAdmission(ReplicaContext context) {
-    this.context = context;
-    this.deadline = context.createDeadline();
+  GovernanceAdmission(StepClock clock, Outbox outbox) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.deadline = new Deadline(clock);
   }
 
   void setMaxProtocolVersion(int version) {
@@ -46,7 +49,7 @@ final class GovernanceAdmission {
   void startCheck(Epoch epoch, GovernanceRecord record, Consumer<Optional<String>> resultListener) {
     String fault =
         check == null
-            ? record.findFault(epoch, context.clock().getWallClockMs())
+            ? record.findFault(epoch, clock.getWallClockMs())
             : "another submission is in progress";
     if (fault != null) {
       resultListener.accept(Optional.of(fault));
@@ -63,14 +66,12 @@ final class GovernanceAdmission {
             remainingVoters.size() - Quorums.getQuorum(next.listVoters().size()),
             resultListener);
     deadline.restart(epoch.getParameters().blockTimeoutMs());
-    context.outbox().multicast(remainingVoters, new PeerMessage.ReadinessQuery(epoch.getNumber()));
+    outbox.multicast(remainingVoters, new PeerMessage.ReadinessQuery(epoch.getNumber()));
   }
 
   /** The caller has checked that this replica votes in the query's epoch. */
   void answerQuery(int sender, PeerMessage.ReadinessQuery query) {
-    context
-        .outbox()
-        .send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
+    outbox.send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
   }
 
   void onReply(int sender, PeerMessage.ReadinessReply reply) {
@@ -88,7 +89,7 @@ final class GovernanceAdmission {
     }
     if (current.unreadyMembers().size() <= current.maxUnreadyCount()) {
       check = null;
-      context.outbox().send(context.getSelf(), current.report());
+      outbox.send(outbox.getSelf(), current.report());
       current.resultListener().accept(Optional.empty());
     } else if (deadline.hasExpired()) {
       check = null;

@@ -5,8 +5,9 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.RecoveryStage;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -26,17 +27,17 @@ final class NonceRequester {
 
   private static final int ESCALATION_TIMEOUTS = 3;
 
-  private final ReplicaContext context;
+  private final Outbox outbox;
   private final Deadline nextRequest;
   private final Deadline nextEscalation;
   private @Nullable Nonce nonce;
   private @Nullable View requestedView;
   private int omittingBlockCount;
 
-  NonceRequester(ReplicaContext context) {
-    this.context = context;
-    this.nextRequest = context.createDeadline();
-    this.nextEscalation = context.createDeadline();
+  NonceRequester(StepClock clock, Outbox outbox) {
+    this.outbox = outbox;
+    this.nextRequest = new Deadline(clock);
+    this.nextEscalation = new Deadline(clock);
   }
 
   void requestCommit(Nonce newNonce) {
@@ -83,9 +84,9 @@ final class NonceRequester {
     if (omittingBlockCount > MAX_OMITTING_BLOCKS
         && nextEscalation.restartIfExpired(ESCALATION_TIMEOUTS * timeoutMs)) {
       omittingBlockCount = 0;
-      context.outbox().multicast(validators.getMembers(), request);
+      outbox.multicast(validators.getMembers(), request);
     } else if (nextRequest.restartIfExpired(timeoutMs)) {
-      context.outbox().send(engine.getLeader(), request);
+      outbox.send(engine.getLeader(), request);
     }
   }
 }

@@ -7,10 +7,11 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.sync.DeferredReads;
@@ -33,12 +34,17 @@ final class OwnLogCheck {
   /** The first intact block from each of these heights on has yet to be checked. */
   private final NavigableSet<Long> pendingHeights = new TreeSet<>();
 
-  OwnLogCheck(ReplicaContext context, DiscardedLogFilter filter) {
-    this.epochs = context.epochs();
-    this.store = context.store();
+  OwnLogCheck(
+      StepClock clock,
+      EpochChain epochs,
+      ReplicaStore store,
+      ReplicaListener listener,
+      DiscardedLogFilter filter) {
+    this.epochs = epochs;
+    this.store = store;
     this.filter = filter;
-    this.reads = new DeferredReads(context.listener(), context.clock());
-    this.retryDeadline = context.createDeadline();
+    this.reads = new DeferredReads(listener, clock);
+    this.retryDeadline = new Deadline(clock);
   }
 
   /**

@@ -22,9 +22,9 @@ import org.zinnia.tierlog.core.context.Envelope;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.context.Outbox;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.SyncQueue;
+import org.zinnia.tierlog.core.context.TierServices;
 import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.entry.EntryReplica;
 import org.zinnia.tierlog.core.execution.StateTransfer;
@@ -79,7 +79,17 @@ public final class Replica {
 
   private static final int MAX_COMMITS_PER_PASS = 8;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final RandomGenerator random;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final SyncQueue syncQueue;
+  private final ReplicaListener listener;
+  private final DiskTrust diskTrust;
+  private final DiskMonitor diskMonitor;
+  private final ClockMonitor clockMonitor;
+  private final TierServices tierServices;
 
   private final ExecutedStates executedStates = new ExecutedStates();
   private final StateTransfer states;
@@ -131,8 +141,12 @@ public final class Replica {
       RandomGenerator random,
       long nowMs,
       long wallClockMs) {
-    StepClock clock = new StepClock(nowMs, wallClockMs);
-    SyncQueue syncQueue = new SyncQueue(store, listener);
+    this.random = random;
+    this.epochs = epochs;
+    this.store = store;
+    this.listener = listener;
+    this.clock = new StepClock(nowMs, wallClockMs);
+    this.syncQueue = new SyncQueue(store, listener);
     this.inboundFilter = new InboundFilter(keys.member());
     Network observedNetwork =
         (peers, message) -> {
@@ -141,51 +155,56 @@ public final class Replica {
             network.multicast(peers, message);
           }
         };
-    Outbox outbox = new Outbox(keys.member(), observedNetwork, clock);
-    DiskTrust diskTrust =
+    this.outbox = new Outbox(keys.member(), observedNetwork, clock);
+    this.diskTrust =
         new DiskTrust(
             keys, epochs, store, syncQueue, listener, random, store.getRecoveredState().marker());
 
-    this.context =
-        new ReplicaContext(
-            keys,
-            epochs,
+    this.diskMonitor = new DiskMonitor(clock, syncQueue);
+    this.clockMonitor = new ClockMonitor(keys.member(), clock, outbox);
+    MisbehaviorRecord misbehavior = new MisbehaviorRecord(clock, listener);
+    this.tierServices =
+        new TierServices(
             clock,
-            random,
-            store,
-            listener,
             outbox,
+            random,
+            keys,
+            store,
             syncQueue,
             diskTrust,
-            new DiskMonitor(clock, syncQueue),
-            new ClockMonitor(keys.member(), clock, outbox),
-            new MisbehaviorRecord(clock, listener));
+            diskMonitor,
+            clockMonitor,
+            misbehavior);
     this.states = states;
     this.history =
         new HistoryServer(
-            context, network, epochs.getLatestEpoch().getParameters(), states, syncOptions);
-    this.snapshotFetcher = new SnapshotFetcher(context, states, syncOptions);
-    this.backfill = new Backfill(context, syncOptions);
-    this.replySigner =
-        new ReplySigner(
-            context.clock(),
-            context.outbox(),
-            context.keys(),
-            context.epochs(),
-            context.syncQueue());
-    this.replyCollector = new ReplyCollector(context.clock(), context.outbox(), context.listener());
-    this.nonceRequester = new NonceRequester(context);
+            outbox.getSelf(),
+            clock,
+            epochs,
+            store,
+            listener,
+            network,
+            epochs.getLatestEpoch().getParameters(),
+            states,
+            syncOptions);
+    this.snapshotFetcher =
+        new SnapshotFetcher(clock, outbox, random, epochs, store, misbehavior, states, syncOptions);
+    this.backfill =
+        new Backfill(clock, outbox, random, epochs, store, listener, misbehavior, syncOptions);
+    this.replySigner = new ReplySigner(clock, outbox, keys, epochs, syncQueue);
+    this.replyCollector = new ReplyCollector(clock, outbox, listener);
+    this.nonceRequester = new NonceRequester(clock, outbox);
 
     epochs.addVerifiedBoundaries(store.getBoundaries());
     this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
-    this.ownLogCheck = new OwnLogCheck(context, discardedLogFilter);
-    this.termExchange = new TermExchange(context, discardedLogFilter);
+    this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, discardedLogFilter);
+    this.termExchange = new TermExchange(clock, outbox, epochs, misbehavior, discardedLogFilter);
     this.termLease = new TermLease(keys.member(), epochs, clock, outbox);
-    this.governance = new GovernanceAdmission(context);
+    this.governance = new GovernanceAdmission(clock, outbox);
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, random);
     this.startRegistry =
         new StartRegistry(keys, epochs, store, syncQueue, outbox, clock, diskTrust);
-    this.nextEpochProbe = context.createDeadline();
+    this.nextEpochProbe = new Deadline(clock);
 
     resumeFromStore();
   }
@@ -199,30 +218,24 @@ public final class Replica {
 
   /** Starts a recovery at the store's committed height. */
   private void resumeFromStore() {
-    ReplicaStore store = context.store();
+
     isRestoringTip = getTipLag() > 0;
 
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
     addStoredBoundaries(store.getBoundaries());
-    Epoch epoch = context.epochs().getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
+    Epoch epoch = epochs.getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
     lastBlock = recovered.tip().lastBlock();
     counters = new StreamCounters(recovered.tip().nextSequences());
-    runtime = new EpochRuntime(context, start, counters, executedStates);
+    runtime = new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
     runtime.restore(recovered);
     termLease.onRestored(runtime.getTopLayer());
-    startRegistry.checkSkippedBlocks(context.random());
+    startRegistry.checkSkippedBlocks(random);
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(
-            context.clock(),
-            context.outbox(),
-            context.random(),
-            epoch,
-            runtime.getLanes(),
-            runtime.getFlowControl(),
-            counters);
+            clock, outbox, random, epoch, runtime.getLanes(), runtime.getFlowControl(), counters);
     applyRecoveryPlan();
   }
 
@@ -237,15 +250,15 @@ public final class Replica {
    * @param monotonicMs the host's monotonic time, against which steps of the Unix time are measured
    */
   public void setTime(long nowMs, long wallClockMs, long monotonicMs) {
-    context.clock().setTime(nowMs, wallClockMs);
-    context.clockMonitor().setMonotonicMs(monotonicMs);
+    clock.setTime(nowMs, wallClockMs);
+    clockMonitor.setMonotonicMs(monotonicMs);
   }
 
   /**
    * Delivers a message whose sender the transport has authenticated. A removed member's is ignored.
    */
   public void onMessage(int sender, InboundMessage message) {
-    if (!context.getLatestEpoch().getConfiguration().isActive(sender)) {
+    if (!epochs.getLatestEpoch().getConfiguration().isActive(sender)) {
       return;
     }
     followLatestTerm();
@@ -267,9 +280,9 @@ public final class Replica {
       boolean isExpected =
           isCurrentLane(delivery.engine())
               && runtime.getDissemination().isExpected(sender, delivery);
-      inboundFilter.onDelivery(sender, delivery, message, isExpected, context.getNowMs());
+      inboundFilter.onDelivery(sender, delivery, message, isExpected, clock.getNowMs());
     } else if (message.getMessage() instanceof PeerMessage.InvalidBatchDelivery) {
-      inboundFilter.onInvalidDelivery(sender, context.getNowMs());
+      inboundFilter.onInvalidDelivery(sender, clock.getNowMs());
     }
   }
 
@@ -352,9 +365,9 @@ public final class Replica {
     }
     // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
     // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
-    long epoch = context.store().getBoundaries().size();
+    long epoch = store.getBoundaries().size();
     Optional<EngineState> stored =
-        context.store().getSalvage().listEngineStates().stream()
+        store.getSalvage().listEngineStates().stream()
             .filter(state -> state.getEngine().isTopLayer() || state.getEngine().epoch() > epoch)
             .max(Comparator.comparing(state -> state.getEngine().isTopLayer()));
     return new RecoveryReport(
@@ -363,7 +376,7 @@ public final class Replica {
             && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
         stored.map(EngineState::lock).orElse(report.highest()),
         null,
-        context.store().getCommittedHeight() + getTipLag());
+        store.getCommittedHeight() + getTipLag());
   }
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
@@ -376,13 +389,13 @@ public final class Replica {
 
   /** Drops what was received of a discarded log before its plan was known. */
   private void followLatestTerm() {
-    long term = context.epochs().getLatestTerm();
+    long term = epochs.getLatestTerm();
     if (term != checkedTerm) {
       ownLogCheck.startCheck();
       // Votes depend on this block, so its check must not wait for an archive.
       discardedLogFilter.checkBlock(lastBlock);
       checkedTerm = term;
-      runtime.getTopLayer().removeCommits(context.epochs()::isDiscarded);
+      runtime.getTopLayer().removeCommits(epochs::isDiscarded);
       snapshotFetcher.cancelTransfer(getEpoch());
     }
   }
@@ -406,12 +419,12 @@ public final class Replica {
    * Lets a simulated liar run this replica beside another with the same keys. It is then faulty.
    */
   public void ignoreRivalProcesses() {
-    context.diskTrust().ignoreRivals();
+    diskTrust.ignoreRivals();
   }
 
   /** Delivers the result of {@link ReplicaStore#sync}. */
   public void onSynced(long position) {
-    context.syncQueue().onSynced(position);
+    syncQueue.onSynced(position);
   }
 
   /** Delivers a state that execution has reached. */
@@ -421,7 +434,7 @@ public final class Replica {
 
   /** Does all pending work, and returns the monotonic time by which it must be called again. */
   public long poll() {
-    StepClock clock = context.clock();
+
     int passCount = 0;
     do {
       clock.beginPoll();
@@ -437,9 +450,7 @@ public final class Replica {
         restoreTip();
         continue;
       }
-      for (Envelope local = context.outbox().takeLoopback();
-          local != null;
-          local = context.outbox().takeLoopback()) {
+      for (Envelope local = outbox.takeLoopback(); local != null; local = outbox.takeLoopback()) {
         dispatch(local);
       }
       followKnownBoundary();
@@ -465,7 +476,7 @@ public final class Replica {
       }
       pollSync();
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
-    context.syncQueue().flush();
+    syncQueue.flush();
     return clock.getNextPollMs();
   }
 
@@ -474,23 +485,21 @@ public final class Replica {
     Checkpoint checkpoint = runtime.getTopLayer().getCheckpoint();
     // The genesis has no timestamp to compare the clock with.
     if (checkpoint.height() > 0) {
-      context.clockMonitor().poll(context.getLatestEpoch(), checkpoint.timestampMs());
+      clockMonitor.poll(epochs.getLatestEpoch(), checkpoint.timestampMs());
     }
-    context
-        .diskMonitor()
-        .poll(
-            getEpoch().getTiming().blockTimeoutMs(),
-            executedStates.getExecutedHeight(),
-            checkpoint.executedHeight());
+    diskMonitor.poll(
+        getEpoch().getTiming().blockTimeoutMs(),
+        executedStates.getExecutedHeight(),
+        checkpoint.executedHeight());
   }
 
   /** Returns the monitor whose reference the shell keeps across automatic restarts. */
   public ClockMonitor getClockMonitor() {
-    return context.clockMonitor();
+    return clockMonitor;
   }
 
   public EpochChain getEpochs() {
-    return context.epochs();
+    return epochs;
   }
 
   public Epoch getEpoch() {
@@ -501,17 +510,17 @@ public final class Replica {
     Epoch epoch = runtime.getEpoch();
     Engine engine = runtime.getTopLayer().getEngine();
     List<Lane> lanes = runtime.getLanes();
-    int ownLane = epoch.getLane(context.getSelf());
+    int ownLane = epoch.getLane(outbox.getSelf());
     return new ReplicaStatus(
         epoch.getNumber(),
         epoch.getSeed(),
         ownLane,
         getLifecycle(),
         runtime.isValidatorActive() || lanes.get(ownLane).isSuspended(),
-        context.diskMonitor().findSyncFault(),
-        context.diskMonitor().isDiskSlow(),
-        context.diskMonitor().findExecutionFault(),
-        context.clockMonitor().findFault(context.getLatestEpoch()),
+        diskMonitor.findSyncFault(),
+        diskMonitor.isDiskSlow(),
+        diskMonitor.findExecutionFault(),
+        clockMonitor.findFault(epochs.getLatestEpoch()),
         engine.getView(),
         engine.getLeader(),
         lanes.stream().map(Lane::getLeader).toList(),
@@ -525,14 +534,14 @@ public final class Replica {
         runtime.isRecentlyDeposed(),
         runtime.getFlowControl().getLoadState(),
         runtime.getTopLayer().getCheckpoint(),
-        context.diskMonitor().hasTimedSync() ? caughtUpAtMs : Long.MIN_VALUE,
+        diskMonitor.hasTimedSync() ? caughtUpAtMs : Long.MIN_VALUE,
         executedStates.getExecutedHeight(),
         backfill.countMissingBlocks(),
         backfill.listPossibleSources());
   }
 
   private long getTipLag() {
-    return context.store().getSalvage().getTipLag();
+    return store.getSalvage().getTipLag();
   }
 
   private void restoreTip() {
@@ -548,10 +557,10 @@ public final class Replica {
     CertifiedSnapshot stored = snapshotFetcher.findStoredSnapshot();
     if (stored != null) {
       installSnapshot(stored);
-      context.clock().requestPoll();
+      clock.requestPoll();
     } else if (getTipLag() == 0) {
       resumeFromStore();
-      context.clock().requestPoll();
+      clock.requestPoll();
     }
   }
 
@@ -559,7 +568,7 @@ public final class Replica {
    * A halted replica only serves history: it has been removed, or its epoch needs a later build.
    */
   private boolean isHalted() {
-    return context.getLatestEpoch().getConfiguration().isRemoved(context.getSelf())
+    return epochs.getLatestEpoch().getConfiguration().isRemoved(outbox.getSelf())
         || !isEpochSupported();
   }
 
@@ -577,8 +586,8 @@ public final class Replica {
     }
     boolean isFollowing =
         topLayer.isNearTip()
-            && getEpoch().getNumber() == context.getLatestEpoch().getNumber()
-            && getEpoch().getConfiguration().isLearner(context.getSelf());
+            && getEpoch().getNumber() == epochs.getLatestEpoch().getNumber()
+            && getEpoch().getConfiguration().isLearner(outbox.getSelf());
     return isFollowing ? ReplicaLifecycle.LEARNER : ReplicaLifecycle.SYNCING;
   }
 
@@ -587,10 +596,10 @@ public final class Replica {
    * clock.
    */
   private boolean isHostHealthy() {
-    return !context.diskMonitor().isDiskHung()
-        && !context.diskMonitor().isDiskSlow()
-        && context.diskMonitor().findExecutionFault() == null
-        && context.clockMonitor().findFault(context.getLatestEpoch()) == null;
+    return !diskMonitor.isDiskHung()
+        && !diskMonitor.isDiskSlow()
+        && diskMonitor.findExecutionFault() == null
+        && clockMonitor.findFault(epochs.getLatestEpoch()) == null;
   }
 
   private boolean isVotingIn(long epoch) {
@@ -604,7 +613,7 @@ public final class Replica {
     return getLifecycle() == ReplicaLifecycle.LEARNER
         && executedStates.getExecutedHeight()
             >= runtime.getTopLayer().getCheckpoint().executedHeight()
-        && context.diskMonitor().hasTimedSync()
+        && diskMonitor.hasTimedSync()
         && isHostHealthy();
   }
 
@@ -613,8 +622,8 @@ public final class Replica {
    */
   private void followKnownBoundary() {
     long number = getEpoch().getNumber();
-    if (context.getLatestEpoch().getNumber() > number) {
-      runtime.getTopLayer().onBoundary(context.epochs().getBoundaries(number + 1).getLast());
+    if (epochs.getLatestEpoch().getNumber() > number) {
+      runtime.getTopLayer().onBoundary(epochs.getBoundaries(number + 1).getLast());
       snapshotFetcher.onLaterEpoch();
     }
   }
@@ -670,12 +679,12 @@ public final class Replica {
    */
   private void installSnapshot(CertifiedSnapshot snapshot) {
     discardedLogFilter.checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
-    context.store().appendSnapshot(snapshot);
-    context.syncQueue().runAfterSync(() -> {});
+    store.appendSnapshot(snapshot);
+    syncQueue.runAfterSync(() -> {});
     resumeFromStore();
     earlyMessages.takeAll().forEach(this::dispatch);
     backfill.onSnapshotInstalled();
-    context.listener().requestExecution();
+    listener.requestExecution();
   }
 
   private void commitBlocks() {
@@ -689,12 +698,12 @@ public final class Replica {
       termLease.onCommitted();
       boolean isCurrent = !runtime.getTopLayer().isCatchingUp();
       if (isCurrent) {
-        caughtUpAtMs = context.clockMonitor().getMonotonicMs();
-        context.clockMonitor().onCommitted(block.getCheckpoint().timestampMs());
+        caughtUpAtMs = clockMonitor.getMonotonicMs();
+        clockMonitor.onCommitted(block.getCheckpoint().timestampMs());
       }
       history.onCommitted(block);
       executedStates.onCommitted(block.getCheckpoint());
-      context.listener().onCommitted(block);
+      listener.onCommitted(block);
       entry.onCommitted(block, isCurrent);
       replyCollector.onCommitted(runtime.getEpoch(), block);
       replySigner.onCommitted(block, isCurrent);
@@ -703,7 +712,7 @@ public final class Replica {
         startNextEpoch(Objects.requireNonNull(block.getOrderCertificate()));
       }
     }
-    context.clock().requestPoll();
+    clock.requestPoll();
   }
 
   /**
@@ -713,7 +722,7 @@ public final class Replica {
   private void startNextEpoch(OrderCertificate boundary) {
     TopLayer previous = runtime.getTopLayer();
     addStoredBoundaries(List.of(boundary));
-    Epoch epoch = context.epochs().getEpoch(getEpoch().getNumber() + 1);
+    Epoch epoch = epochs.getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
         new EpochStart(
             epoch,
@@ -723,7 +732,8 @@ public final class Replica {
             promotionRequester.isOwnPromotion(boundary.checkpoint())
                 ? RecoveryStage.NONCE_COMMITTED
                 : previous.getEngine().getRecoveryStage());
-    EpochRuntime nextRuntime = new EpochRuntime(context, start, counters, executedStates);
+    EpochRuntime nextRuntime =
+        new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
     entry.startEpoch(epoch, runtime.getLanes(), runtime.getFlowControl());
@@ -733,22 +743,17 @@ public final class Replica {
 
   /** Throws {@link DiscardedEpochException} if the shell has fetched another log's boundary. */
   private void addStoredBoundaries(List<OrderCertificate> stored) {
-    context.epochs().addVerifiedBoundaries(stored);
+    epochs.addVerifiedBoundaries(stored);
     for (OrderCertificate boundary : stored) {
       Checkpoint checkpoint = boundary.checkpoint();
-      if (!context
-          .epochs()
-          .getBoundaries(checkpoint.epoch() + 1)
-          .getLast()
-          .checkpoint()
-          .equals(checkpoint)) {
+      if (!epochs.getBoundaries(checkpoint.epoch() + 1).getLast().checkpoint().equals(checkpoint)) {
         throw new DiscardedEpochException(checkpoint.epoch());
       }
     }
   }
 
   private void dispatch(Envelope envelope) {
-    Epoch latest = context.getLatestEpoch();
+    Epoch latest = epochs.getLatestEpoch();
     if (latest.getConfiguration().isLearner(envelope.sender())
         && !InboundFilter.isAllowedFromLearner(envelope.message(), latest.getNumber())) {
       return;
@@ -767,8 +772,8 @@ public final class Replica {
       case PeerMessage.DiskCheck check -> onDiskCheck(sender, check);
       case PeerMessage.Sync(SyncMessage message) -> onSyncMessage(sender, message);
       case PeerMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
-      case PeerMessage.ClockQuery query -> context.clockMonitor().onQuery(sender, query);
-      case PeerMessage.ClockReply reply -> context.clockMonitor().onReply(sender, reply);
+      case PeerMessage.ClockQuery query -> clockMonitor.onQuery(sender, query);
+      case PeerMessage.ClockReply reply -> clockMonitor.onReply(sender, reply);
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
       case PeerMessage.ReadinessQuery query -> {
         if (isVotingIn(query.epoch())) {
@@ -808,11 +813,11 @@ public final class Replica {
     switch (message) {
       case PeerMessage.BundleRefusal refusal -> entry.onRefusal(sender, refusal);
       case PeerMessage.BatchRequest request when runtime.getDissemination().isRefused(request) ->
-          context.outbox().send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
+          outbox.send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
       case PeerMessage.BatchRequest request ->
           history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
       case PeerMessage.BlockRequest request
-          when request.blockHeight() < context.store().getCommittedHeight() ->
+          when request.blockHeight() < store.getCommittedHeight() ->
           history.serveCommittedBlocks(sender, request);
       case PeerMessage.BlockRequest request ->
           history.serveHeldBlocks(
@@ -828,7 +833,7 @@ public final class Replica {
     switch (message) {
       case PeerMessage.BatchRequest request
           when MessageReader.isValidIn(
-              context.epochs().getEpoch(request.engine().epoch()), request, List.of()) ->
+              epochs.getEpoch(request.engine().epoch()), request, List.of()) ->
           history.serveBatches(sender, request, List.of());
       case PeerMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
       case PeerMessage.Agreement(EngineMessage.Complaint _),
@@ -836,7 +841,7 @@ public final class Replica {
           PeerMessage.Agreement(EngineMessage.NewView _),
           PeerMessage.Agreement(EngineMessage.RollCall _),
           PeerMessage.Agreement(EngineMessage.RecoveryQuery _)
-          when sender != context.getSelf() ->
+          when sender != outbox.getSelf() ->
           history.serveBoundary(sender, message.engine().epoch());
       default -> {}
     }
@@ -855,7 +860,7 @@ public final class Replica {
     TopLayer topLayer = runtime.getTopLayer();
     if (!topLayer.isCatchingUp()
         && nextEpochProbe.restartIfExpired(runtime.getEpoch().getParameters().roundTripMs())) {
-      context.outbox().send(envelope.sender(), topLayer.createBlockRequest());
+      outbox.send(envelope.sender(), topLayer.createBlockRequest());
     }
   }
 }

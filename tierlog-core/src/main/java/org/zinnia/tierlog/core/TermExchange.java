@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.flow.TokenBucket;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.TermNotice;
@@ -29,7 +31,9 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 final class TermExchange {
   private static final int PEER_BYTES_PER_SECOND = 128 << 10;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final MisbehaviorRecord misbehavior;
   private final EpochChain epochs;
   private final DiscardedLogFilter filter;
   private final Map<Integer, Long> nextNoticeMs = new HashMap<>();
@@ -55,11 +59,18 @@ final class TermExchange {
    */
   private record Comparison(int source, Epoch epoch, List<OrderCertificate> newBoundaries) {}
 
-  TermExchange(ReplicaContext context, DiscardedLogFilter filter) {
-    this.context = context;
-    this.epochs = context.epochs();
+  TermExchange(
+      StepClock clock,
+      Outbox outbox,
+      EpochChain epochs,
+      MisbehaviorRecord misbehavior,
+      DiscardedLogFilter filter) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.misbehavior = misbehavior;
+    this.epochs = epochs;
     this.filter = filter;
-    this.answerDeadline = context.createDeadline();
+    this.answerDeadline = new Deadline(clock);
   }
 
   /**
@@ -73,9 +84,9 @@ final class TermExchange {
     if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery query)
         && query.engine().isTopLayer()) {
       sendBoundaries(sender, getCommonEpoch(query.engine().epoch()));
-    } else if (context.getNowMs() >= nextNoticeMs.getOrDefault(sender, Long.MIN_VALUE)) {
-      nextNoticeMs.put(sender, context.getNowMs() + getTimeoutMs());
-      context.outbox().send(sender, createNotice(List.of()));
+    } else if (clock.getNowMs() >= nextNoticeMs.getOrDefault(sender, Long.MIN_VALUE)) {
+      nextNoticeMs.put(sender, clock.getNowMs() + getTimeoutMs());
+      outbox.send(sender, createNotice(List.of()));
     }
   }
 
@@ -87,12 +98,12 @@ final class TermExchange {
     TokenBucket budget = budgets.computeIfAbsent(member, _ -> TokenBucket.createPerSecond());
     while (firstEpoch + boundaries.size() < known.size()
         && boundaries.size() < TermNotice.MAX_BOUNDARIES
-        && budget.hasCredit(context.getNowMs())) {
+        && budget.hasCredit(clock.getNowMs())) {
       boundaries.add(known.get((int) firstEpoch + boundaries.size()));
       budget.chargeCost(
-          boundaries.getLast().toBytes().getLength(), PEER_BYTES_PER_SECOND, context.getNowMs());
+          boundaries.getLast().toBytes().getLength(), PEER_BYTES_PER_SECOND, clock.getNowMs());
     }
-    context.outbox().send(member, createNotice(boundaries));
+    outbox.send(member, createNotice(boundaries));
   }
 
   private TermNotice createNotice(List<OrderCertificate> boundaries) {
@@ -107,7 +118,7 @@ final class TermExchange {
    */
   void onNotice(int sender, TermNotice notice) {
 
-    if (notice.term() <= epochs.getLatestTerm() || context.hasMisbehaved(sender)) {
+    if (notice.term() <= epochs.getLatestTerm() || misbehavior.hasMisbehaved(sender)) {
       return;
     }
     long first =
@@ -143,9 +154,7 @@ final class TermExchange {
   private void sendQuery() {
     if (comparison != null) {
       answerDeadline.restart(getTimeoutMs());
-      context
-          .outbox()
-          .send(comparison.source(), new PeerMessage.TermQuery(comparison.epoch().getNumber()));
+      outbox.send(comparison.source(), new PeerMessage.TermQuery(comparison.epoch().getNumber()));
     }
   }
 
@@ -157,7 +166,7 @@ final class TermExchange {
       Checkpoint checkpoint = boundary.checkpoint();
       if (!checkpoint.equals(findBoundary(epoch.getNumber()))) {
         if (!checkpoint.isBoundary() || !boundary.verify(epoch)) {
-          context.reportMisbehavior(
+          misbehavior.reportMisbehavior(
               start.source(), "the boundary of epoch " + epoch.getNumber() + " is invalid");
           return null;
         }

@@ -46,7 +46,7 @@ final class LockstepCluster {
               shell.store,
               shell,
               shell,
-              shell,
+              new EmptyStateTransfer(),
               SyncOptions.derive(epoch.getParameters()),
               new Random(member),
               0,

@@ -35,7 +35,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** A store that starts empty and never crashes. It has no indexes, which only client reads use. */
-final class MemoryStore implements ReplicaStore {
+public final class MemoryStore implements ReplicaStore {
   private final List<BatchRecord> batches = new ArrayList<>();
   private final List<CommittedBlock> blocks = new ArrayList<>();
   private final List<OrderCertificate> boundaries = new ArrayList<>();

@@ -3,11 +3,6 @@ package org.zinnia.tierlog.core;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.execution.CertifiedState;
-import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
@@ -15,7 +10,6 @@ import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -24,17 +18,17 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /** The network and listener of one replica. It queues the replica's effects for the test. */
-final class RecordingShell implements Network, ReplicaListener, StateTransfer {
-  record Packet(int sender, int recipient, Bytes frame) {}
+public final class RecordingShell implements Network, ReplicaListener {
+  public record Packet(int sender, int recipient, Bytes frame) {}
 
-  final MemoryStore store = new MemoryStore();
-  final ReplicaKeys keys;
-  final Deque<Packet> outgoing = new ArrayDeque<>();
-  final Deque<StateSummary> executedStates = new ArrayDeque<>();
+  public final MemoryStore store = new MemoryStore();
+  public final ReplicaKeys keys;
+  public final Deque<Packet> outgoing = new ArrayDeque<>();
+  public final Deque<StateSummary> executedStates = new ArrayDeque<>();
 
   private final ValidatorSet members;
 
-  RecordingShell(SigningCluster cluster, int member) {
+  public RecordingShell(SigningCluster cluster, int member) {
     keys = new ReplicaKeys(member, cluster.getVoteSigner(member), cluster.getEd25519Signer(member));
     members = cluster.getEpoch().getValidators();
   }
@@ -87,35 +81,4 @@ final class RecordingShell implements Network, ReplicaListener, StateTransfer {
 
   @Override
   public void requestExecution() {}
-
-  @Override
-  public @Nullable CertifiedState getCertifiedState() {
-    return null;
-  }
-
-  @Override
-  public long getFirstSkippedHeight() {
-    return 0;
-  }
-
-  @Override
-  public long estimateStateBytes(CertifiedState state) {
-    return 0;
-  }
-
-  @Override
-  public Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration) {
-    return _ -> {};
-  }
-
-  @Override
-  public StateSummary readSummary(List<Bytes> chunks) {
-    throw new IllegalArgumentException("this shell has no state");
-  }
-
-  @Override
-  public VerifiedState verifyState(
-      StateSummary summary, List<Bytes> chunks, Configuration configuration) {
-    throw new IllegalArgumentException("this shell has no state");
-  }
 }

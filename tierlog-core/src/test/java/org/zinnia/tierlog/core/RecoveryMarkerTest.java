@@ -3,6 +3,8 @@ package org.zinnia.tierlog.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.context.TierServices;
+import org.zinnia.tierlog.core.ordering.ExecutedStates;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -19,16 +21,40 @@ class RecoveryMarkerTest {
   @Test
   void aNewLaneDistrustsADiskThatIsStillMarkedForTierTwo() {
     LaneFixture fixture = new LaneFixture(cluster, new RecoveryMarker(true, false));
-    fixture.startLanes();
+    startLane(fixture);
 
-    assertThat(fixture.context.diskTrust().isTrusted(LANE)).isFalse();
+    assertThat(fixture.diskTrust.isTrusted(LANE)).isFalse();
   }
 
   @Test
   void aNewLaneTrustsAnUnmarkedDisk() {
     LaneFixture fixture = new LaneFixture(cluster, RecoveryMarker.NONE);
-    fixture.startLanes();
+    startLane(fixture);
 
-    assertThat(fixture.context.diskTrust().isTrusted(LANE)).isTrue();
+    assertThat(fixture.diskTrust.isTrusted(LANE)).isTrue();
+  }
+
+  /** Starts an engine in the member's lane. */
+  private static void startLane(LaneFixture fixture) {
+    TierServices services =
+        new TierServices(
+            fixture.clock,
+            fixture.outbox,
+            fixture.random,
+            fixture.keys,
+            fixture.store,
+            fixture.syncQueue,
+            fixture.diskTrust,
+            fixture.diskMonitor,
+            fixture.clockMonitor,
+            fixture.misbehavior);
+    var _ =
+        new EpochRuntime(
+            services,
+            fixture.store,
+            fixture.listener,
+            fixture.start,
+            fixture.counters,
+            new ExecutedStates());
   }
 }

@@ -7,7 +7,7 @@ import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaListener;
-import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.SafetyStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -21,7 +21,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 public final class DiskTrust {
   private final int self;
   private final StartNonces nonces;
-  private final ReplicaStore store;
+  private final SafetyStore store;
   private final SyncQueue syncQueue;
   private final ReplicaListener listener;
   private final RandomGenerator random;
@@ -42,7 +42,7 @@ public final class DiskTrust {
   public DiskTrust(
       Keyring keys,
       EpochChain epochs,
-      ReplicaStore store,
+      SafetyStore store,
       SyncQueue syncQueue,
       ReplicaListener listener,
       RandomGenerator random,

@@ -16,11 +16,11 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** The part of hosting an engine that is the same in both tiers. */
 public abstract class TierHost implements EngineHost {
-  private final ReplicaContext context;
+  private final TierServices services;
   private final EngineId engine;
 
-  protected TierHost(ReplicaContext context, EngineId engine) {
-    this.context = context;
+  protected TierHost(TierServices services, EngineId engine) {
+    this.services = services;
     this.engine = engine;
   }
 
@@ -28,92 +28,92 @@ public abstract class TierHost implements EngineHost {
   protected final Engine createEngine(EngineConfig config, Chain chain, EpochStart start) {
     Optional<EngineState> stored =
         start.engineStates().stream().filter(state -> state.getEngine().equals(engine)).findAny();
-    if (stored.isEmpty() && !context.diskTrust().isTopLayerTrusted()) {
+    if (stored.isEmpty() && !services.diskTrust().isTopLayerTrusted()) {
       // A nonce that an earlier epoch's lane committed says nothing about votes in this epoch.
-      context.diskTrust().setTrusted(engine, false);
+      services.diskTrust().setTrusted(engine, false);
     }
     return new Engine(
         config,
         chain,
         this,
-        context.clock(),
+        services.clock(),
         stored.orElseGet(() -> EngineState.createInitial(config.validators())),
         start.recoveryStage());
   }
 
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    context.outbox().multicast(members, new PeerMessage.Agreement(message));
+    services.outbox().multicast(members, new PeerMessage.Agreement(message));
   }
 
   @Override
   public final void persist(EngineState state, Runnable onDurable) {
-    context.store().appendEngineState(state);
-    context.syncQueue().runAfterSync(onDurable);
+    services.store().appendEngineState(state);
+    services.syncQueue().runAfterSync(onDurable);
   }
 
   @Override
   public final boolean isDiskTrusted() {
-    return context.diskTrust().isTrusted(engine);
+    return services.diskTrust().isTrusted(engine);
   }
 
   @Override
   public final boolean isDiskHung() {
-    return context.diskMonitor().isDiskHung();
+    return services.diskMonitor().isDiskHung();
   }
 
   @Override
   public final long getMedianSyncMs() {
-    return context.diskMonitor().getMedianSyncMs();
+    return services.diskMonitor().getMedianSyncMs();
   }
 
   @Override
   public final boolean hasUncheckedBlocks() {
-    return context.diskTrust().hasUncheckedBlocks();
+    return services.diskTrust().hasUncheckedBlocks();
   }
 
   @Override
   public final boolean isFenced() {
-    return context.diskTrust().isFenced();
+    return services.diskTrust().isFenced();
   }
 
   @Override
   public final boolean isTopLayerRecovered() {
-    return context.diskTrust().isTopLayerRecovered();
+    return services.diskTrust().isTopLayerRecovered();
   }
 
   @Override
   public final Nonce getProcessNonce() {
-    return context.diskTrust().getProcessNonce();
+    return services.diskTrust().getProcessNonce();
   }
 
   @Override
   public final Nonce drawNonce() {
-    return context.diskTrust().drawNonce(engine);
+    return services.diskTrust().drawNonce(engine);
   }
 
   @Override
   public final boolean recordRivalNonce(Proposal proposal, Nonce nonce) {
-    return context.diskTrust().recordRivalNonce(proposal, nonce);
+    return services.diskTrust().recordRivalNonce(proposal, nonce);
   }
 
   @Override
   public final void onUnknownSignature() {
-    context.diskTrust().onUnknownSignature(engine);
+    services.diskTrust().onUnknownSignature(engine);
   }
 
   @Override
   public final void onStageChange(RecoveryStage stage) {
-    context.diskTrust().onStageChange(engine, stage);
+    services.diskTrust().onStageChange(engine, stage);
   }
 
   @Override
   public final void onMisbehavior(int member, String cause) {
-    context.reportMisbehavior(member, cause);
+    services.misbehavior().reportMisbehavior(member, cause);
   }
 
   @Override
   public boolean hasMisbehaved(int member) {
-    return context.hasMisbehaved(member);
+    return services.misbehavior().hasMisbehaved(member);
   }
 }

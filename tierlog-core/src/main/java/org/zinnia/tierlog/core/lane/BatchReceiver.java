@@ -2,7 +2,7 @@ package org.zinnia.tierlog.core.lane;
 
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchRecord;
-import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.Relay;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -12,7 +12,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /** Stores one lane's batches in the order of their chain, and passes them on. */
 final class BatchReceiver {
   private final int self;
-  private final ReplicaStore store;
+  private final BatchStore store;
   private final LaneEnvironment environment;
   private final Lane lane;
   private final LaneChain chain;
@@ -22,7 +22,7 @@ final class BatchReceiver {
 
   BatchReceiver(
       int self,
-      ReplicaStore store,
+      BatchStore store,
       LaneEnvironment environment,
       Lane lane,
       OrphanBuffer orphans,

@@ -7,8 +7,8 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.Keyring;
-import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.RosterHistory;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -29,7 +29,7 @@ public final class Dissemination {
       StepClock clock,
       Outbox outbox,
       RandomGenerator random,
-      ReplicaStore store,
+      BatchStore store,
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment) {
     Epoch epoch = environment.epoch();

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.core.fetch.CongestionControl;
 import org.zinnia.tierlog.core.fetch.Fetcher;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
-import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -36,7 +36,7 @@ final class LaneRepair {
   private static final int BACKOFF_FACTOR = 4;
 
   private final StepClock clock;
-  private final ReplicaStore store;
+  private final BatchStore store;
   private final Timing timing;
   private final CongestionControl flow;
   private final Lane lane;
@@ -68,7 +68,7 @@ final class LaneRepair {
       StepClock clock,
       Outbox outbox,
       RandomGenerator random,
-      ReplicaStore store,
+      BatchStore store,
       Epoch epoch,
       CongestionControl flow,
       Lane lane,

@@ -9,8 +9,8 @@ import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.Keyring;
-import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.relay.ProposalSender;
 import org.zinnia.tierlog.core.relay.Relay;
@@ -49,7 +49,7 @@ final class LaneRuntime {
       StepClock clock,
       Outbox outbox,
       RandomGenerator random,
-      ReplicaStore store,
+      BatchStore store,
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment,
       Lane lane,

@@ -9,8 +9,8 @@ import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.EpochStart;
 import org.zinnia.tierlog.core.context.Outbox;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.TierHost;
+import org.zinnia.tierlog.core.context.TierServices;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.Payload;
@@ -43,18 +43,18 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   private boolean isBundleOverdue;
 
   public LaneValidator(
-      ReplicaContext context,
+      TierServices services,
       EpochStart start,
       Lane lane,
       Mempool mempool,
       BatchPublisher publisher,
       FlowControl flow,
       IntSupplier topLayerLeader) {
-    super(context, lane.getCommittee().getEngine());
+    super(services, lane.getCommittee().getEngine());
     Epoch epoch = start.epoch();
     Parameters parameters = epoch.getParameters();
     ValidatorSet committee = lane.getCommittee();
-    this.outbox = context.outbox();
+    this.outbox = services.outbox();
     this.lane = lane;
     this.mempool = mempool;
     this.publisher = publisher;
@@ -63,8 +63,8 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     EngineConfig config =
         new EngineConfig(
             committee,
-            context.getSelf(),
-            context.getKeys(start.epoch()).voteSigner(),
+            services.outbox().getSelf(),
+            services.keys().selectKeys(start.epoch().getConfiguration()).voteSigner(),
             parameters.laneIntervalMs(),
             epoch.getTiming());
     this.engine = createEngine(config, lane.getChain(), start);

@@ -2,9 +2,12 @@ package org.zinnia.tierlog.core.ordering;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.DiskTrust;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.lane.LaneChain;
+import org.zinnia.tierlog.core.port.BlockStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -25,7 +28,10 @@ final class BlockProcessor {
    */
   private static final int PREFETCH_BLOCKS = 32;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final BlockStore store;
+  private final DiskTrust diskTrust;
+  private final MisbehaviorRecord misbehavior;
   private final Epoch epoch;
   private final List<Lane> lanes;
   private final BlockChain chain;
@@ -34,14 +40,20 @@ final class BlockProcessor {
   private final ExecutedStates executedStates;
 
   BlockProcessor(
-      ReplicaContext context,
+      StepClock clock,
+      BlockStore store,
+      DiskTrust diskTrust,
+      MisbehaviorRecord misbehavior,
       Epoch epoch,
       List<Lane> lanes,
       BlockChain chain,
       BlockInbox inbox,
       BlockRules rules,
       ExecutedStates executedStates) {
-    this.context = context;
+    this.clock = clock;
+    this.store = store;
+    this.diskTrust = diskTrust;
+    this.misbehavior = misbehavior;
     this.epoch = epoch;
     this.lanes = lanes;
     this.chain = chain;
@@ -78,11 +90,11 @@ final class BlockProcessor {
             isBoundary ? List.copyOf(path.subList(1, path.size())) : List.of(),
             log.batches(),
             log.runs());
-    context.diskTrust().inspectBlock(next);
-    if (context.diskTrust().isFenced()) {
+    diskTrust.inspectBlock(next);
+    if (diskTrust.isFenced()) {
       return null;
     }
-    context.store().appendCommit(block);
+    store.appendCommit(block);
     chain.advanceRoot(next.getRef());
     inbox.removeReached();
     for (int lane = 0; lane < lanes.size(); lane++) {
@@ -156,7 +168,7 @@ final class BlockProcessor {
         entry.stage = BlockInbox.Stage.INVALID;
         if (entry.source == BlockInbox.Source.LEADER) {
           int proposer = epoch.getValidators().getLeader(entry.proposal.getView());
-          context.reportMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
+          misbehavior.reportMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
         }
       }
     }
@@ -195,12 +207,12 @@ final class BlockProcessor {
       return "its checkpoint differs from the recomputed one";
     }
     if (entry.source != BlockInbox.Source.STORE) {
-      context.diskTrust().inspectBlock(proposal);
-      context.store().appendBlock(proposal);
+      diskTrust.inspectBlock(proposal);
+      store.appendBlock(proposal);
     }
     chain.add(proposal, log);
     inbox.removeReached();
-    context.clock().requestPoll();
+    clock.requestPoll();
     return null;
   }
 }

@@ -3,7 +3,9 @@ package org.zinnia.tierlog.core.ordering;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.ClockMonitor;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -14,14 +16,25 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
  * enough: whichever record a block takes ends the epoch, and makes all others of its number void.
  */
 final class GovernancePool {
-  private final ReplicaContext context;
+  private final int self;
+  private final StepClock clock;
+  private final ClockMonitor clockMonitor;
+  private final MisbehaviorRecord misbehavior;
   private final Epoch epoch;
 
   private final BitSet faultySenders = new BitSet();
   private @Nullable GovernanceRecord pending;
 
-  GovernancePool(ReplicaContext context, Epoch epoch) {
-    this.context = context;
+  GovernancePool(
+      int self,
+      StepClock clock,
+      ClockMonitor clockMonitor,
+      MisbehaviorRecord misbehavior,
+      Epoch epoch) {
+    this.self = self;
+    this.clock = clock;
+    this.clockMonitor = clockMonitor;
+    this.misbehavior = misbehavior;
     this.epoch = epoch;
   }
 
@@ -31,16 +44,16 @@ final class GovernancePool {
    */
   void onReport(int sender, GovernanceRecord record) {
     // A sender with a slower clock is not at fault for a record that has expired here.
-    long nowMs = context.clock().getWallClockMs();
+    long nowMs = clock.getWallClockMs();
     if (pending != null || faultySenders.get(sender) || record.proposal().expiresAtMs() < nowMs) {
       return;
     }
     String fault = record.findFault(epoch, nowMs);
     if (fault == null) {
       pending = record;
-    } else if (sender != context.getSelf()) {
+    } else if (sender != self) {
       faultySenders.set(sender);
-      context.reportMisbehavior(sender, "invalid governance record: " + fault);
+      misbehavior.reportMisbehavior(sender, "invalid governance record: " + fault);
     }
   }
 
@@ -53,8 +66,8 @@ final class GovernancePool {
    * Returns the record's report, unless it has expired. {@code committed} is the last checkpoint.
    */
   List<PeerMessage> listReports(Checkpoint committed) {
-    if (context.clockMonitor().isClockTrusted()) {
-      pending = findRecord(Math.max(committed.timestampMs(), context.clock().getWallClockMs()));
+    if (clockMonitor.isClockTrusted()) {
+      pending = findRecord(Math.max(committed.timestampMs(), clock.getWallClockMs()));
     }
     return pending == null
         ? List.of()

@@ -12,14 +12,15 @@ import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.context.ClockMonitor;
 import org.zinnia.tierlog.core.context.EpochStart;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.context.StreamCounters;
 import org.zinnia.tierlog.core.context.TierHost;
+import org.zinnia.tierlog.core.context.TierServices;
 import org.zinnia.tierlog.core.flow.FlowControl;
 import org.zinnia.tierlog.core.lane.Lane;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.core.port.BlockStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -41,7 +42,7 @@ public final class TopLayer extends TierHost {
    */
   public static final int CATCH_UP_BLOCKS = 16;
 
-  private final ReplicaContext context;
+  private final TierServices services;
   private final Epoch epoch;
   private final List<Lane> lanes;
   private final FlowControl flow;
@@ -73,30 +74,48 @@ public final class TopLayer extends TierHost {
   private boolean isWorkOverdue;
 
   public TopLayer(
-      ReplicaContext context,
+      TierServices services,
+      BlockStore store,
       EpochStart start,
       List<Lane> lanes,
       FlowControl flow,
       StreamCounters counters,
       ExecutedStates executedStates) {
-    super(context, start.epoch().getValidators().getEngine());
-    this.context = context;
+    super(services, start.epoch().getValidators().getEngine());
+    this.services = services;
     this.epoch = start.epoch();
     this.executedStates = executedStates;
     Parameters parameters = epoch.getParameters();
     BlockRules rules = new BlockRules(epoch, lanes);
     this.chain = new BlockChain(start, counters, lanes);
     this.inbox = new BlockInbox(chain);
-    this.processor = new BlockProcessor(context, epoch, lanes, chain, inbox, rules, executedStates);
-    this.statuses = new StatusTable(epoch, context.getSelf());
-    this.evidencePool = new EvidencePool(context.misbehavior(), epoch, lanes);
-    this.governancePool = new GovernancePool(context, epoch);
-    this.promotionPool = new PromotionPool(context.misbehavior(), epoch);
+    this.processor =
+        new BlockProcessor(
+            services.clock(),
+            store,
+            services.diskTrust(),
+            services.misbehavior(),
+            epoch,
+            lanes,
+            chain,
+            inbox,
+            rules,
+            executedStates);
+    this.statuses = new StatusTable(epoch, services.outbox().getSelf());
+    this.evidencePool = new EvidencePool(services.misbehavior(), epoch, lanes);
+    this.governancePool =
+        new GovernancePool(
+            services.outbox().getSelf(),
+            services.clock(),
+            services.clockMonitor(),
+            services.misbehavior(),
+            epoch);
+    this.promotionPool = new PromotionPool(services.misbehavior(), epoch);
     this.builder =
         new BlockBuilder(
-            context.clock(),
-            context.keys(),
-            context.clockMonitor(),
+            services.clock(),
+            services.keys(),
+            services.clockMonitor(),
             epoch,
             lanes,
             chain,
@@ -106,24 +125,31 @@ public final class TopLayer extends TierHost {
             governancePool,
             promotionPool,
             executedStates);
-    this.reporter = new StatusReporter(context.clock(), epoch, lanes, executedStates);
-    this.probe = new StatusProbe(context.clock(), context.outbox(), epoch, lanes, statuses);
+    this.reporter = new StatusReporter(services.clock(), epoch, lanes, executedStates);
+    this.probe = new StatusProbe(services.clock(), services.outbox(), epoch, lanes, statuses);
 
-    this.monitor = new InclusionMonitor(context.clock(), context.outbox(), epoch, lanes, chain);
-    this.certificationMonitor = new CertificationMonitor(context.clock(), epoch);
+    this.monitor = new InclusionMonitor(services.clock(), services.outbox(), epoch, lanes, chain);
+    this.certificationMonitor = new CertificationMonitor(services.clock(), epoch);
     this.lanes = lanes;
     this.flow = flow;
     EngineConfig config =
         new EngineConfig(
             epoch.getValidators(),
-            context.getSelf(),
-            context.getKeys(epoch).voteSigner(),
+            services.outbox().getSelf(),
+            services.keys().selectKeys(epoch.getConfiguration()).voteSigner(),
             parameters.blockIntervalMs(),
             epoch.getTiming());
     this.engine = createEngine(config, chain, start);
     this.fetcher =
         new BlockFetcher(
-            context.clock(), context.outbox(), context.random(), epoch, flow, engine, chain, inbox);
+            services.clock(),
+            services.outbox(),
+            services.random(),
+            epoch,
+            flow,
+            engine,
+            chain,
+            inbox);
     this.link = createLink();
     this.lastHeldCertificate = engine.getHighestCertificate();
     CommittedBlock last = start.lastBlock();
@@ -294,7 +320,7 @@ public final class TopLayer extends TierHost {
 
   /** Returns false for a learner, and for a member that replays an epoch before its admission. */
   public boolean isVoter() {
-    return epoch.getValidators().contains(context.getSelf());
+    return epoch.getValidators().contains(services.outbox().getSelf());
   }
 
   /** Returns whether a replica that only pulls blocks keeps up with the log. */
@@ -373,10 +399,10 @@ public final class TopLayer extends TierHost {
       // Its descendants repeat its checkpoint, and order nothing.
       return true;
     }
-    long wallClockMs = context.clock().getWallClockMs();
+    long wallClockMs = services.clock().getWallClockMs();
     long minMs = wallClockMs - ClockMonitor.MAX_DRIFT_MS;
     long maxMs = Math.max(base.checkpoint().timestampMs(), wallClockMs + ClockMonitor.MAX_DRIFT_MS);
-    return context.clockMonitor().isClockTrusted()
+    return services.clockMonitor().isClockTrusted()
         && Stream.iterate(
                 proposal,
                 block -> block != null && block.getHeight() > certified.height(),
@@ -414,10 +440,10 @@ public final class TopLayer extends TierHost {
 
   private LeaderLink createLink() {
     return new LeaderLink(
-        context.clock(),
-        context.outbox(),
-        context.random(),
-        context.keys(),
+        services.clock(),
+        services.outbox(),
+        services.random(),
+        services.keys(),
         epoch,
         engine,
         statuses,

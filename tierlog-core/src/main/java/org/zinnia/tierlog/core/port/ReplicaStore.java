@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.Map;
-import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -11,7 +10,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * and become durable in order: after a crash the store holds a prefix of them that includes all
  * synced ones.
  */
-public interface ReplicaStore extends LogStore {
+public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
   /**
    * Returns the state at the opening, after the last {@link #appendSnapshot}, or after the commit
    * that ended the {@link Salvage#getTipLag tip lag}.
@@ -24,19 +23,6 @@ public interface ReplicaStore extends LogStore {
 
   /** Returns the state that the block after {@code height} extends. */
   LogTip readTip(long height);
-
-  /** Appends a batch and returns its position, for {@link #readBatch}. */
-  long appendBatch(Proposal proposal, Bytes body);
-
-  /** Appends a valid block that is not known to be committed. */
-  void appendBlock(Proposal proposal);
-
-  /**
-   * Appends the block that follows a span, a block in a gap, or a {@link Salvage#listLostRanges
-   * lost} one. Below the committed height it may have {@link StoredBatch#ABSENT} batches, and then
-   * still counts as missing.
-   */
-  void appendCommit(CommittedBlock block);
 
   /**
    * Replaces the commit record of a block in a span by one that also has a verified certificate.
@@ -62,18 +48,6 @@ public interface ReplicaStore extends LogStore {
 
   /** Appends a batch that then is one of the {@link Salvage#listOrphans orphans}. */
   void appendOrphan(Proposal proposal, Bytes body);
-
-  void appendEngineState(EngineState state);
-
-  void appendRecoveryMarker(RecoveryMarker marker);
-
-  /** Returns a random id, which changes when the data directory is found to be a copy. */
-  long getDirectoryId();
-
-  /** Returns the height of the block with the last nonce by which this directory started, or 0. */
-  long getNonceHeight();
-
-  void appendNonceHeight(long height);
 
   /** Returns the peers' proofs by member, or none if their file is damaged. */
   Map<Integer, StartProof> readStartProofs();

@@ -4,11 +4,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
@@ -18,11 +21,13 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogLeaves;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Restores missing blocks: first those that damage has cut off the end of the log, then the store's
@@ -44,7 +49,11 @@ public final class Backfill {
 
   private static final System.Logger LOGGER = System.getLogger(Backfill.class.getName());
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final ReplicaListener listener;
 
   private final SourceRotation sources;
   private final BackfillPacer pacer;
@@ -85,16 +94,29 @@ public final class Backfill {
   private long answerBytes;
   private double bestBytesPerMs;
 
-  public Backfill(ReplicaContext context, SyncOptions options) {
-    this.context = context;
-    this.sources = new SourceRotation(context);
-    this.pacer =
-        new BackfillPacer(options.backfillBytesPerSecond(), context.listener().createCpuMeter());
+  public Backfill(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      EpochChain epochs,
+      ReplicaStore store,
+      ReplicaListener listener,
+      MisbehaviorRecord misbehavior,
+      SyncOptions options) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.epochs = epochs;
+    this.store = store;
+    this.listener = listener;
+    this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
+    this.pacer = new BackfillPacer(options.backfillBytesPerSecond(), listener.createCpuMeter());
 
-    this.verifier = new CommitVerifier(context.epochs());
-    this.reads = new DeferredReads(context.listener(), context.clock());
-    this.sweep = new PeerSweep(context, verifier, pacer, reads);
-    this.retryDeadline = context.createDeadline();
+    this.verifier = new CommitVerifier(epochs);
+    this.reads = new DeferredReads(listener, clock);
+    this.sweep =
+        new PeerSweep(
+            clock, outbox, random, epochs, store, listener, misbehavior, verifier, pacer, reads);
+    this.retryDeadline = new Deadline(clock);
   }
 
   /** Reports that live traffic is late, on this replica or in the cluster. */
@@ -113,7 +135,6 @@ public final class Backfill {
 
   /** Returns how many blocks lack their commit record, a batch or their outcomes. */
   public long countMissingBlocks() {
-    ReplicaStore store = context.store();
     return store.getMissingBlockCount()
         + store.getSalvage().getTipLag()
         + store.getOutcomeTransfer().countBlocksWithoutOutcomes();
@@ -129,7 +150,7 @@ public final class Backfill {
    */
   public void poll() {
     try {
-      if (context.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
+      if (clock.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
         if (!sweep.isRunning()) {
           selectRange();
         }
@@ -158,10 +179,10 @@ public final class Backfill {
   }
 
   private void extendRange(SpanExtender current) {
-    pacer.updateRate(context.getNowMs());
+    pacer.updateRate(clock.getNowMs());
 
-    while (current.isSalvageDue() && context.clock().isDue(pacer.getAvailableAtMs())) {
-      pacer.chargeBytes(current.salvageNextBlock(), context.getNowMs());
+    while (current.isSalvageDue() && clock.isDue(pacer.getAvailableAtMs())) {
+      pacer.chargeBytes(current.salvageNextBlock(), clock.getNowMs());
     }
     if (current.getHeight() != lastHeight) {
       lastHeight = current.getHeight();
@@ -177,13 +198,13 @@ public final class Backfill {
     }
     sources.replaceIfOverdue();
     if (current.isComplete() || current.needsRuns()) {
-      context.clock().requestPoll();
-    } else if (sources.isReady() && context.clock().isDue(pacer.getAvailableAtMs())) {
+      clock.requestPoll();
+    } else if (sources.isReady() && clock.isDue(pacer.getAvailableAtMs())) {
       sources.limitTurn(TIMEOUTS_PER_TURN * getTimeoutMs());
       sources.sendRequest(current.createRequest());
       hasProgressed = false;
       requestsSinceProgress++;
-      requestTimeMs = context.getNowMs();
+      requestTimeMs = clock.getNowMs();
       answerBytes = 0;
     }
   }
@@ -217,7 +238,7 @@ public final class Backfill {
       sources.acceptAnswer();
     } else if (extender.addBlocks(sender, answer)) {
       pacer.chargeBytes(
-          (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES, context.getNowMs());
+          (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES, clock.getNowMs());
       sources.acceptAnswer();
     } else if (answer.certificate() == null) {
       sources.skipSource();
@@ -231,7 +252,7 @@ public final class Backfill {
   private void onBatch(int sender, HashedBatch batch) {
 
     if (extender != null && extender.addBatch(sender, batch)) {
-      pacer.chargeBytes(batch.batch().body().getLength(), context.getNowMs());
+      pacer.chargeBytes(batch.batch().body().getLength(), clock.getNowMs());
       hasProgressed = true;
       answerBytes += batch.batch().body().getLength();
       requestsSinceProgress = 0;
@@ -255,7 +276,7 @@ public final class Backfill {
    * One request is outstanding at a time, so a near source is several times as fast as a far one.
    */
   private void replaceSlowSource() {
-    double bytesPerMs = (double) answerBytes / Math.max(1, context.getNowMs() - requestTimeMs);
+    double bytesPerMs = (double) answerBytes / Math.max(1, clock.getNowMs() - requestTimeMs);
     bestBytesPerMs = Math.max(bytesPerMs, bestBytesPerMs * (1 - BEST_RATE_DECAY));
     if (bytesPerMs < bestBytesPerMs / 2) {
       sources.limitTurn(0);
@@ -271,7 +292,6 @@ public final class Backfill {
     }
     extender = null;
     requestsSinceProgress = 0;
-    ReplicaStore store = context.store();
     long tipLag = store.getSalvage().getTipLag();
     isExtendingTip = tipLag > 0;
     if (isExtendingTip) {
@@ -290,7 +310,7 @@ public final class Backfill {
     if (ranges.isEmpty() && store.getOutcomeTransfer().listMissingOutcomes().isEmpty()) {
       stalledHeight = 0;
       // An idle search sets no timer: the next block causes a poll.
-      nextSearchMs = context.getNowMs() + getTimeoutMs();
+      nextSearchMs = clock.getNowMs() + getTimeoutMs();
       return;
     }
     appendLostLeaves();
@@ -302,7 +322,7 @@ public final class Backfill {
     }
     if (store.listGaps().stream().anyMatch(this::trySalvageSpan)) {
       stalledHeight = 0;
-      context.clock().requestPoll();
+      clock.requestPoll();
     } else {
       isSweeping = true;
       sweep.startRound();
@@ -314,7 +334,6 @@ public final class Backfill {
    * proofs need them, and an index file may have the last copy.
    */
   private void appendLostLeaves() {
-    ReplicaStore store = context.store();
     Salvage salvage = store.getSalvage();
     MerkleNodes nodes = salvage.getLogNodes();
     long remainingCount = SyncMessage.LeavesRequest.MAX_LEAVES;
@@ -354,13 +373,7 @@ public final class Backfill {
 
   private SpanExtender createExtender(Span range) {
     return new SpanExtender(
-        context.getSelf(),
-        context.store(),
-        context.epochs(),
-        verifier,
-        reads,
-        context.listener()::requestExecution,
-        range);
+        outbox.getSelf(), store, epochs, verifier, reads, listener::requestExecution, range);
   }
 
   private void onStall(SpanExtender stalled) {
@@ -375,7 +388,7 @@ public final class Backfill {
    * Starts a span at the gap's first detached block from this replica's own files, if they suffice.
    */
   private boolean trySalvageSpan(Span gap) {
-    Salvage salvage = context.store().getSalvage();
+    Salvage salvage = store.getSalvage();
     LogLeaves leaves = reads.runSearch(() -> salvage.findLeaves(gap), "leaves", gap);
     if (leaves == null) {
       return false;
@@ -383,17 +396,15 @@ public final class Backfill {
     long firstIndex = leaves.previousAccumulator().leafCount();
     long leafCount = firstIndex + leaves.leaves().size();
     if (salvage.findMissingLeaf(firstIndex) < leafCount) {
-      context.store().appendLeaves(leaves);
+      store.appendLeaves(leaves);
     }
     CommittedBlock base =
         reads.runSearch(() -> salvage.findNextBlock(gap.baseHeight() + 1), "next block", gap);
     if (base == null || base.getHeight() >= gap.endHeight() || leafCount == 0) {
       return false;
     }
-    context
-        .store()
-        .appendSpanStart(
-            SpanStart.create(base.proposal(), salvage.getLogNodes().getAccumulator(leafCount)));
+    store.appendSpanStart(
+        SpanStart.create(base.proposal(), salvage.getLogNodes().getAccumulator(leafCount)));
     return true;
   }
 
@@ -406,10 +417,10 @@ public final class Backfill {
 
   private boolean isStalled() {
     return requestsSinceProgress
-        > MAX_STALLED_ROUNDS * context.getLatestEpoch().getConfiguration().memberships().size();
+        > MAX_STALLED_ROUNDS * epochs.getLatestEpoch().getConfiguration().memberships().size();
   }
 
   private long getTimeoutMs() {
-    return context.getLatestEpoch().getParameters().blockTimeoutMs();
+    return epochs.getLatestEpoch().getParameters().blockTimeoutMs();
   }
 }

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.fetch.Fetcher;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -14,8 +13,9 @@ import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Limits;
@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Answers peers from the store. It runs on the protocol thread and only queues read tasks.
@@ -43,8 +44,9 @@ public final class HistoryServer {
    */
   private static final int LONG_ANSWER_LOG_BYTES_PER_SECOND = 8 << 20;
 
-  private final ReplicaContext context;
-  private final LogStore store;
+  private final int self;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
   private final Network network;
   private final HistoryReader reader;
   private final IntactPrefixReader prefixReader;
@@ -56,21 +58,26 @@ public final class HistoryServer {
   private final StepClock clock;
 
   public HistoryServer(
-      ReplicaContext context,
+      int self,
+      StepClock clock,
+      EpochChain epochs,
+      ReplicaStore store,
+      ReplicaListener listener,
       Network network,
       Parameters parameters,
       StateTransfer states,
       SyncOptions options) {
-    this.context = context;
-    this.store = context.store();
+    this.self = self;
+    this.epochs = epochs;
+    this.store = store;
     this.network = network;
-    this.reader = new HistoryReader(context.store(), network, context.epochs());
-    this.prefixReader = new IntactPrefixReader(context.store(), network, reader);
-    this.sweepReader = new SweepReader(context.store(), network);
-    this.snapshots = new SnapshotSource(context, network, states, options);
-    Predicate<Runnable> readThreads = context.listener()::submitRead;
+    this.reader = new HistoryReader(store, network, epochs);
+    this.prefixReader = new IntactPrefixReader(store, network, reader);
+    this.sweepReader = new SweepReader(store, network);
+    this.snapshots = new SnapshotSource(clock, epochs, store, network, states, options);
+    Predicate<Runnable> readThreads = listener::submitRead;
     int timeoutMs = 2 * parameters.blockTimeoutMs();
-    this.clock = context.clock();
+    this.clock = clock;
     this.bulkRate = new ServingRate(options.totalBytesPerSecond(), clock.getNowMs());
     this.recentReads =
         new ReadQueue(
@@ -117,11 +124,11 @@ public final class HistoryServer {
 
   /** A lane has one request outstanding, so its replay gets one answer for each round trip. */
   private boolean needsLongAnswers(int peer) {
-    Epoch epoch = context.getLatestEpoch();
+    Epoch epoch = epochs.getLatestEpoch();
     return getLogBytesPerSecond() >= LONG_ANSWER_LOG_BYTES_PER_SECOND
         && epoch.getValidators().contains(peer)
-        && epoch.getValidators().contains(context.getSelf())
-        && !epoch.getMember(peer).region().equals(epoch.getMember(context.getSelf()).region());
+        && epoch.getValidators().contains(self)
+        && !epoch.getMember(peer).region().equals(epoch.getMember(self).region());
   }
 
   /** Sends committed blocks above the requester's, ending with one that has a certificate. */
@@ -157,15 +164,14 @@ public final class HistoryServer {
   public void serveIntactPrefix(int peer, PeerMessage.Scoped message) {
     EngineId engine = message.engine();
     int lastEpoch = store.getBoundaries().size();
-    if (engine.epoch() > Math.min(lastEpoch, context.getLatestEpoch().getNumber())
+    if (engine.epoch() > Math.min(lastEpoch, epochs.getLatestEpoch().getNumber())
         || store.getContiguousHeight(0) < store.getCommittedHeight()
-        || !context.store().getSalvage().listLostRanges().isEmpty()) {
+        || !store.getSalvage().listLostRanges().isEmpty()) {
       return;
     }
     switch (message) {
       case BatchRequest request
-          when MessageReader.isValidIn(
-              context.epochs().getEpoch(engine.epoch()), request, List.of()) ->
+          when MessageReader.isValidIn(epochs.getEpoch(engine.epoch()), request, List.of()) ->
           serveBatches(peer, request, List.of());
       case BlockRequest request when engine.epoch() < lastEpoch ->
           serveCommittedBlocks(peer, request);

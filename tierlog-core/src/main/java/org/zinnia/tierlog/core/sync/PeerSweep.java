@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
@@ -22,9 +25,12 @@ import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Asks each peer in turn for everything that this replica still lacks: blocks, the intact parts of
@@ -68,7 +74,11 @@ final class PeerSweep {
 
   private record Answer(int sender, SyncMessage message) {}
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final ReplicaListener listener;
   private final DeferredReads reads;
   private final CommitVerifier verifier;
   private final CertificateCopy certificates;
@@ -100,14 +110,27 @@ final class PeerSweep {
   private long completableHeight;
 
   PeerSweep(
-      ReplicaContext context, CommitVerifier verifier, BackfillPacer pacer, DeferredReads reads) {
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      EpochChain epochs,
+      ReplicaStore store,
+      ReplicaListener listener,
+      MisbehaviorRecord misbehavior,
+      CommitVerifier verifier,
+      BackfillPacer pacer,
+      DeferredReads reads) {
     this.reads = reads;
-    this.context = context;
+    this.clock = clock;
+    this.outbox = outbox;
+    this.epochs = epochs;
+    this.store = store;
+    this.listener = listener;
     this.verifier = verifier;
-    this.certificates = new CertificateCopy(context.store(), context.epochs(), reads);
+    this.certificates = new CertificateCopy(store, epochs, reads);
     this.pacer = pacer;
-    this.idlePause = context.createDeadline();
-    this.sources = new SourceRotation(context);
+    this.idlePause = new Deadline(clock);
+    this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
   }
 
   /** Gives each peer one turn, unless a block becomes completable first. */
@@ -136,25 +159,25 @@ final class PeerSweep {
   void resetAnswers() {
     exhaustedPeers.clear();
     cursorsByPeer.clear();
-    damageCount = context.store().getSalvage().getDamageCount();
+    damageCount = store.getSalvage().getDamageCount();
   }
 
   /** Returns the other active members that are not exhausted. */
   List<Integer> listPossibleSources() {
-    boolean isCurrent = damageCount == context.store().getSalvage().getDamageCount();
+    boolean isCurrent = damageCount == store.getSalvage().getDamageCount();
     return listPeers().stream()
         .filter(peer -> !isCurrent || !exhaustedPeers.contains(peer))
         .toList();
   }
 
   private List<Integer> listPeers() {
-    return context.getLatestEpoch().getConfiguration().listVoters().stream()
-        .filter(member -> member != context.getSelf())
+    return epochs.getLatestEpoch().getConfiguration().listVoters().stream()
+        .filter(member -> member != outbox.getSelf())
         .toList();
   }
 
   void poll() {
-    if (damageCount != context.store().getSalvage().getDamageCount()) {
+    if (damageCount != store.getSalvage().getDamageCount()) {
       resetAnswers();
     }
     Answer answer = deferredAnswer;
@@ -167,16 +190,16 @@ final class PeerSweep {
       failTurn();
     }
     if (isWriting) {
-      context.clock().schedulePoll(context.getNowMs() + WRITE_POLL_MS);
+      clock.schedulePoll(clock.getNowMs() + WRITE_POLL_MS);
     } else if (isRunning()
         && idlePause.hasExpired()
         && sources.isReady()
-        && context.clock().isDue(pacer.getAvailableAtMs())) {
+        && clock.isDue(pacer.getAvailableAtMs())) {
       if (copy != null) {
         sendRequest(Objects.requireNonNull(copy.getRequest()));
       } else if (download != null) {
         sendRequest(download.createRequest());
-      } else if (context.getNowMs() >= turnEndMs || !requestNextItem()) {
+      } else if (clock.getNowMs() >= turnEndMs || !requestNextItem()) {
         sources.skipSource();
         endTurn();
       }
@@ -190,7 +213,7 @@ final class PeerSweep {
     if (cursor.hasOfferedData) {
       exhaustedPeers.remove(peer);
     }
-    List<Span> ranges = Backfill.listMissingRanges(context.store());
+    List<Span> ranges = Backfill.listMissingRanges(store);
     for (Span range : ranges) {
       if (range.endHeight() >= cursor.height) {
         startCopy(range, Math.max(cursor.height, range.baseHeight() + 1));
@@ -199,7 +222,7 @@ final class PeerSweep {
     }
     for (Span range : ranges) {
       if (range.endHeight() > cursor.aliasedHeight) {
-        Span aliases = BlockCopy.readAliasRange(context.store(), range);
+        Span aliases = BlockCopy.readAliasRange(store, range);
         long height = Math.max(cursor.aliasHeight, aliases.baseHeight() + 1);
         if (aliases.containsHeight(height)) {
           startCopy(range, height);
@@ -211,8 +234,7 @@ final class PeerSweep {
     if (requestCertificate(ranges)) {
       return true;
     }
-    for (OutcomeTransfer.MissingOutcomes range :
-        context.store().getOutcomeTransfer().listMissingOutcomes()) {
+    for (OutcomeTransfer.MissingOutcomes range : store.getOutcomeTransfer().listMissingOutcomes()) {
       long firstIndex = Math.max(cursor.leafIndex, range.firstIndex());
       if (firstIndex < range.endIndex()) {
         outcomeAccumulator = range.accumulator();
@@ -226,8 +248,7 @@ final class PeerSweep {
       }
     }
     OrphanCopy orphans =
-        orphanCopiesByPeer.computeIfAbsent(
-            peer, _ -> new OrphanCopy(context.store(), context.epochs(), reads));
+        orphanCopiesByPeer.computeIfAbsent(peer, _ -> new OrphanCopy(store, epochs, reads));
     SyncMessage.Request request = orphans.getRequest();
     if (request != null && !ranges.isEmpty()) {
       orphanCopy = orphans;
@@ -238,7 +259,7 @@ final class PeerSweep {
     cursorsByPeer.remove(peer);
     if (!cursor.hasOfferedData && !exhaustedPeers.add(peer)) {
       // It is asked again only because it may restore a backup.
-      idlePause.restart(context.getLatestEpoch().getParameters().blockTimeoutMs());
+      idlePause.restart(epochs.getLatestEpoch().getParameters().blockTimeoutMs());
     }
     return false;
   }
@@ -260,7 +281,7 @@ final class PeerSweep {
   }
 
   private void startCopy(Span range, long height) {
-    copy = new BlockCopy(context.store(), context.epochs(), verifier, reads, range, height);
+    copy = new BlockCopy(store, epochs, verifier, reads, range, height);
     sendRequest(Objects.requireNonNull(copy.getRequest()));
   }
 
@@ -378,8 +399,7 @@ final class PeerSweep {
   private void startDownload(Leaves answer) {
     long leafIndex = answer.request().firstIndex();
     BlockRuns own =
-        reads.runSearch(
-            () -> context.store().getSalvage().findNextRuns(leafIndex), "runs", leafIndex);
+        reads.runSearch(() -> store.getSalvage().findNextRuns(leafIndex), "runs", leafIndex);
     if (own != null && own.leafIndex() == leafIndex) {
       download =
           new CodesDownload(
@@ -413,10 +433,10 @@ final class PeerSweep {
     isWriting = true;
     Runnable write =
         () -> {
-          context.store().getOutcomeTransfer().writeLeaves(previous, leaves);
+          store.getOutcomeTransfer().writeLeaves(previous, leaves);
           isWriting = false;
         };
-    if (!context.listener().submitRead(write)) {
+    if (!listener.submitRead(write)) {
       isWriting = false;
       cursor.leafIndex = previous.leafCount();
     }
@@ -425,7 +445,7 @@ final class PeerSweep {
   private void acceptAnswer(SyncMessage answer) {
     sources.acceptAnswer();
     pacer.chargeBytes(
-        (long) HistoryReader.RECORD_COST_BYTES + answer.toBytes().getLength(), context.getNowMs());
+        (long) HistoryReader.RECORD_COST_BYTES + answer.toBytes().getLength(), clock.getNowMs());
   }
 
   private void endCopy(BlockCopy ended) {
@@ -466,8 +486,8 @@ final class PeerSweep {
 
   private void startTurn() {
     turnEndMs =
-        context.getNowMs()
-            + (long) TIMEOUTS_PER_TURN * context.getLatestEpoch().getParameters().blockTimeoutMs();
-    context.clock().requestPoll();
+        clock.getNowMs()
+            + (long) TIMEOUTS_PER_TURN * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
+    clock.requestPoll();
   }
 }

@@ -2,10 +2,13 @@ package org.zinnia.tierlog.core.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
@@ -23,6 +26,7 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Fetches a certified snapshot while the replica is far behind, or its replay is stalled, as at a
@@ -77,16 +81,24 @@ public final class SnapshotFetcher {
    */
   private record Download(SnapshotManifest manifest, ChunkAssembler chunks, long cancelHeight) {}
 
-  public SnapshotFetcher(ReplicaContext context, StateTransfer states, SyncOptions options) {
+  public SnapshotFetcher(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      EpochChain epochs,
+      ReplicaStore store,
+      MisbehaviorRecord misbehavior,
+      StateTransfer states,
+      SyncOptions options) {
 
-    this.store = context.store();
+    this.store = store;
     this.states = states;
     this.options = options;
-    this.sources = new SourceRotation(context);
-    this.laterEpochExpiry = context.createDeadline();
-    this.replayEnd = context.createDeadline();
-    this.stallDeadline = context.createDeadline();
-    this.verifiedEpoch = context.epochs().getEpoch(0);
+    this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
+    this.laterEpochExpiry = new Deadline(clock);
+    this.replayEnd = new Deadline(clock);
+    this.stallDeadline = new Deadline(clock);
+    this.verifiedEpoch = epochs.getEpoch(0);
   }
 
   /**

@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -16,9 +16,11 @@ import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Offers this replica's certified state to peers. An offered state is <em>pinned</em> in memory, so
@@ -64,7 +66,8 @@ final class SnapshotSource {
     }
   }
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final EpochChain epochs;
   private final LogStore store;
   private final Network network;
   private final StateTransfer states;
@@ -74,9 +77,15 @@ final class SnapshotSource {
   private final Deque<Pin> pins = new ArrayDeque<>();
 
   SnapshotSource(
-      ReplicaContext context, Network network, StateTransfer states, SyncOptions options) {
-    this.context = context;
-    this.store = context.store();
+      StepClock clock,
+      EpochChain epochs,
+      ReplicaStore store,
+      Network network,
+      StateTransfer states,
+      SyncOptions options) {
+    this.clock = clock;
+    this.epochs = epochs;
+    this.store = store;
     this.network = network;
     this.states = states;
     this.options = options;
@@ -92,7 +101,7 @@ final class SnapshotSource {
     Pin pin =
         pins.stream().filter(held -> held.getHeight() == request.height()).findAny().orElse(null);
     if (pin != null) {
-      pin.lastUseMs = context.getNowMs();
+      pin.lastUseMs = clock.getNowMs();
     }
     return () -> {
       Bytes encoding = pin == null ? Bytes.EMPTY : pin.getEncoding();
@@ -104,7 +113,7 @@ final class SnapshotSource {
   }
 
   void poll() {
-    pins.removeIf(pin -> context.clock().isDue(pin.lastUseMs + PIN_IDLE_TIMEOUT_MS));
+    pins.removeIf(pin -> clock.isDue(pin.lastUseMs + PIN_IDLE_TIMEOUT_MS));
   }
 
   private @Nullable Pin pinState(SnapshotRequest request) {
@@ -112,13 +121,13 @@ final class SnapshotSource {
     if (latest == null || states.estimateStateBytes(latest) > options.maxStateBytes()) {
       return null;
     }
-    Pin fresh = new Pin(latest, context.getNowMs());
+    Pin fresh = new Pin(latest, clock.getNowMs());
     // A state that came from a snapshot is offered only once its block has been backfilled.
     boolean hasBlock = store.getContiguousHeight(fresh.getHeight() - 1) >= fresh.getHeight();
     // Age is in time, not in blocks: the log may be stopped until the requester has caught up.
     long minAgeMs =
         (long) options.snapshotLagBlocks()
-            * context.getLatestEpoch().getParameters().blockIntervalMs()
+            * epochs.getLatestEpoch().getParameters().blockIntervalMs()
             / 2;
     boolean isDue = pins.isEmpty() || fresh.createdAtMs - pins.getLast().createdAtMs > minAgeMs;
     if (isDue && hasBlock && fresh.satisfies(request)) {
@@ -131,7 +140,7 @@ final class SnapshotSource {
     if (pin == null || !pin.satisfies(request)) {
       return null;
     }
-    pin.lastUseMs = context.getNowMs();
+    pin.lastUseMs = clock.getNowMs();
     return pin;
   }
 

@@ -3,12 +3,16 @@ package org.zinnia.tierlog.core.sync;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.core.context.ReplicaContext;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.context.MisbehaviorRecord;
+import org.zinnia.tierlog.core.context.Outbox;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * The one peer that a transfer is asking, and its one outstanding request. Sources take turns in a
@@ -19,7 +23,11 @@ final class SourceRotation {
   private static final int TIMEOUTS_PER_DOUBLING = 4;
   private static final int MAX_DOUBLINGS = 3;
 
-  private final ReplicaContext context;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final RandomGenerator random;
+  private final EpochChain epochs;
+  private final MisbehaviorRecord misbehavior;
 
   private final List<Integer> peers = new ArrayList<>();
   private final Deadline deadline;
@@ -31,10 +39,19 @@ final class SourceRotation {
   /** The configuration whose voters are {@link #peers}; null before the first request. */
   private @Nullable Configuration peerConfiguration;
 
-  SourceRotation(ReplicaContext context) {
-    this.context = context;
+  SourceRotation(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      EpochChain epochs,
+      MisbehaviorRecord misbehavior) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.random = random;
+    this.epochs = epochs;
+    this.misbehavior = misbehavior;
 
-    this.deadline = context.createDeadline();
+    this.deadline = new Deadline(clock);
   }
 
   /** Returns whether the next request may be sent. */
@@ -44,15 +61,15 @@ final class SourceRotation {
 
   /** Returns the source of the next request. */
   int selectSource() {
-    Configuration configuration = context.getLatestEpoch().getConfiguration();
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
     if (!configuration.equals(peerConfiguration)) {
       peerConfiguration = configuration;
       peers.clear();
       peers.addAll(configuration.listVoters());
-      peers.remove(Integer.valueOf(context.getSelf()));
+      peers.remove(Integer.valueOf(outbox.getSelf()));
       sourceIndex = 0;
-      Collections.shuffle(peers, context.random());
-      turnStartMs = context.getNowMs();
+      Collections.shuffle(peers, random);
+      turnStartMs = clock.getNowMs();
     }
     return getSource();
   }
@@ -66,9 +83,9 @@ final class SourceRotation {
     int source = selectSource();
     request = next;
     deadline.restart(
-        (2L * context.getLatestEpoch().getParameters().blockTimeoutMs())
+        (2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs())
             << Math.min(MAX_DOUBLINGS, doublingCount));
-    context.outbox().send(source, new PeerMessage.Sync(next));
+    outbox.send(source, new PeerMessage.Sync(next));
   }
 
   /** Returns the request that {@code sender} has yet to answer, if any. */
@@ -102,18 +119,18 @@ final class SourceRotation {
 
   /** Replaces a source that lacks the data. The pause limits the rate while all sources do. */
   void skipSource() {
-    startNextTurn(context.getLatestEpoch().getParameters().roundTripMs());
+    startNextTurn(epochs.getLatestEpoch().getParameters().roundTripMs());
   }
 
   /** Reports and replaces a source whose answer no correct replica sends. */
   void rejectSource(String cause) {
-    context.reportMisbehavior(getSource(), cause);
+    misbehavior.reportMisbehavior(getSource(), cause);
     startNextTurn(0);
   }
 
   /** Replaces the source, between two requests, once it has had its turn for {@code turnMs}. */
   void limitTurn(long turnMs) {
-    if (context.getNowMs() - turnStartMs >= turnMs) {
+    if (clock.getNowMs() - turnStartMs >= turnMs) {
       startNextTurn(0);
     }
   }
@@ -125,7 +142,7 @@ final class SourceRotation {
   private void startNextTurn(int delayMs) {
     request = null;
     sourceIndex++;
-    turnStartMs = context.getNowMs();
+    turnStartMs = clock.getNowMs();
     deadline.restart(delayMs);
   }
 }

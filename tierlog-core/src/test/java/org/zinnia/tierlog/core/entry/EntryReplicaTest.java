@@ -21,15 +21,15 @@ class EntryReplicaTest {
   private final Epoch epoch = fixture.start.epoch();
   private final EntryReplica entry =
       new EntryReplica(
-          fixture.context.clock(),
-          fixture.context.outbox(),
-          fixture.context.random(),
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
           epoch,
           fixture.lanes,
           new FlowControl(
-              fixture.context.clock(),
-              fixture.context.store(),
-              fixture.context.listener(),
+              fixture.clock,
+              fixture.store,
+              fixture.listener,
               epoch.getTiming(),
               epoch.getParameters().laneWindowBytes(),
               1),
@@ -70,7 +70,7 @@ class EntryReplicaTest {
     assertThat(entry.getLogCondition()).isEqualTo(LogCondition.STALLED);
     assertThat(fixture.countSentMessages()).isEqualTo(10);
 
-    fixture.context.clock().setTime(3L * epoch.getTiming().targetDelayMs(), 0);
+    fixture.clock.setTime(3L * epoch.getTiming().targetDelayMs(), 0);
     assertThat(isAccepted(1, 0, 10, 50_000)).isTrue();
     assertThat(fixture.countSentMessages()).isEqualTo(10);
   }

@@ -24,17 +24,17 @@ class FetcherTest {
   private final int timeoutMs = epoch.getTiming().requestTimeoutMs();
   private final FlowControl flow =
       new FlowControl(
-          fixture.context.clock(),
-          fixture.context.store(),
-          fixture.context.listener(),
+          fixture.clock,
+          fixture.store,
+          fixture.listener,
           epoch.getTiming(),
           epoch.getParameters().laneWindowBytes(),
           2);
   private final Fetcher fetcher =
       new Fetcher(
-          fixture.context.clock(),
-          fixture.context.outbox(),
-          fixture.context.random(),
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
           epoch,
           flow,
           epoch.getCommittees().getFirst());
@@ -130,7 +130,7 @@ class FetcherTest {
   }
 
   private boolean isReadyAt(long nowMs) {
-    fixture.context.clock().setTime(nowMs, 0);
+    fixture.clock.setTime(nowMs, 0);
     return fetcher.pollReady();
   }
 }

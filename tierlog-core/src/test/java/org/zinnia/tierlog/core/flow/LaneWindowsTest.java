@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.LaneFixture;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
@@ -54,13 +53,13 @@ class LaneWindowsTest {
 
     Model(int roundTripMs, int baseDelayMs) {
       this.parameters = Parameters.derive(roundTripMs, 2, LANE_COUNT);
-      ReplicaContext context = new LaneFixture(CLUSTER, RecoveryMarker.NONE).context;
-      this.clock = context.clock();
+      LaneFixture fixture = new LaneFixture(CLUSTER, RecoveryMarker.NONE);
+      this.clock = fixture.clock;
       this.flow =
           new FlowControl(
-              context.clock(),
-              context.store(),
-              context.listener(),
+              fixture.clock,
+              fixture.store,
+              fixture.listener,
               Timing.derive(parameters),
               parameters.laneWindowBytes(),
               LANE_COUNT);
@@ -184,12 +183,15 @@ class LaneWindowsTest {
     Model model = new Model(CONTINENTAL_ROUND_TRIP_MS, 450);
     model.offerLoad(LANE_COUNT, 96);
     model.runFor(10);
+    LaneFixture fixture = new LaneFixture(CLUSTER, RecoveryMarker.NONE);
     FlowControl next =
-        new LaneFixture(CLUSTER, RecoveryMarker.NONE)
-            .createFlowControl(
-                Timing.derive(model.parameters),
-                model.parameters.laneWindowBytes(),
-                LANE_COUNT / 2);
+        new FlowControl(
+            fixture.clock,
+            fixture.store,
+            fixture.listener,
+            Timing.derive(model.parameters),
+            model.parameters.laneWindowBytes(),
+            LANE_COUNT / 2);
 
     next.inheritRates(model.flow);
 

@@ -26,9 +26,9 @@ class PacerTest {
     Pacer pacer =
         new Pacer(
             new FlowControl(
-                fixture.context.clock(),
-                fixture.context.store(),
-                fixture.context.listener(),
+                fixture.clock,
+                fixture.store,
+                fixture.listener,
                 Timing.derive(parameters),
                 parameters.laneWindowBytes(),
                 1),

@@ -23,11 +23,7 @@ class BundleWatchTest {
       new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
   private final BundleWatch watch =
       new BundleWatch(
-          fixture.context.clock(),
-          fixture.context.outbox(),
-          TIMEOUT_MS,
-          new EngineId(0, 0),
-          fixture.counters);
+          fixture.clock, fixture.outbox, TIMEOUT_MS, new EngineId(0, 0), fixture.counters);
   private final List<Integer> forwardedMembers = new ArrayList<>();
 
   @Test
@@ -72,9 +68,9 @@ class BundleWatchTest {
   private boolean pollFor(int durationMs, boolean isCongested) {
     boolean isOverdue = false;
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-      fixture.context.clock().setTime(fixture.context.getNowMs() + 1, 0);
+      fixture.clock.setTime(fixture.clock.getNowMs() + 1, 0);
       isOverdue = watch.poll(LEADER, () -> isCongested, 0);
-      Envelope forwarded = fixture.context.outbox().takeLoopback();
+      Envelope forwarded = fixture.outbox.takeLoopback();
       if (forwarded != null) {
         forwardedMembers.add(forwarded.bundles().getFirst().getHeader().stream().member());
       }

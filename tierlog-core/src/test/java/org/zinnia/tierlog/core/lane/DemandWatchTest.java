@@ -32,16 +32,15 @@ class DemandWatchTest {
       new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
   private final Lane lane = fixture.lanes.getFirst();
   private final DemandWatch watch =
-      new DemandWatch(
-          fixture.context.clock(), fixture.context.outbox(), TIMEOUT_MS, lane, fixture.counters);
+      new DemandWatch(fixture.clock, fixture.outbox, TIMEOUT_MS, lane, fixture.counters);
   private final LaneIntake intake =
       new LaneIntake(
-          fixture.context.clock(),
-          fixture.context.outbox(),
+          fixture.clock,
+          fixture.outbox,
           Parameters.derive(1, 2, Limits.MAX_COMMITTEES),
           lane.getCommittee().getEngine(),
           fixture.counters,
-          new BundleRateLimit(fixture.context.clock(), 4000, () -> false));
+          new BundleRateLimit(fixture.clock, 4000, () -> false));
   private final VerifiedBundle omitted =
       fixture.cluster.createBundle(new StreamId(1, 1), 0, 1, 100);
   private boolean isServed;
@@ -67,7 +66,7 @@ class DemandWatchTest {
     Deque<List<VerifiedBundle>> pipeline = new ArrayDeque<>();
     long sequence = 0;
     for (int step = 0; step < STEP_COUNT && !isServed; step++) {
-      fixture.context.clock().setTime((long) step * STEP_MS, 0);
+      fixture.clock.setTime((long) step * STEP_MS, 0);
       while (offerBundle(
           fixture.cluster.createBundle(new StreamId(member, 0), sequence, 1, byteCount))) {
         sequence++;
@@ -75,7 +74,7 @@ class DemandWatchTest {
       if (watch.pollDemands(LEADER, false)) {
         return true;
       }
-      if (fixture.context.outbox().takeLoopback() != null && !isCensoring) {
+      if (fixture.outbox.takeLoopback() != null && !isCensoring) {
         intake.onBundle(3, Route.DEMANDED, omitted);
       }
       pipeline.add(
@@ -92,6 +91,6 @@ class DemandWatchTest {
   /** Returns false if the leader sends a refusal. */
   private boolean offerBundle(VerifiedBundle bundle) {
     intake.onBundle(LEADER, Route.ENTRY, bundle);
-    return fixture.context.outbox().takeLoopback() == null;
+    return fixture.outbox.takeLoopback() == null;
   }
 }

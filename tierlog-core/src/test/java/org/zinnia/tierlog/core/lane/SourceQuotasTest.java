@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.LaneFixture;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.relay.RelayExemption;
 import org.zinnia.tierlog.core.relay.RelayPlan;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -28,7 +29,20 @@ class SourceQuotasTest {
       new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
   private final Epoch epoch = fixture.start.epoch();
   private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
-  private final Dissemination dissemination = fixture.startLanes();
+  private final Dissemination dissemination =
+      new Dissemination(
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
+          fixture.store,
+          fixture.misbehavior,
+          new LaneEnvironment(
+              epoch,
+              fixture.lanes,
+              new IdleLinks(),
+              new RelayExemption(1, () -> false),
+              _ -> {},
+              () -> false));
 
   @Test
   void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {
@@ -58,7 +72,7 @@ class SourceQuotasTest {
 
     long storedBytes = 0;
     for (int nowMs = 0; nowMs < DURATION_MS; nowMs += 500) {
-      fixture.context.clock().setTime(nowMs, 0);
+      fixture.clock.setTime(nowMs, 0);
       ProposalRef root = lane.getChain().getRoot();
       for (int count = 0;
           count < 20 && lane.getChain().getNewest().height() == root.height() + count;

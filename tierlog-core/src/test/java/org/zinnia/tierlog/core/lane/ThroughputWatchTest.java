@@ -38,15 +38,15 @@ class ThroughputWatchTest {
     LaneFixture fixture = new LaneFixture(new SigningCluster(4, 1), RecoveryMarker.NONE);
     FlowControl flow =
         new FlowControl(
-            fixture.context.clock(),
-            fixture.context.store(),
-            fixture.context.listener(),
+            fixture.clock,
+            fixture.store,
+            fixture.listener,
             Timing.derive(parameters),
             parameters.laneWindowBytes(),
             1);
-    ThroughputWatch watch = new ThroughputWatch(fixture.context.clock(), flow, 0);
+    ThroughputWatch watch = new ThroughputWatch(fixture.clock, flow, 0);
     for (long nowMs = 0; nowMs < MAX_DURATION_MS; nowMs += STEP_MS) {
-      fixture.context.clock().setTime(nowMs, 0);
+      fixture.clock.setTime(nowMs, 0);
       flow.onOverloadNotice(0);
       watch.onCommitted(committedCostPerMs * STEP_MS);
       if (watch.poll(1, () -> 0)) {

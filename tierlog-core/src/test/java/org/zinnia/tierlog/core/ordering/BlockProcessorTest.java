@@ -52,7 +52,16 @@ class BlockProcessorTest {
     inbox.add(boundary, BlockInbox.Source.PULL);
 
     new BlockProcessor(
-            fixture.context, epoch, fixture.lanes, chain, inbox, rules, new ExecutedStates())
+            fixture.clock,
+            fixture.store,
+            fixture.diskTrust,
+            fixture.misbehavior,
+            epoch,
+            fixture.lanes,
+            chain,
+            inbox,
+            rules,
+            new ExecutedStates())
         .validateBlocks(isCertified ? boundary.getRef() : parent.ref());
 
     assertThat(chain.holds(boundary.getRef())).isEqualTo(isCertified);

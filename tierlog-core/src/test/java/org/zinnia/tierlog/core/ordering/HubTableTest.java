@@ -15,13 +15,8 @@ class HubTableTest {
     LaneFixture fixture = new LaneFixture(new SigningCluster(17, 1), RecoveryMarker.NONE);
     Epoch epoch = fixture.start.epoch();
     HubTable hubs =
-        new HubTable(
-            fixture.context.getSelf(),
-            fixture.context.clock(),
-            fixture.context.random(),
-            epoch,
-            _ -> false);
-    List<List<Integer>> groups = HubTable.listGroups(epoch, fixture.context.getSelf());
+        new HubTable(fixture.outbox.getSelf(), fixture.clock, fixture.random, epoch, _ -> false);
+    List<List<Integer>> groups = HubTable.listGroups(epoch, fixture.outbox.getSelf());
     List<Integer> members = groups.stream().flatMap(List::stream).toList();
     members.forEach(hubs::onBypass);
     hubs.onProposal();
@@ -33,7 +28,7 @@ class HubTableTest {
     members.forEach(hubs::onBypass);
     hubs.onDirectProposal();
     hubs.onBypass(members.getFirst());
-    fixture.context.clock().setTime(4L * epoch.getTiming().blockTimeoutMs(), 0);
+    fixture.clock.setTime(4L * epoch.getTiming().blockTimeoutMs(), 0);
     hubs.onProposal();
     assertThat(hubs.listRoutes())
         .extracting(HubTable.Route::hub)

@@ -114,8 +114,7 @@ class SequencerTest {
             ++height, log, stream -> nextSequences.getOrDefault(stream, 0L), cut, fixture.lanes);
     nextSequences.putAll(log.nextSequences());
     for (StoredRun run : log.runs()) {
-      Bytes body =
-          fixture.context.store().readBatch(log.batches().get(run.batchIndex()).position()).body();
+      Bytes body = fixture.store.readBatch(log.batches().get(run.batchIndex()).position()).body();
       assertThat(
               Decoder.decodeAll(body.slice(run.offset(), run.length()), Bundle::decode)
                   .computeHeader())

@@ -30,7 +30,7 @@ class RosterHistoryTest {
   private final int leader = committee.getLeader(VIEW);
   private final RosterHistory history =
       new RosterHistory(
-          0, new LaneFixture(cluster, RecoveryMarker.NONE).context.misbehavior(), epoch, committee);
+          0, new LaneFixture(cluster, RecoveryMarker.NONE).misbehavior, epoch, committee);
 
   @Test
   void onlyTheProvenLeaderCanChangeTheSupplier() {

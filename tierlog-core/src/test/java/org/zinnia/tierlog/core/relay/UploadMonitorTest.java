@@ -20,8 +20,7 @@ class UploadMonitorTest {
   private final Epoch epoch = fixture.start.epoch();
   private final EngineId engine = epoch.getCommittees().getFirst().getEngine();
   private final UploadMonitor monitor =
-      new UploadMonitor(
-          fixture.context.clock(), fixture.context.outbox(), epoch.getTiming(), engine);
+      new UploadMonitor(fixture.clock, fixture.outbox, epoch.getTiming(), engine);
 
   @Test
   void aLongPathIsNoQueue() {
@@ -36,7 +35,7 @@ class UploadMonitorTest {
     assertThat(monitor.computeQueueDelayMs()).isZero();
     probeReceivers(0, 50, 70, 90);
     assertThat(monitor.computeQueueDelayMs()).isEqualTo(50);
-    setTime(fixture.context.getNowMs() + epoch.getTiming().laneTimeoutMs());
+    setTime(fixture.clock.getNowMs() + epoch.getTiming().laneTimeoutMs());
     assertThat(monitor.computeQueueDelayMs()).isZero();
   }
 
@@ -69,7 +68,7 @@ class UploadMonitorTest {
 
   /** Probes members 1, 2 and so on, whose echoes are late by the ascending {@code delaysMs}. */
   private void probeReceivers(int... delaysMs) {
-    long sentMs = fixture.context.getNowMs();
+    long sentMs = fixture.clock.getNowMs();
     for (int index = 0; index < delaysMs.length; index++) {
       monitor.beforePush(List.of(index + 1), BATCH_BYTES);
     }
@@ -80,6 +79,6 @@ class UploadMonitorTest {
   }
 
   private void setTime(long nowMs) {
-    fixture.context.clock().setTime(nowMs, nowMs);
+    fixture.clock.setTime(nowMs, nowMs);
   }
 }

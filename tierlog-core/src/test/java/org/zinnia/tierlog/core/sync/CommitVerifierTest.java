@@ -26,7 +26,7 @@ class CommitVerifierTest {
   private final QuorumCertificate genesis =
       cluster.getEpoch().getValidators().getGenesisCertificate();
   private final Payload payload = cluster.createPayload(genesis.statement().engine());
-  private final CommitVerifier verifier = new CommitVerifier(fixture.context.epochs());
+  private final CommitVerifier verifier = new CommitVerifier(fixture.epochs);
 
   @Test
   void acceptsAnUncertifiedBlockOnlyFromMoreThanFMembers() {
@@ -45,10 +45,8 @@ class CommitVerifierTest {
     Checkpoint boundary =
         new Checkpoint(
             0, 1, 0, 0, Hash.ZERO, 0, Hash.ZERO, new NextEpoch(Hash.ZERO, List.of(), null));
-    fixture
-        .context
-        .epochs()
-        .addVerifiedBoundaries(List.of(new OrderCertificate(boundary, Hash.ZERO, genesis)));
+    fixture.epochs.addVerifiedBoundaries(
+        List.of(new OrderCertificate(boundary, Hash.ZERO, genesis)));
 
     assertThat(offerBlock(3, 666)).isEmpty();
   }

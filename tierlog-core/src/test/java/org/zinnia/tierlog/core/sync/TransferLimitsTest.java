@@ -11,7 +11,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.LaneFixture;
-import org.zinnia.tierlog.core.context.ReplicaContext;
 import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.execution.StateTransfer;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
@@ -84,7 +83,7 @@ class TransferLimitsTest {
   }
 
   private Bytes requestFirstStateByte(long maxStateBytes) {
-    ReplicaContext context = new LaneFixture(cluster, RecoveryMarker.NONE).context;
+    LaneFixture fixture = new LaneFixture(cluster, RecoveryMarker.NONE);
     QuorumCertificate genesis = cluster.getEpoch().getValidators().getGenesisCertificate();
     Proposal block =
         new Proposal(
@@ -93,7 +92,7 @@ class TransferLimitsTest {
             genesis,
             List.of(),
             cluster.createPayload(genesis.statement().engine()));
-    context.store().appendCommit(CommittedBlock.createFromProposal(block));
+    fixture.store.appendCommit(CommittedBlock.createFromProposal(block));
     CertifiedState state =
         new CertifiedState(
             new OrderCertificate(Checkpoint.GENESIS, Hash.ZERO, genesis),
@@ -107,7 +106,9 @@ class TransferLimitsTest {
             (_, method, _) -> method.getName().equals("getCertifiedState") ? state : maxStateBytes);
     SnapshotSource source =
         new SnapshotSource(
-            context,
+            fixture.clock,
+            fixture.epochs,
+            fixture.store,
             network,
             states,
             SyncOptions.derive(cluster.getEpoch().getParameters(), maxHeapBytes));
