@@ -24,6 +24,11 @@
     <module>tierlog-runtime</module>
     <module>tierlog-consensus</module>
     <module>tierlog-core</module>
+    <module>tierlog-dissemination</module>
+    <module>tierlog-mempool</module>
+    <module>tierlog-ordering</module>
+    <module>tierlog-execution</module>
+    <module>tierlog-replica</module>
     <module>tierlog-storage</module>
     <module>tierlog-ledger</module>
     <module>tierlog-client</module>
@@ -126,6 +131,37 @@
       <dependency>
         <groupId>org.zinnia.tierlog</groupId>
         <artifactId>tierlog-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-dissemination</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-dissemination</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-mempool</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-ordering</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-execution</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-replica</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>tierlog-core</artifactId>
-  <description>Lanes, relay, ordering and sequencing. No I/O, threads or clocks.</description>
+  <description>The messages, ports and services that all parts of a replica share.</description>
 
   <properties>
     <allowed.modules>*:tierlog-protocol,*:tierlog-consensus</allowed.modules>

@@ -14,7 +14,7 @@
   <description>The settlement state machine.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-execution,*:tierlog-storage</allowed.modules>
   </properties>
 
   <dependencies>
@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
-      <artifactId>tierlog-core</artifactId>
+      <artifactId>tierlog-execution</artifactId>
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>

@@ -14,10 +14,14 @@
   <description>The replica process: transport with mutual TLS, gRPC API and wiring.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-storage,*:tierlog-ledger,*:tierlog-client</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-client</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-replica</artifactId>
+    </dependency>
     <dependency>
       <!-- A replica is its peers' client when it fetches boundaries. -->
       <groupId>org.zinnia.tierlog</groupId>

@@ -5,11 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.zinnia.tierlog.core.audit.AuditState;
-import org.zinnia.tierlog.core.audit.Auditor;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.replica.audit.AuditState;
+import org.zinnia.tierlog.replica.audit.Auditor;
 
 /** The file in which an audit records its progress, and from which the next one continues. */
 final class AuditStateFile {

@@ -23,17 +23,24 @@ import java.util.random.RandomGeneratorFactory;
 import org.junit.jupiter.api.Test;
 
 /**
- * Keeps the consensus and core modules a function of their inputs, so that a simulation replays
- * from its seed. Time, randomness and I/O must come from the caller.
+ * Keeps the modules from consensus to replica a function of their inputs, so that a simulation
+ * replays from its seed. Time, randomness and I/O must come from the caller.
  */
 class DeterminismArchitectureTest {
   private static final JavaClasses DETERMINISTIC_CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("org.zinnia.tierlog.consensus", "org.zinnia.tierlog.core");
+          .importPackages(
+              "org.zinnia.tierlog.consensus",
+              "org.zinnia.tierlog.core",
+              "org.zinnia.tierlog.dissemination",
+              "org.zinnia.tierlog.mempool",
+              "org.zinnia.tierlog.ordering",
+              "org.zinnia.tierlog.execution",
+              "org.zinnia.tierlog.replica");
 
   @Test
-  void consensusAndCorePerformNoIo() {
+  void stateMachinesPerformNoIo() {
     assertNoDependencyOn(
         resideInAnyPackage(
             "java.io..", "java.nio.file..", "java.nio.channels..", "java.net..", "javax.net.."));
@@ -42,7 +49,7 @@ class DeterminismArchitectureTest {
   }
 
   @Test
-  void consensusAndCoreUseNoThreads() {
+  void stateMachinesUseNoThreads() {
     assertNoDependencyOn(
         assignableTo(Thread.class)
             .or(assignableTo(Timer.class))
@@ -52,7 +59,7 @@ class DeterminismArchitectureTest {
   }
 
   @Test
-  void consensusAndCoreReadNoClock() {
+  void stateMachinesReadNoClock() {
     assertNoDependencyOn(
         assignableTo(InstantSource.class)
             .or(assignableTo(Date.class))
@@ -62,7 +69,7 @@ class DeterminismArchitectureTest {
   }
 
   @Test
-  void consensusAndCoreUseNoUnseededRandomness() {
+  void stateMachinesUseNoUnseededRandomness() {
     assertNoDependencyOn(
         assignableTo(SecureRandom.class).or(assignableTo(RandomGeneratorFactory.class)));
     assertNoCallTo("java.util.(Splittable)?Random.<init>\\(\\)");

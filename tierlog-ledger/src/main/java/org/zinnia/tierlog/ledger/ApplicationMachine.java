@@ -7,7 +7,7 @@ import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.Query;
-import org.zinnia.tierlog.core.execution.StateMachine.Snapshot;
+import org.zinnia.tierlog.execution.StateMachine.Snapshot;
 import org.zinnia.tierlog.ledger.settlement.SettlementFactory;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.application.Query;
-import org.zinnia.tierlog.core.execution.StateMachine;
+import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.application.LongCodec;
-import org.zinnia.tierlog.core.execution.StateMachine.Snapshot;
+import org.zinnia.tierlog.execution.StateMachine.Snapshot;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;

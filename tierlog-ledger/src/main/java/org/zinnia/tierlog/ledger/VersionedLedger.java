@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.ledger;
 
 import java.util.List;
-import org.zinnia.tierlog.core.execution.StateMachine;
+import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.ledger;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.core.execution.StateMachine;
+import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.ledger;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.application.Query;
-import org.zinnia.tierlog.core.execution.StateMachine;
+import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;

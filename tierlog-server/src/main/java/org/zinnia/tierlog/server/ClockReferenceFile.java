@@ -12,7 +12,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.zinnia.tierlog.core.context.ClockMonitor;
+import org.zinnia.tierlog.core.service.ClockMonitor;
 
 /**
  * Hands the reference of the {@link ClockMonitor} to the next process on the same boot. Without it,

@@ -2,13 +2,13 @@ package org.zinnia.tierlog.server;
 
 import io.grpc.ServerServiceDefinition;
 import io.netty.channel.Channel;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.transport.ConnectionHooks;
 import org.zinnia.tierlog.storage.Disk;
 

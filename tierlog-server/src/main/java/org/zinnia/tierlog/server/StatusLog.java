@@ -3,8 +3,8 @@ package org.zinnia.tierlog.server;
 import java.lang.System.Logger;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.ReplicaLifecycle;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 
 /** Logs one event for each change of a replica's state that an operator cares about. */

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.lab.cluster;
 
 import java.util.Comparator;
 import java.util.List;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -10,6 +9,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * The part of a replica's status that the lab uses.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.relay.RelayPlan;
+import org.zinnia.tierlog.dissemination.relay.RelayPlan;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.View;

@@ -12,14 +12,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /**

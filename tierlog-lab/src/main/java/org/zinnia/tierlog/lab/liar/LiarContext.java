@@ -9,8 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -22,6 +20,8 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.Replica;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** What a liar's behaviours share: the coalition with its keys, and the replica's latest state. */
 final class LiarContext {

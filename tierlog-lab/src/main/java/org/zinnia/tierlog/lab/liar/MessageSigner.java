@@ -10,7 +10,7 @@ import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
-import org.zinnia.tierlog.core.ordering.BroadcastSignatures;
+import org.zinnia.tierlog.ordering.block.BroadcastSignatures;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.EngineId;

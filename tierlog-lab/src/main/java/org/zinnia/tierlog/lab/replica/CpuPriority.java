@@ -3,7 +3,7 @@ package org.zinnia.tierlog.lab.replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * Gives leaders a larger share of a saturated machine. Linux divides it equally among sessions, and

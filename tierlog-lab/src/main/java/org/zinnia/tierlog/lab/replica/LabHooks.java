@@ -3,8 +3,6 @@ package org.zinnia.tierlog.lab.replica;
 import io.netty.channel.Channel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -20,8 +18,10 @@ import org.zinnia.tierlog.lab.network.LinkEmulator;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.stage.ReplicaTracer;
 import org.zinnia.tierlog.lab.stage.TraceFile;
+import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.storage.Disk;
 
 /**

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -15,6 +14,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedNetwork;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * Injects a scenario's faults at random times, each undone by the end of the period. Any number of

@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.ordering.TopLayer;
 import org.zinnia.tierlog.lab.bench.ZipfDistribution;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -20,6 +19,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.cluster.Usage;
 import org.zinnia.tierlog.lab.simulation.invariant.LogsAgree;
 import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
+import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 

@@ -8,12 +8,12 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
+import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.storage.StoreOptions;
 
 /**

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
@@ -27,6 +26,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** Does what docs/recovery.md asks of the members after a loss of disks, and only that. */
 final class SimulatedOperators {

@@ -16,9 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.context.MisbehaviorRecord;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.service.MisbehaviorRecord;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /**

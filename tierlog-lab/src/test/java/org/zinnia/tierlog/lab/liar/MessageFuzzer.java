@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
@@ -32,6 +31,7 @@ import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /**

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -17,6 +16,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * A replica that lost its disk returns under load. Links and the backfill limit are an eighth of

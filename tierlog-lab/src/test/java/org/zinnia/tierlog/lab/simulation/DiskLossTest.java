@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.core.DiscardedLogException;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -32,6 +31,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /** More than f data directories are emptied or restored, at once or over time. */

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -16,6 +15,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** Leaders that certify no state, and disks that hang: bugs 41 and 42. All times are virtual. */
 class HungDiskTest {

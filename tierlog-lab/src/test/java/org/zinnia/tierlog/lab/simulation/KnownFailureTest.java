@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.liar.Lie;
@@ -24,6 +23,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /**

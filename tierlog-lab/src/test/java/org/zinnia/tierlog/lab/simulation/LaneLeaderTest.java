@@ -9,7 +9,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -22,6 +21,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** A correct lane leader is not blamed, and a dead one is not awaited. All times are virtual. */
 class LaneLeaderTest {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.core.ReplicaLifecycle;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -26,6 +25,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /** A cluster of four adds member 4, which raises the quorum from three to four once it votes. */

@@ -21,14 +21,14 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.core.query.BlockCache;
-import org.zinnia.tierlog.core.query.ProofBuilder;
-import org.zinnia.tierlog.core.sync.Backfill;
+import org.zinnia.tierlog.execution.query.BlockCache;
+import org.zinnia.tierlog.execution.query.ProofBuilder;
 import org.zinnia.tierlog.lab.simulation.RepairCluster.Item;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.replica.sync.Backfill;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 

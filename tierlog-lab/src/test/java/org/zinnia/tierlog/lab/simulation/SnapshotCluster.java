@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -19,6 +18,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.StoreOptions;
 

@@ -6,7 +6,6 @@ import java.util.Map;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.core.Replica;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -16,6 +15,7 @@ import org.zinnia.tierlog.ledger.ScaledStateMachine;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /** Bug 41. States differ by 200 MiB, so a replica keeps only six uncertified ones. */

@@ -1,10 +1,10 @@
 package org.zinnia.tierlog.server.api;
 
 import com.google.protobuf.UnsafeByteOperations;
-import org.zinnia.tierlog.core.audit.OrderedBlock;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
-import org.zinnia.tierlog.core.query.ProofBuilder;
+import org.zinnia.tierlog.core.port.OrderedBlock;
+import org.zinnia.tierlog.execution.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse.BlockPart;
 import org.zinnia.tierlog.protocol.codec.Bytes;

@@ -10,8 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import org.zinnia.tierlog.core.ReplicaStatus;
-import org.zinnia.tierlog.core.entry.LogCondition;
+import org.zinnia.tierlog.mempool.entry.LogCondition;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.FindBlockResponse;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
@@ -44,6 +43,7 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * Moves each admitted call from the transport's thread, where nothing may block, to its handler.

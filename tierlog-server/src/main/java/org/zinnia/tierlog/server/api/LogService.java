@@ -13,19 +13,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.ReplicaStatus;
-import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
-import org.zinnia.tierlog.core.query.BlockCache;
-import org.zinnia.tierlog.core.query.ProofBuilder;
+import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.execution.query.BlockCache;
+import org.zinnia.tierlog.execution.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * The service of log.proto, with its authentication. No method blocks, so the gRPC server may use a

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.zinnia.tierlog.core.execution.CertifiedState;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 

@@ -2,13 +2,13 @@ package org.zinnia.tierlog.server.api;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.zinnia.tierlog.core.ReplicaStatus;
-import org.zinnia.tierlog.core.entry.Admission;
+import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** The client API's access to the protocol thread. Any thread may call it, and no call blocks. */
 public interface ReplicaHandle {

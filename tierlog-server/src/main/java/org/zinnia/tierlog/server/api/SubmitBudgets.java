@@ -5,7 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.UnaryOperator;
-import org.zinnia.tierlog.core.flow.Cost;
+import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
 

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.ReplicaLifecycle;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.BootClock;
 
 /**

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.server.monitoring;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.transport.TrafficCounters;
 import org.zinnia.tierlog.storage.Archiver;
 

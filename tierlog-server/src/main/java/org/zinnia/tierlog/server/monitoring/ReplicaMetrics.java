@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Count;
 import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;

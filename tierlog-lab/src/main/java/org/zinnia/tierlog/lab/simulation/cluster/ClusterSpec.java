@@ -3,10 +3,10 @@ package org.zinnia.tierlog.lab.simulation.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.core.sync.SyncOptions;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.StoreOptions;
 

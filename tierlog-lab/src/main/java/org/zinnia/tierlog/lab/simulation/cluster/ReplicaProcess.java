@@ -10,11 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.client.BoundaryFetcher;
-import org.zinnia.tierlog.core.DiscardedEpochException;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.ReplicaStatus;
-import org.zinnia.tierlog.core.execution.CertifiedState;
-import org.zinnia.tierlog.core.execution.LogExecutor;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -22,11 +17,16 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.DiscardedEpochException;
+import org.zinnia.tierlog.replica.Replica;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /**

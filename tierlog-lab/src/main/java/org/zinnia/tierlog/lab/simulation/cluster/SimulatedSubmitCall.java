@@ -6,13 +6,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.client.failover.SubmitTransport;
-import org.zinnia.tierlog.core.Replica;
-import org.zinnia.tierlog.core.entry.Admission;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.replica.Replica;
 
 /** Both ends of one Submit call. */
 final class SimulatedSubmitCall implements SubmitTransport.Call {

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.client.failover.SubmitTransport;
-import org.zinnia.tierlog.core.ReplicaStatus;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** Runs the SDK's {@link SubmitFailover} for one member, in virtual time. */
 final class SimulatedSubmitter implements SubmitTransport {

@@ -2,11 +2,11 @@ package org.zinnia.tierlog.lab.simulation.invariant;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.ReplicaStatus;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
  * Once all faults have ended, every honest replica catches up, backfills, executes, and votes in

@@ -1,2 +1,0 @@
-/** Verification and re-execution of a whole log from the genesis, trusting nothing else. */
-package org.zinnia.tierlog.core.audit;

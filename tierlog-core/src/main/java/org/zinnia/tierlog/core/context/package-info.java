@@ -1,2 +1,0 @@
-/** Services that all of a replica's components share, on the protocol thread. */
-package org.zinnia.tierlog.core.context;

@@ -1,2 +1,0 @@
-/** The entry replica's job: getting its clients' bundles ordered. */
-package org.zinnia.tierlog.core.entry;

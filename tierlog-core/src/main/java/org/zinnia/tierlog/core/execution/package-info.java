@@ -1,2 +1,0 @@
-/** Executes committed blocks, and keeps the resulting states until checkpoints certify them. */
-package org.zinnia.tierlog.core.execution;

@@ -1,2 +1,0 @@
-/** Requests for missing batches and blocks, and the choice of the peer that is asked. */
-package org.zinnia.tierlog.core.fetch;

@@ -1,2 +1,0 @@
-/** Flow control: the lanes' windows, the load signal, and the budget for redundant traffic. */
-package org.zinnia.tierlog.core.flow;

@@ -1,2 +1,0 @@
-/** The tree that carries each batch from its lane's leader to every replica. */
-package org.zinnia.tierlog.core.relay;

@@ -1,2 +1,0 @@
-/** The signed replies that turn an order certificate into a receipt. */
-package org.zinnia.tierlog.core.reply;

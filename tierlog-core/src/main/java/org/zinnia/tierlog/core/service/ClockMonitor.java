@@ -1,0 +1,177 @@
+package org.zinnia.tierlog.core.service;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+
+/**
+ * Decides whether the wall clock may be used to propose and to check block timestamps.
+ *
+ * <p>The log's time never decreases, so a wall clock that has stepped against the monotonic clock
+ * is not used until the step is confirmed. The monotonic clock cannot replace it meanwhile, because
+ * it may stop while a hypervisor pauses the host. The rules are in docs/ordering.md.
+ */
+public final class ClockMonitor {
+  /** How far a block's timestamp may be from a voter's clock, either way. */
+  public static final int MAX_DRIFT_MS = 120_000;
+
+  /** A step that nothing else confirms must last this long. */
+  public static final int MIN_STEP_DURATION_MS = 300_000;
+
+  /** A backward step, which can be undone, must also last for its size divided by this. */
+  private static final int STEP_DURATION_DIVISOR = 100;
+
+  private final StepClock clock;
+  private final PeerClocks peerClocks;
+  private long monotonicMs;
+
+  /** A reading that a committed block has agreed with, or null if there is none. */
+  private @Nullable Reading reference;
+
+  /** The reference before the last confirmed forward step, to which a corrected clock returns. */
+  private @Nullable Reading previousReference;
+
+  /** The first reading after the start, or after the last step. */
+  private @Nullable Reading stepStart;
+
+  private boolean isStepConfirmed;
+  private boolean wasClockTrusted;
+
+  /** {@code offsetMs} is the Unix time less {@code monotonicMs}. */
+  private record Reading(long monotonicMs, long offsetMs) {}
+
+  public ClockMonitor(int self, StepClock clock, Outbox outbox) {
+    this.clock = clock;
+    this.peerClocks = new PeerClocks(self, clock, outbox);
+  }
+
+  static boolean isWithinDrift(long timeMs, long ownTimeMs) {
+    return ownTimeMs - MAX_DRIFT_MS <= timeMs && timeMs <= ownTimeMs + MAX_DRIFT_MS;
+  }
+
+  /** Sets the host's monotonic time, after the {@link StepClock} has been set. */
+  public void setMonotonicMs(long monotonicMs) {
+    this.monotonicMs = monotonicMs;
+    // Several small steps may leave the reference without any of them being a step by itself.
+    if (!matchesOffset(stepStart) || (wasClockTrusted && !isClockTrusted())) {
+      stepStart = createReading();
+      isStepConfirmed = false;
+      peerClocks.clearReplies();
+    }
+    wasClockTrusted = isClockTrusted();
+  }
+
+  /** Returns the Unix time less the monotonic time at the reference, if there is one. */
+  public OptionalLong getReferenceOffsetMs() {
+    return reference == null ? OptionalLong.empty() : OptionalLong.of(reference.offsetMs());
+  }
+
+  /** Takes over the reference of an earlier process that had the same monotonic clock. */
+  public void restoreReference(long offsetMs) {
+    reference = new Reading(monotonicMs, offsetMs);
+  }
+
+  public long getMonotonicMs() {
+    return monotonicMs;
+  }
+
+  /** Returns false while the wall clock has made a step that is not confirmed. */
+  public boolean isClockTrusted() {
+    return reference == null
+        || isStepConfirmed
+        || matchesOffset(reference)
+        || matchesOffset(previousReference);
+  }
+
+  /** Reports the timestamp of a block that has just been committed by the cluster. */
+  public void onCommitted(long timestampMs) {
+    if (!isWithinDrift(timestampMs, clock.getWallClockMs())) {
+      return;
+    }
+    // A reference that followed every block would let a series of small steps pass.
+    if (matchesOffset(reference)) {
+      if (getAgeMs(reference) >= MIN_STEP_DURATION_MS) {
+        reference = createReading();
+      }
+    } else if (isClockTrusted() || !isWithinDrift(timestampMs, getReferenceTimeMs())) {
+      previousReference = timestampMs > getReferenceTimeMs() ? reference : null;
+      reference = createReading();
+      isStepConfirmed = false;
+    }
+  }
+
+  public void onQuery(int sender, PeerMessage.ClockQuery query) {
+    if (isClockTrusted()) {
+      peerClocks.answerQuery(sender, query);
+    }
+  }
+
+  public void onReply(int sender, PeerMessage.ClockReply reply) {
+    peerClocks.onReply(sender, reply);
+  }
+
+  /** Compares clocks with peers after a step, and while the clock is far from {@code logTimeMs}. */
+  public void poll(Epoch epoch, long logTimeMs) {
+    if (isClockTrusted() && isWithinDrift(logTimeMs, clock.getWallClockMs())) {
+      peerClocks.clearReplies();
+      return;
+    }
+    boolean isConfirmedByPeers = peerClocks.isClockConfirmed(epoch);
+    if (!isConfirmedByPeers) {
+      peerClocks.pollQueries(epoch);
+    }
+    if (!isClockTrusted() && (isConfirmedByPeers || hasStepLasted(logTimeMs))) {
+      isStepConfirmed = true;
+      clock.requestPoll();
+    }
+  }
+
+  /** Returns why the clock keeps this replica from voting in tier 2, or null. */
+  public @Nullable String findFault(Epoch epoch) {
+    if (!isClockTrusted()) {
+      return "the clock has stepped by %d s, which no block and too few peers confirm: correct it, or restart the replica if it is correct"
+          .formatted(Math.round(getStepMs() / 1000.0));
+    }
+    return peerClocks.isClockContradicted(epoch)
+        ? "the clock differs by over %d s from those of a third of the members or more"
+            .formatted(MAX_DRIFT_MS / 1000)
+        : null;
+  }
+
+  /**
+   * A wrong forward step would leave the log ahead for as long as its size, so it must last that
+   * long. A clock that is behind the log freezes the log's time, so that nothing expires. Such a
+   * step must also have lasted for most of this incarnation.
+   */
+  private boolean hasStepLasted(long logTimeMs) {
+    long stepMs = getStepMs();
+    long minDurationMs =
+        Math.max(MIN_STEP_DURATION_MS, stepMs > 0 ? stepMs : -stepMs / STEP_DURATION_DIVISOR);
+    return getAgeMs(stepStart) >= minDurationMs
+        && (clock.getWallClockMs() >= logTimeMs - MAX_DRIFT_MS
+            || getAgeMs(stepStart) > clock.getNowMs() / 2);
+  }
+
+  private long getStepMs() {
+    return clock.getWallClockMs() - getReferenceTimeMs();
+  }
+
+  private long getReferenceTimeMs() {
+    return reference == null ? clock.getWallClockMs() : monotonicMs + reference.offsetMs();
+  }
+
+  private long getAgeMs(@Nullable Reading reading) {
+    return reading == null ? 0 : monotonicMs - reading.monotonicMs();
+  }
+
+  private boolean matchesOffset(@Nullable Reading reading) {
+    return reading != null
+        && isWithinDrift(monotonicMs + reading.offsetMs(), clock.getWallClockMs());
+  }
+
+  private Reading createReading() {
+    return new Reading(monotonicMs, clock.getWallClockMs() - monotonicMs);
+  }
+}

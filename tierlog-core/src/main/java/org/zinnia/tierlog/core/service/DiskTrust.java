@@ -1,0 +1,223 @@
+package org.zinnia.tierlog.core.service;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.RecoveryStage;
+import org.zinnia.tierlog.core.port.FencedProcessException;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.SafetyStore;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * What a process's engines share about its right to sign, across tiers and epochs: the {@link
+ * RecoveryMarker}, and the evidence of the member's other processes. Each change is stored before
+ * any later signature is released. See docs/recovery.md.
+ */
+public final class DiskTrust {
+  private final int self;
+  private final StartNonces nonces;
+  private final SafetyStore store;
+  private final SyncQueue syncQueue;
+  private final ReplicaListener listener;
+  private final RandomGenerator random;
+  private RecoveryMarker marker;
+  private RecoveryStage topLayerStage = RecoveryStage.WAITING;
+  private Nonce processNonce;
+
+  /** Whether tier 2 has ever committed a nonce of this process. */
+  private boolean hasCommittedNonce;
+
+  /** The highest base height of a nonce of another process of this member. */
+  private long rivalBaseHeight = -1;
+
+  private boolean hasUncheckedBlocks;
+  private boolean isFenced;
+  private boolean ignoresRivals;
+
+  public DiskTrust(
+      Keyring keys,
+      EpochChain epochs,
+      SafetyStore store,
+      SyncQueue syncQueue,
+      ReplicaListener listener,
+      RandomGenerator random,
+      RecoveryMarker marker) {
+    this.self = keys.member();
+    this.nonces = new StartNonces(keys, epochs, store.getDirectoryId());
+    this.store = store;
+    this.syncQueue = syncQueue;
+    this.listener = listener;
+    this.random = random;
+    this.marker = marker;
+    this.processNonce = Nonce.draw(random);
+  }
+
+  public boolean isTrusted(EngineId engine) {
+    return !(engine.isTopLayer() ? marker.topLayer() : marker.lane());
+  }
+
+  public boolean isTopLayerTrusted() {
+    return !marker.topLayer();
+  }
+
+  /** Makes this process faulty: it keeps signing beside other processes of its member. */
+  public void ignoreRivals() {
+    ignoresRivals = true;
+  }
+
+  /**
+   * Looks for the nonce of a later process, before {@code block} is held or appended. One whose
+   * base is below this directory's last nonce does not count: its process must draw another.
+   */
+  public void inspectBlock(Proposal block) {
+    block.getNonces().forEach(nonce -> onRival(block, nonces.findRival(block, nonce)));
+  }
+
+  /** Does the same before {@code batch} is appended. */
+  public void inspectBatch(Proposal batch) {
+    for (Nonce nonce : batch.getNonces()) {
+      onRival(batch, nonces.findRivalInLane(batch, store.getCommittedHeight(), nonce));
+    }
+  }
+
+  /**
+   * Sets whether peers have yet to confirm that the skipped blocks have no start of this member.
+   */
+  public void setSkippedBlocksUnchecked(boolean isUnchecked) {
+    hasUncheckedBlocks = isUnchecked;
+  }
+
+  /** Reports proof that a nonce of this member has committed at {@code height}. */
+  public void onStartProof(long height) {
+    if (height > store.getNonceHeight()) {
+      onLaterStart("this member started again at height " + height, /* isDiskOld= */ true);
+    }
+  }
+
+  public boolean hasUncheckedBlocks() {
+    return hasUncheckedBlocks;
+  }
+
+  public boolean isFenced() {
+    return isFenced;
+  }
+
+  public boolean isTopLayerRecovered() {
+    return topLayerStage.isRecovered() && isTopLayerTrusted();
+  }
+
+  public Nonce getProcessNonce() {
+    return processNonce;
+  }
+
+  public Nonce drawNonce(EngineId engine) {
+    return nonces.drawNonce(engine.epoch(), store.getCommittedHeight(), random);
+  }
+
+  public boolean recordRivalNonce(Proposal proposal, Nonce nonce) {
+    return proposal.getEngine().isTopLayer() && nonces.recordRivalNonce(proposal, nonce);
+  }
+
+  /**
+   * In tier 2, no earlier process signs above a committed nonce, so the signer is a later one. In a
+   * lane it may be an earlier one that has yet to see the nonce. A corrupted committee could also
+   * show such a signature at a time of its choice, so it then affects only the lane.
+   */
+  public void onUnknownSignature(EngineId engine) {
+    if (ignoresRivals) {
+      return;
+    }
+    String evidence =
+        "a certificate of "
+            + engine
+            + " has a signature of this member that the data directory lacks";
+    if (engine.isTopLayer() && hasCommittedNonce) {
+      fenceProcess(evidence);
+    } else if (hasCommittedNonce) {
+      setTrusted(engine, false);
+    } else if (isTrusted(engine)) {
+      markStale(evidence);
+    }
+  }
+
+  public void onStageChange(EngineId engine, RecoveryStage stage) {
+    if (stage == RecoveryStage.NONCE_COMMITTED) {
+      if (engine.isTopLayer() && topLayerStage != stage) {
+        onTopLayerNonceCommitted();
+      }
+      setTrusted(engine, !isFenced);
+    }
+    if (engine.isTopLayer()) {
+      topLayerStage = stage;
+    }
+  }
+
+  /** Sets or clears the marker of the tier that {@code engine} is in. */
+  public void setTrusted(EngineId engine, boolean isTrusted) {
+    setMarker(
+        engine.isTopLayer()
+            ? new RecoveryMarker(!isTrusted, marker.lane())
+            : new RecoveryMarker(marker.topLayer(), !isTrusted));
+  }
+
+  private void onRival(Proposal proposal, StartNonces.@Nullable Rival rival) {
+    if (rival != null && rival.baseHeight() >= store.getNonceHeight() && !ignoresRivals) {
+      rivalBaseHeight = Math.max(rivalBaseHeight, rival.baseHeight());
+      onLaterStart(
+          "proposal %d of %s has the nonce of a later start"
+              .formatted(proposal.getHeight(), proposal.getEngine()),
+          rival.hasOtherDirectory());
+    }
+  }
+
+  private void onLaterStart(String evidence, boolean isDiskOld) {
+    if (ignoresRivals) {
+      return;
+    }
+    if (hasCommittedNonce) {
+      fenceProcess(evidence);
+    } else if (isDiskOld && isTopLayerTrusted()) {
+      markStale(evidence);
+    }
+  }
+
+  private void onTopLayerNonceCommitted() {
+    hasCommittedNonce = true;
+    if (rivalBaseHeight >= store.getCommittedHeight()) {
+      fenceProcess("a block above " + rivalBaseHeight + " has the nonce of a later start");
+    } else {
+      store.appendNonceHeight(store.getCommittedHeight());
+    }
+  }
+
+  private void markStale(String evidence) {
+    setMarker(RecoveryMarker.BOTH);
+    // A plan that named this process was for an earlier loss.
+    processNonce = Nonce.draw(random);
+    listener.onDiskStale(evidence);
+  }
+
+  private void fenceProcess(String evidence) {
+    if (!isFenced) {
+      isFenced = true;
+      setMarker(RecoveryMarker.BOTH);
+      syncQueue.runAfterSync(
+          () -> {
+            throw new FencedProcessException(self, evidence);
+          });
+    }
+  }
+
+  private void setMarker(RecoveryMarker next) {
+    if (!next.equals(marker)) {
+      marker = next;
+      store.appendRecoveryMarker(next);
+      syncQueue.runAfterSync(() -> {});
+    }
+  }
+}

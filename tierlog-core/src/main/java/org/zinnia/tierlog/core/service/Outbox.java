@@ -1,0 +1,68 @@
+package org.zinnia.tierlog.core.service;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Sends messages. Those addressed to this replica are queued for the next poll, so no handler is
+ * re-entered.
+ */
+public final class Outbox {
+  private final int self;
+  private final Network network;
+  private final StepClock clock;
+  private final Deque<Envelope> loopback = new ArrayDeque<>();
+
+  public Outbox(int self, Network network, StepClock clock) {
+    this.self = self;
+    this.network = network;
+    this.clock = clock;
+  }
+
+  /** Returns the member whose replica this is. */
+  public int getSelf() {
+    return self;
+  }
+
+  public void send(int member, PeerMessage message) {
+    multicast(List.of(member), message);
+  }
+
+  public void multicast(Collection<Integer> members, PeerMessage message) {
+    deliver(members, message, List.of());
+  }
+
+  public void forwardBundle(
+      Collection<Integer> members,
+      EngineId lane,
+      PeerMessage.BundleForward.Route route,
+      VerifiedBundle bundle) {
+    deliver(
+        members, new PeerMessage.BundleForward(lane, route, bundle.getBundle()), List.of(bundle));
+  }
+
+  public @Nullable Envelope takeLoopback() {
+    return loopback.poll();
+  }
+
+  private void deliver(
+      Collection<Integer> members, PeerMessage message, List<VerifiedBundle> bundles) {
+    List<Integer> peers = new ArrayList<>(members);
+    if (peers.remove(Integer.valueOf(self))) {
+      loopback.add(new Envelope(self, message, bundles));
+      clock.requestPoll();
+    }
+    if (!peers.isEmpty()) {
+      network.multicast(peers, message);
+    }
+  }
+}

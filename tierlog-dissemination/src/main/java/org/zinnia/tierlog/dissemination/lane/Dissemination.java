@@ -1,0 +1,116 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.BatchStore;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.service.MisbehaviorRecord;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.relay.RosterHistory;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Brings the batches and commit certificates of one epoch's lanes to every replica. It fills each
+ * {@link Lane}, by relay or else by repair.
+ */
+public final class Dissemination {
+  private final int ownLane;
+  private final List<RosterHistory> rosters;
+  private final List<LaneRuntime> runtimes;
+  private final TipGossip gossip;
+
+  public Dissemination(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      BatchStore store,
+      MisbehaviorRecord misbehavior,
+      LaneEnvironment environment) {
+    Epoch epoch = environment.epoch();
+    this.ownLane = epoch.getLane(outbox.getSelf());
+    this.gossip = new TipGossip(clock, outbox, epoch, environment.lanes());
+    this.rosters =
+        epoch.getCommittees().stream()
+            .map(committee -> new RosterHistory(outbox.getSelf(), misbehavior, epoch, committee))
+            .toList();
+    this.runtimes =
+        environment.lanes().stream()
+            .map(
+                lane ->
+                    new LaneRuntime(
+                        clock,
+                        outbox,
+                        random,
+                        store,
+                        misbehavior,
+                        environment,
+                        lane,
+                        rosters.get(lane.getIndex())))
+            .toList();
+  }
+
+  /** Creates the voter of this replica's own lane, and routes the committee's messages to it. */
+  public <T extends LaneVoter> T attachVoter(Keyring keys, Function<BatchPublisher, T> factory) {
+    LaneRuntime runtime = runtimes.get(ownLane);
+    T voter = factory.apply(runtime.createPublisher(keys, rosters));
+    runtime.setVoter(voter);
+    return voter;
+  }
+
+  /** Puts back a batch that an earlier incarnation stored. */
+  public void restoreBatch(StoredBatch batch) {
+    runtimes.get(batch.lane()).restoreBatch(batch);
+  }
+
+  /** Handles a message of one lane. */
+  public void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+    getRuntime(message).onMessage(sender, message, bundles);
+  }
+
+  public void onLaneTips(int sender, PeerMessage.LaneTips tips) {
+    if (gossip.isNeighbor(sender)) {
+      for (QuorumCertificate commit : tips.commits()) {
+        runtimes.get(commit.statement().engine().lane()).onOffer(sender, commit);
+      }
+    }
+  }
+
+  public void onConnectionLost(int member) {
+    runtimes.forEach(runtime -> runtime.onConnectionLost(member));
+  }
+
+  /** Returns whether {@code request} gets an empty answer. */
+  public boolean isRefused(PeerMessage.BatchRequest request) {
+    return getRuntime(request).isRefusingRequests();
+  }
+
+  /** Returns the unordered batches that answer {@code request}. */
+  public List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
+    return getRuntime(request).selectAnswer(request);
+  }
+
+  /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
+  public boolean isExpected(int sender, PeerMessage.BatchDelivery delivery) {
+    return getRuntime(delivery).isExpected(sender, delivery);
+  }
+
+  /** Polls each lane, and the voter with its own. */
+  public void poll() {
+    runtimes.forEach(LaneRuntime::poll);
+  }
+
+  /** Offers the held commits to this replica's neighbours, if that is due. */
+  public void pollGossip() {
+    gossip.poll();
+  }
+
+  private LaneRuntime getRuntime(PeerMessage.Scoped message) {
+    return runtimes.get(message.engine().lane());
+  }
+}

@@ -1,0 +1,288 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.LaneStatus;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.EpochStart;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.LaneEvidence;
+import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * What a replica holds of one lane: its unordered batches, and the certificates that commit them.
+ * Tier 2 and the entry replica read it. {@link LaneRuntime} fills it, and does all of the sending.
+ */
+public final class Lane {
+  private final StepClock clock;
+  private final ValidatorSet committee;
+  private final LaneChain chain;
+  private final LaneCertificates certificates = new LaneCertificates();
+  private final EvidenceFinder evidenceFinder;
+  private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
+
+  /** The highest held batch that some certificate, possibly unverified, commits. */
+  private @Nullable QuorumCertificate committed;
+
+  /** A certificate, possibly unverified, for a batch that is not held. */
+  private @Nullable QuorumCertificate awaited;
+
+  private @Nullable QuorumCertificate ordered;
+  private boolean areCertificatesChanged;
+  private @Nullable ProposalRef required;
+  private boolean isSuspended;
+  private View view;
+  private int leader;
+  private boolean hasNewViewSinceOrdered;
+  private long orderedByteCount;
+  private long lastContentMs = Long.MIN_VALUE / 2;
+
+  /** Since when bundles have been held without the ordered tip moving, if any are held. */
+  private long waitingSinceMs = Long.MAX_VALUE;
+
+  public Lane(StepClock clock, EpochStart start, int index) {
+    LaneTip tip = start.getOrderedTip(index);
+    this.clock = clock;
+    this.committee = start.epoch().getCommittees().get(index);
+    this.chain =
+        new LaneChain(
+            tip.batch(), new SourceQuotas(clock, start.epoch().getParameters().laneWindowBytes()));
+    this.isSuspended = tip.isSuspended();
+    this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
+    this.view = committee.getFirstView();
+    this.leader = committee.getLeader(view);
+  }
+
+  public int getIndex() {
+    return committee.getEngine().lane();
+  }
+
+  public ValidatorSet getCommittee() {
+    return committee;
+  }
+
+  public LaneChain getChain() {
+    return chain;
+  }
+
+  public LaneCertificates getCertificates() {
+    return certificates;
+  }
+
+  /** Returns the highest view that this replica has seen proof of. */
+  public View getView() {
+    return view;
+  }
+
+  /** Returns the leader of that view. */
+  public int getLeader() {
+    return leader;
+  }
+
+  /**
+   * Returns a certificate, possibly unverified, of the highest committed batch that is held and not
+   * ordered.
+   */
+  public @Nullable QuorumCertificate getCommitted() {
+    return committed;
+  }
+
+  /** Returns whether a committed block has suspended the lane, which then ignores everything. */
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /**
+   * Returns this replica's proof that the committee is corrupted, until a block has recorded one.
+   */
+  public @Nullable LaneEvidence getUnrecordedEvidence() {
+    return isSuspended ? null : evidenceFinder.getEvidence();
+  }
+
+  public LaneStatus getStatus() {
+    return new LaneStatus(
+        committed == null ? chain.getRoot() : committed.getCommitted(), chain.getNewest());
+  }
+
+  /** Returns the cost of the newest branch above the ordered tip. */
+  public long getBacklogCost() {
+    return chain.getCost(chain.getNewest());
+  }
+
+  /** Returns the size of that branch. */
+  public long getBacklogSize() {
+    return chain.getSize(chain.getNewest());
+  }
+
+  public long getOrderedByteCount() {
+    return orderedByteCount;
+  }
+
+  /** Returns for how long the lane has held bundles without its ordered tip moving. */
+  public long getWaitingMs() {
+    return Math.max(0, clock.getNowMs() - waitingSinceMs);
+  }
+
+  /** Returns how long ago the last batch with bundles arrived. */
+  public long getSilenceMs() {
+    return clock.getNowMs() - lastContentMs;
+  }
+
+  /** Asks for a batch that tier 2 needs. The first request in a poll takes precedence. */
+  public void require(ProposalRef batch) {
+    if (required == null) {
+      required = batch;
+    }
+  }
+
+  /** Verifies a certificate of this lane, and remembers the result. */
+  public boolean verifyCertificate(QuorumCertificate certificate) {
+    if (certificates.isVerified(certificate)) {
+      return true;
+    }
+
+    boolean isValid = committee.verifyCertificate(certificate);
+    if (isValid) {
+      certificates.addVerified(certificate);
+      followView(certificate.getView());
+    } else {
+      certificates.reject(certificate);
+      awaited = null;
+      markCertificatesChanged();
+    }
+    return isValid;
+  }
+
+  /** Follows the lane's tip in a committed block. */
+  public void onCommitted(LaneTip tip) {
+    orderListeners.forEach(listener -> listener.accept(tip));
+    if (tip.certificate() != null) {
+      advanceOrderedTip(tip.certificate());
+    }
+    if (tip.isSuspended()) {
+      isSuspended = true;
+      committed = null;
+    }
+  }
+
+  /** Has {@code listener} see each committed tip, before its batches leave the chain. */
+  public void addOrderListener(Consumer<LaneTip> listener) {
+    orderListeners.add(listener);
+  }
+
+  /** Returns what tier 2 has required since the last call. */
+  @Nullable ProposalRef takeRequired() {
+    ProposalRef batch = required;
+    required = null;
+    return batch;
+  }
+
+  @Nullable QuorumCertificate getAwaitedCommit() {
+    return awaited;
+  }
+
+  /** Returns a certificate of the highest held batch that is committed, ordered or not. */
+  @Nullable QuorumCertificate getHighestHeldCommit() {
+    return committed == null ? ordered : committed;
+  }
+
+  /** Returns whether the view has changed since the ordered tip last moved. */
+  boolean hasNewViewSinceOrdered() {
+    return hasNewViewSinceOrdered;
+  }
+
+  /** Follows a view that a verified certificate, or this replica's own engine, has shown. */
+  public void followView(View proven) {
+    if (proven.isAbove(view) && committee.getLeader(proven) >= 0) {
+      view = proven;
+      hasNewViewSinceOrdered = true;
+      leader = committee.getLeader(proven);
+    }
+  }
+
+  /** Adds a batch that is stored at {@code position}, and whose parent is held. */
+  public void addBatch(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
+    chain.add(source, proposal, position, bundles);
+    if (!bundles.isEmpty()) {
+      lastContentMs = clock.getNowMs();
+      waitingSinceMs = Math.min(waitingSinceMs, lastContentMs);
+    }
+    offerCertificate(source, true, proposal.getJustify());
+    markCertificatesChanged();
+  }
+
+  void onInvalidBatch(int sender, PeerMessage.InvalidBatchDelivery delivery) {
+    evidenceFinder.onInvalidBatch(delivery);
+    offerCertificate(sender, true, delivery.proposal().getJustify());
+    markCertificatesChanged();
+  }
+
+  public void addVerifiedCertificate(QuorumCertificate certificate) {
+    certificates.addVerified(certificate);
+    markCertificatesChanged();
+  }
+
+  /** Keeps an unverified certificate if it may commit something new or prove a fork. */
+  void offerCertificate(int sender, boolean isFromHeader, QuorumCertificate certificate) {
+    if (certificate.isCommit()
+        && !committee.isDiscarded(certificate.getView())
+        && (certificate.getCommitted().height() > chain.getRoot().height()
+            || evidenceFinder.contradictsOrder(certificate.getCommitted()))) {
+      certificates.offer(new LaneCertificates.Source(sender, isFromHeader), certificate);
+      markCertificatesChanged();
+    }
+  }
+
+  /** Matches the certificates with the batches, if either has changed. */
+  void poll() {
+    if (areCertificatesChanged) {
+      areCertificatesChanged = false;
+      committed = findHighestHeldCommit();
+      evidenceFinder.search(committed);
+      if (awaited == null || chain.hasReached(awaited.getCommitted())) {
+        awaited = certificates.findHighest(batch -> !chain.hasReached(batch));
+      }
+    }
+  }
+
+  private void advanceOrderedTip(QuorumCertificate certificate) {
+    ProposalRef tip = certificate.getCommitted();
+
+    // This is the last moment at which a branch that lost is still held.
+    certificates.addVerified(certificate);
+    evidenceFinder.search(findHighestHeldCommit());
+    evidenceFinder.onOrdered(certificate);
+
+    for (HeldBatch batch : chain.getPath(0, tip)) {
+      orderedByteCount += batch.proposal().getBatch().byteCount();
+    }
+    chain.advanceRoot(tip);
+    if (ordered == null || certificate.getView().isAbove(ordered.getView())) {
+      chain.getQuotas().clearWaste();
+    }
+    certificates.removeUpTo(tip.height());
+    followView(certificate.getView());
+    waitingSinceMs = chain.hasContentAbove(tip.height()) ? clock.getNowMs() : Long.MAX_VALUE;
+    ordered = certificate;
+    hasNewViewSinceOrdered = false;
+    committed = null;
+    markCertificatesChanged();
+  }
+
+  private @Nullable QuorumCertificate findHighestHeldCommit() {
+    return certificates.findHighest(batch -> chain.getProposal(batch) != null);
+  }
+
+  private void markCertificatesChanged() {
+    areCertificatesChanged = true;
+    clock.requestPoll();
+  }
+}

@@ -1,0 +1,110 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+
+/**
+ * The commit certificates of one lane that a replica has heard of. Most are never used, so they
+ * stay unverified until one is. Each source has its own short queue, and loses it with its first
+ * invalid one.
+ */
+public final class LaneCertificates {
+  private static final int MAX_PER_SOURCE = 16;
+
+  private final Map<Source, Deque<QuorumCertificate>> unverified = new LinkedHashMap<>();
+  private final Set<Source> rejectedSources = new HashSet<>();
+  private final Deque<QuorumCertificate> verified = new ArrayDeque<>();
+
+  /**
+   * A correct supplier relays headers unchecked, so their certificates do not count against its own
+   * word.
+   */
+  record Source(int member, boolean isFromHeader) {}
+
+  void offer(Source source, QuorumCertificate certificate) {
+    if (certificate.isCommit() && !rejectedSources.contains(source)) {
+      addBounded(unverified.computeIfAbsent(source, _ -> new ArrayDeque<>()), certificate);
+    }
+  }
+
+  public boolean isVerified(QuorumCertificate certificate) {
+    return verified.contains(certificate);
+  }
+
+  public void addVerified(QuorumCertificate certificate) {
+    addBounded(verified, certificate);
+  }
+
+  /** Forgets a certificate that failed verification, and ignores whoever offered it from now on. */
+  public void reject(QuorumCertificate certificate) {
+    unverified.forEach(
+        (source, certificates) -> {
+          if (certificates.contains(certificate)) {
+            rejectedSources.add(source);
+          }
+        });
+    unverified.keySet().removeAll(rejectedSources);
+  }
+
+  /**
+   * Returns the certificate of the highest committed batch that {@code filter} accepts, verified or
+   * not.
+   */
+  public @Nullable QuorumCertificate findHighest(Predicate<ProposalRef> filter) {
+    QuorumCertificate best = findHigher(verified, null, filter);
+    for (Deque<QuorumCertificate> certificates : unverified.values()) {
+      best = findHigher(certificates, best, filter);
+    }
+    return best;
+  }
+
+  /** Returns the certificates of the batches that {@code filter} accepts, verified or not. */
+  List<QuorumCertificate> listCertificates(Predicate<ProposalRef> filter) {
+    return Stream.concat(verified.stream(), unverified.values().stream().flatMap(Deque::stream))
+        .filter(certificate -> filter.test(certificate.getCommitted()))
+        .toList();
+  }
+
+  void removeUpTo(long height) {
+    Predicate<QuorumCertificate> isOrdered =
+        certificate -> certificate.getCommitted().height() <= height;
+    verified.removeIf(isOrdered);
+    unverified.values().forEach(certificates -> certificates.removeIf(isOrdered));
+    unverified.values().removeIf(Deque::isEmpty);
+  }
+
+  private static @Nullable QuorumCertificate findHigher(
+      Deque<QuorumCertificate> certificates,
+      @Nullable QuorumCertificate initial,
+      Predicate<ProposalRef> filter) {
+    QuorumCertificate best = initial;
+    for (QuorumCertificate certificate : certificates.reversed()) {
+      ProposalRef committed = certificate.getCommitted();
+      if ((best == null || committed.height() > best.getCommitted().height())
+          && filter.test(committed)) {
+        best = certificate;
+      }
+    }
+    return best;
+  }
+
+  private static void addBounded(
+      Deque<QuorumCertificate> certificates, QuorumCertificate certificate) {
+    if (!certificate.equals(certificates.peekLast())) {
+      certificates.add(certificate);
+    }
+    if (certificates.size() > MAX_PER_SOURCE) {
+      certificates.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
+import org.zinnia.tierlog.core.port.BatchStore;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.fetch.CongestionControl;
+import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+/**
+ * Decides when the relay has failed to deliver a batch of one lane, and fetches it. A batch is
+ * known to be missing when a block, a proposal, a certificate, a neighbour or a later batch names
+ * it.
+ */
+final class LaneRepair {
+  /**
+   * A supplier that keeps delivering may lag by this multiple of the silence that it is allowed.
+   */
+  private static final int MAX_LAG_FACTOR = 3;
+
+  /** Without repair credit, and while catching up, a supplier is given this much more time. */
+  private static final int BACKOFF_FACTOR = 4;
+
+  private final StepClock clock;
+  private final BatchStore store;
+  private final Timing timing;
+  private final CongestionControl flow;
+  private final Lane lane;
+  private final LaneChain chain;
+  private final OrphanBuffer orphans;
+  private final Fetcher fetcher;
+
+  /** By neighbour: the unverified certificate of a batch that it holds and this replica lacks. */
+  private final Map<Integer, QuorumCertificate> offers = new LinkedHashMap<>();
+
+  /** The batch that has been missing the longest. */
+  private @Nullable ProposalRef oldestMissing;
+
+  private long missingSinceMs;
+  private long pushedHeight;
+  private long pushedMs;
+  private long orderedMs;
+
+  /** Whether fetches have overtaken the relay, so that waiting for it is useless. */
+  private boolean isRelayBehind;
+
+  private @Nullable BatchRequest request;
+  private @Nullable ProposalRef lastFetched;
+
+  /** Whether the newest held batch has turned out not to lead to the requested one. */
+  private boolean isOnOtherBranch;
+
+  LaneRepair(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      BatchStore store,
+      Epoch epoch,
+      CongestionControl flow,
+      Lane lane,
+      OrphanBuffer orphans) {
+    this.clock = clock;
+    this.store = store;
+    this.timing = epoch.getTiming();
+    this.flow = flow;
+    this.lane = lane;
+    this.chain = lane.getChain();
+    this.orphans = orphans;
+    this.fetcher = new Fetcher(clock, outbox, random, epoch, flow, lane.getCommittee());
+    this.orderedMs = clock.getNowMs();
+    lane.addOrderListener(_ -> orderedMs = clock.getNowMs());
+  }
+
+  void onOffer(int neighbor, QuorumCertificate certificate) {
+    if (!chain.hasReached(certificate.getCommitted())) {
+      offers.put(neighbor, certificate);
+    }
+  }
+
+  boolean isExpected(int peer) {
+    return fetcher.isExpected(peer);
+  }
+
+  /** Reports an expected batch, before it is stored. */
+  void onDelivery(int sender, BatchDelivery delivery) {
+    ProposalRef batch = delivery.proposal().getRef();
+    boolean isDuplicate = chain.hasReached(batch);
+    // A late push is the supplier's waste, unless it waited for this machine.
+    if (isDuplicate && (delivery.pulled() || flow.isCpuSaturated())) {
+      flow.onDuplicateBatch(delivery.proposal().getBatch().byteCount());
+    }
+
+    if (delivery.pulled()) {
+      onFetched(sender, delivery.proposal(), isDuplicate);
+    } else {
+      pushedHeight = batch.height();
+      // A supplier that is behind the log is not worth waiting for, unless this machine is the
+      // cause.
+      if (batch.height() > chain.getRoot().height() || flow.isCpuSaturated()) {
+        pushedMs = clock.getNowMs();
+      }
+      isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
+    }
+  }
+
+  /**
+   * A long chain takes several answers, and only the last proves the others. While the log keeps
+   * growing, they cannot be of a branch that leads nowhere.
+   */
+  void onAnswerEnd(int sender) {
+    fetcher.onAnswerEnd(
+        sender,
+        request == null
+            || chain.hasReached(request.target())
+            || (fetcher.hasTimelyProgress()
+                && clock.getNowMs() - orderedMs < timing.targetDelayMs()));
+  }
+
+  void onConnectionLost(int member) {
+    fetcher.onConnectionLost(member);
+  }
+
+  /**
+   * Sends a request if one is due.
+   *
+   * @param neededForVote what this replica's engine of the lane lacks, if it has one
+   */
+  void poll(@Nullable ProposalRef neededForVote, boolean isCatchingUp) {
+    offers
+        .entrySet()
+        .removeIf(
+            offer ->
+                chain.hasReached(offer.getValue().getCommitted())
+                    || fetcher.isAvoided(offer.getKey()));
+
+    // What tier 2 needs goes first, since the others may be unobtainable.
+    ProposalRef missing = lane.takeRequired();
+    QuorumCertificate proof = null;
+    if (missing == null && !isCatchingUp) {
+      proof = neededForVote == null ? findMissingCommit() : null;
+      missing = proof == null ? neededForVote : proof.getCommitted();
+      missing = missing == null ? orphans.getNewest() : missing;
+    }
+
+    if (missing == null || oldestMissing == null || chain.hasReached(oldestMissing)) {
+      oldestMissing = missing == null ? null : orphans.findGap(missing);
+      missingSinceMs = clock.getNowMs();
+    }
+    if (missing != null
+        && isFetchDue(isCatchingUp)
+        && fetcher.pollReady()
+        && (proof == null || verifyProof(proof))) {
+      sendRequest(orphans.findGap(missing), missing.equals(neededForVote), isCatchingUp);
+    }
+  }
+
+  /**
+   * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a
+   * supplier that is still delivering the batches below the missing one gets more time.
+   */
+  private boolean isFetchDue(boolean isCatchingUp) {
+    if (!isRelayBehind && !clock.isDue(missingSinceMs + timing.repairDelayMs())) {
+      return false;
+    }
+
+    boolean isAffordable = flow.hasRepairCredit() && !isCatchingUp;
+    long silenceMs = (long) timing.repairDelayMs() * (isAffordable ? 1 : BACKOFF_FACTOR);
+    return (isRelayBehind && isAffordable)
+        || pushedHeight >= Objects.requireNonNull(oldestMissing).height()
+        || clock.isDue(pushedMs + silenceMs)
+        || clock.isDue(missingSinceMs + MAX_LAG_FACTOR * silenceMs);
+  }
+
+  private @Nullable QuorumCertificate findMissingCommit() {
+    return offers.isEmpty() ? lane.getAwaitedCommit() : offers.get(listOfferers().getFirst());
+  }
+
+  /** Lists the neighbours that are ahead, the furthest first. */
+  private List<Integer> listOfferers() {
+    return offers.entrySet().stream()
+        .sorted(Comparator.comparingLong(offer -> -offer.getValue().getCommitted().height()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A correct neighbour passes on certificates unchecked, so an invalid one is no misbehaviour. */
+  private boolean verifyProof(QuorumCertificate proof) {
+    boolean isValid = lane.verifyCertificate(proof);
+    if (!isValid && !offers.isEmpty()) {
+      fetcher.avoidPeer(listOfferers().getFirst());
+    }
+    return isValid;
+  }
+
+  private void sendRequest(ProposalRef target, boolean isForVote, boolean isCatchingUp) {
+    orphans.onRequested(target);
+    request =
+        new BatchRequest(
+            lane.getCommittee().getEngine(),
+            store.getCommittedHeight(),
+            selectResumePoint(),
+            target);
+
+    // A late batch usually means a busy leader, so a voter asks it only once its hub has failed.
+    boolean asksLeader =
+        isForVote
+            && (isRelayBehind
+                || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
+    Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
+    fetcher.sendRequest(
+        asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
+  }
+
+  /**
+   * Leaves time for a vote and a commit vote of the most distant members, unless queues are likely.
+   */
+  private int getHubTimeoutMs() {
+    return (flow.isOverloaded() || flow.isLaneOverloaded(lane.getIndex()))
+        ? timing.requestTimeoutMs()
+        : timing.roundTripMs() * 3 / 2;
+  }
+
+  /** Returns the highest held batch that is likely to be an ancestor of the missing one. */
+  private ProposalRef selectResumePoint() {
+    ProposalRef newest = chain.getNewest();
+    if (lastFetched == null || !chain.holds(lastFetched)) {
+      isOnOtherBranch = false;
+      return newest;
+    }
+    if (!isOnOtherBranch && chain.isAncestor(lastFetched, newest)) {
+      return newest;
+    }
+
+    ProposalRef committed = lane.getStatus().committed();
+    return chain.isAncestor(lastFetched, committed)
+            && Objects.requireNonNull(request).target().equals(lastFetched)
+        ? committed
+        : lastFetched;
+  }
+
+  private void onFetched(int sender, Proposal batch, boolean isDuplicate) {
+    fetcher.onAnswerPart(sender, batch.getBatch().byteCount());
+    if (request == null || !chain.holds(batch.getParent())) {
+      return;
+    }
+
+    lastFetched = batch.getRef();
+    isOnOtherBranch |= batch.getHeight() <= request.held().height();
+    if (!isDuplicate) {
+      isRelayBehind = true;
+      fetcher.onProgress(sender);
+    }
+  }
+}

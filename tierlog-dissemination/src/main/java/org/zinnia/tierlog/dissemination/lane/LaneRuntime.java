@@ -1,0 +1,238 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.port.BatchStore;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.service.MisbehaviorRecord;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.relay.ProposalSender;
+import org.zinnia.tierlog.dissemination.relay.Relay;
+import org.zinnia.tierlog.dissemination.relay.RelayReporter;
+import org.zinnia.tierlog.dissemination.relay.RosterHistory;
+import org.zinnia.tierlog.dissemination.relay.SupplierPauses;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Connects the parts that keep one {@link Lane} current, and routes the lane's messages to them.
+ */
+final class LaneRuntime {
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final MisbehaviorRecord misbehavior;
+  private final LaneEnvironment environment;
+  private final Lane lane;
+  private final RosterHistory rosters;
+  private final Relay relay;
+  private final SupplierPauses pauses;
+  private final OrphanBuffer orphans;
+  private final BatchReceiver receiver;
+  private final LaneRepair repair;
+
+  /** Present in the lane of this replica's own committee. */
+  private @Nullable LaneVoter voter;
+
+  LaneRuntime(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      BatchStore store,
+      MisbehaviorRecord misbehavior,
+      LaneEnvironment environment,
+      Lane lane,
+      RosterHistory rosters) {
+    Epoch epoch = environment.epoch();
+    ValidatorSet committee = lane.getCommittee();
+    this.clock = clock;
+    this.outbox = outbox;
+    this.misbehavior = misbehavior;
+    this.environment = environment;
+    this.lane = lane;
+    this.rosters = rosters;
+    this.relay = new Relay(clock, outbox, epoch, committee, rosters);
+    this.pauses = new SupplierPauses(clock, outbox, epoch.getParameters(), committee.getEngine());
+    this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
+    this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
+    this.repair =
+        new LaneRepair(clock, outbox, random, store, epoch, environment.flow(), lane, orphans);
+    lane.addOrderListener(this::onOrdered);
+  }
+
+  BatchPublisher createPublisher(Keyring keys, List<RosterHistory> rostersByLane) {
+    Epoch epoch = environment.epoch();
+    ValidatorSet committee = lane.getCommittee();
+    RelayReporter reporter =
+        new RelayReporter(
+            clock, outbox, epoch, committee.getEngine(), relay, environment.exemption());
+    ProposalSender sender =
+        new ProposalSender(
+            clock,
+            outbox,
+            keys,
+            epoch,
+            committee,
+            relay,
+            rostersByLane,
+            index -> environment.lanes().get(index).isSuspended());
+    return new BatchPublisher(
+        outbox.getSelf(),
+        lane.getChain(),
+        environment.isCatchingUp(),
+        receiver,
+        relay,
+        reporter,
+        sender);
+  }
+
+  void setVoter(LaneVoter ownVoter) {
+    Checks.checkState(voter == null, "lane %s already has a voter", lane.getIndex());
+    voter = ownVoter;
+  }
+
+  /** Puts back a batch that an earlier incarnation stored. */
+  void restoreBatch(StoredBatch stored) {
+    receiver.restoreBatch(stored);
+  }
+
+  void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+    if (lane.isSuspended()) {
+      return;
+    }
+
+    switch (message) {
+      case BatchDelivery delivery -> onBatch(sender, delivery, bundles);
+      case PeerMessage.InvalidBatchDelivery delivery -> {
+        misbehavior.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
+        lane.onInvalidBatch(sender, delivery);
+      }
+      case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
+      case PeerMessage.LaneCommit commit ->
+          lane.offerCertificate(sender, false, commit.certificate());
+      case PeerMessage.RelayRoster roster -> {
+        rosters.addRoster(sender, roster);
+        lane.followView(rosters.getLatestView());
+      }
+      case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
+      case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
+      case PeerMessage.RelayEcho echo -> {
+        relay.onEcho(sender, echo);
+        if (voter != null) {
+          environment.flow().onUploadQueueDelay(relay.computeQueueDelayMs());
+        }
+      }
+      case PeerMessage.Scoped _ when voter != null -> voter.onMessage(sender, message, bundles);
+      default ->
+          misbehavior.reportMisbehavior(sender, "unexpected message for " + message.engine());
+    }
+  }
+
+  /**
+   * Returns the unordered batches that lead to the target of a request. A batch that is not
+   * committed yet is held by few, who are busy relaying it, so those answers need repair credit.
+   * Only its leader must answer, or its voters could not get past dead hubs.
+   */
+  List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
+    List<HeldBatch> path = lane.getChain().getPath(0, request.target());
+    boolean isScarce =
+        lane.getLeader() != outbox.getSelf()
+            && request.target().height() > lane.getStatus().committed().height();
+    long byteCount =
+        lane.getChain().getSize(request.target()) - lane.getChain().getSize(request.held());
+    return isScarce && byteCount > 0 && !environment.flow().tryChargeRepair(byteCount)
+        ? List.of()
+        : path.stream().map(HeldBatch::stored).toList();
+  }
+
+  /**
+   * Returns whether requests for this lane's batches get an empty answer. Answers would delay this
+   * replica's queued pushes, whose receivers would then fetch those too. A leader must answer.
+   */
+  boolean isRefusingRequests() {
+    return environment.flow().hasUploadQueue() && lane.getLeader() != outbox.getSelf();
+  }
+
+  /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
+  boolean isExpected(int sender, BatchDelivery delivery) {
+    return delivery.pulled()
+        ? repair.isExpected(sender)
+        : (sender == lane.getLeader() || rosters.isSupplier(sender))
+            && lane.getChain().getQuotas().mayPush(sender);
+  }
+
+  /** Reports the certificate of a batch that a neighbour holds. */
+  void onOffer(int neighbor, QuorumCertificate certificate) {
+    repair.onOffer(neighbor, certificate);
+  }
+
+  void onConnectionLost(int member) {
+    repair.onConnectionLost(member);
+    if (voter != null) {
+      voter.onConnectionLost(member);
+    }
+  }
+
+  void poll() {
+    if (lane.isSuspended()) {
+      return;
+    }
+
+    boolean isCatchingUp = environment.isCatchingUp().getAsBoolean();
+    if (voter != null) {
+      voter.poll();
+    }
+    if (!isCatchingUp) {
+      pauses.resumeAll();
+    }
+    relay.poll();
+    lane.poll();
+    orphans.removePassed(lane.getChain());
+    repair.poll(voter == null ? null : voter.getMissingProposal(), isCatchingUp);
+  }
+
+  private void onBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
+    if (delivery.pulled() ? repair.isExpected(sender) : acceptPush(sender, delivery)) {
+      repair.onDelivery(sender, delivery);
+      boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
+      receiver.addBatch(
+          new Arrival(sender, delivery.proposal(), delivery.body(), bundles, isRelayed));
+    }
+  }
+
+  /** A voter takes a batch from its leader, and every replica takes one from its supplier. */
+  private boolean acceptPush(int sender, BatchDelivery delivery) {
+    Proposal proposal = delivery.proposal();
+    boolean isAuthorized =
+        (voter != null && sender == lane.getCommittee().getLeader(proposal.getView()))
+            ? voter.acceptProposal(
+                sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
+            : rosters.isSupplier(sender);
+    if (voter == null && environment.isCatchingUp().getAsBoolean()) {
+      pauses.pauseSupplier(sender);
+    }
+    return isAuthorized && lane.getChain().getQuotas().mayPush(sender);
+  }
+
+  private void onOrdered(LaneTip tip) {
+
+    QuorumCertificate certificate = tip.certificate();
+    if (certificate != null) {
+      rosters.removeBelow(new Rank(certificate.getView(), tip.batch().height()));
+      if (voter != null) {
+        voter.onOrdered(certificate);
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package org.zinnia.tierlog.dissemination.relay;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.core.message.RelayRoles;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+/**
+ * The root of a lane's relay tree. The leader publishes the roster, and sends a large batch only to
+ * its hubs and the header to the rest of the committee.
+ */
+public final class ProposalSender {
+
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Keyring keys;
+  private final Epoch epoch;
+  private final ValidatorSet committee;
+  private final List<RosterHistory> allRosters;
+  private final IntPredicate isLaneSuspended;
+  private final RosterHistory rosters;
+  private final Relay relay;
+
+  /** Of the last view that this replica has led. */
+  private @Nullable RosterSelector selector;
+
+  private @Nullable RelayRoles publishedRoles;
+  private boolean hasLargeBatches;
+  private @Nullable ProposalRef lastSent;
+
+  public ProposalSender(
+      StepClock clock,
+      Outbox outbox,
+      Keyring keys,
+      Epoch epoch,
+      ValidatorSet committee,
+      Relay relay,
+      List<RosterHistory> allRosters,
+      IntPredicate isLaneSuspended) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.keys = keys;
+    this.epoch = epoch;
+    this.committee = committee;
+    this.allRosters = allRosters;
+    this.isLaneSuspended = isLaneSuspended;
+    this.rosters = allRosters.get(committee.getEngine().lane());
+    this.relay = relay;
+  }
+
+  /**
+   * Sends this leader's proposal. A retransmitted large one is only a header: the rest is pulled.
+   */
+  public void sendProposal(Collection<Integer> members, EngineMessage.Propose message, Bytes body) {
+    Proposal proposal = message.proposal();
+    boolean isFirstCopy = !proposal.getRef().equals(lastSent);
+    lastSent = proposal.getRef();
+    if (isFirstCopy) {
+      updateRoster(message);
+    }
+    RosterHistory.Route route = rosters.getRoute(proposal);
+    relay.announceRoster(route, members);
+    List<Integer> bodyReceivers = new ArrayList<>();
+    List<Integer> headerReceivers = new ArrayList<>();
+    for (int member : members) {
+      boolean isSupplied = route.receivers().contains(member);
+      boolean getsBody = !relay.isLarge(proposal) || (isFirstCopy && isSupplied);
+      (getsBody ? bodyReceivers : headerReceivers).add(member);
+    }
+    outbox.multicast(
+        bodyReceivers,
+        new PeerMessage.BatchDelivery(proposal, message.viewCertificate(), false, body));
+    outbox.multicast(headerReceivers, new PeerMessage.Agreement(message));
+  }
+
+  public void onEngineMessage(int sender, EngineMessage message) {
+    if (selector != null
+        && committee.contains(sender)
+        && message instanceof EngineMessage.Vote vote) {
+      selector.onVote(sender, vote.statement());
+    }
+  }
+
+  public void onReport(int sender, PeerMessage.RelayReport report) {
+    if (selector != null && committee.contains(sender)) {
+      selector.onReport(sender, report);
+    }
+  }
+
+  /** Returns how long batches wait in the queues of this leader's relays. */
+  public int computeQueueDelayMs() {
+    return selector == null ? 0 : selector.computeQueueDelayMs();
+  }
+
+  public void onConnectionLost(int member) {
+    if (selector != null && committee.contains(member)) {
+      selector.onConnectionLost(member);
+    }
+  }
+
+  private void updateRoster(EngineMessage.Propose message) {
+    Proposal proposal = message.proposal();
+    if (selector == null || !selector.getView().equals(proposal.getView())) {
+      selector =
+          new RosterSelector(
+              outbox.getSelf(),
+              clock,
+              epoch,
+              committee,
+              message.viewCertificate(),
+              rosters.getLatest().plan().getWeights());
+      publishedRoles = null;
+    }
+    hasLargeBatches |= relay.isLarge(proposal);
+    selector.onProposal(proposal);
+    RelayRoles roles = collectRoles(selector);
+    if (isWorthPublishing(roles)) {
+      boolean isFirstOfView = publishedRoles == null;
+      publishedRoles = roles;
+      RelayRoster unsigned =
+          new RelayRoster(
+              committee.getEngine(),
+              selector.getViewCertificate(),
+              proposal.getHeight(),
+              roles,
+              Bytes.EMPTY);
+      Bytes signature =
+          keys.selectKeys(epoch.getConfiguration())
+              .replySigner()
+              .sign(unsigned.createMessage(epoch));
+      RelayRoster roster = unsigned.withSignature(signature);
+      rosters.addRoster(outbox.getSelf(), roster);
+      if (isFirstOfView && roster.viewCertificate() != null) {
+        // It tells the entry replicas who leads now, whatever their suppliers do.
+        outbox.multicast(epoch.getValidators().getMembers(), roster);
+      }
+    }
+  }
+
+  /** Every replica verifies each roster, so a few changes among the absent wait for the next. */
+  private boolean isWorthPublishing(RelayRoles roles) {
+    if (publishedRoles == null) {
+      return true;
+    }
+    BitSet changes = (BitSet) roles.absentMembers().clone();
+    changes.xor(publishedRoles.absentMembers());
+    return changes.cardinality() > committee.getSize() / 2
+        || !roles.relaySlots().equals(publishedRoles.relaySlots())
+        || !roles.weights().equals(publishedRoles.weights())
+        || !roles.idleLanes().equals(publishedRoles.idleLanes());
+  }
+
+  /**
+   * Who is absent in another committee is in that lane's roster. A suspended committee has many
+   * liars, so it supplies itself only where that saves much.
+   */
+  private RelayRoles collectRoles(RosterSelector ownMembers) {
+    BitSet absentMembers = new BitSet();
+    BitSet idleLanes = new BitSet();
+    ownMembers.streamAbsentMembers().forEach(absentMembers::set);
+    for (int lane = 0; lane < allRosters.size(); lane++) {
+      if (isLaneSuspended.test(lane)) {
+        idleLanes.set(lane, hasLargeBatches);
+      } else if (lane != committee.getEngine().lane()) {
+        allRosters.get(lane).streamAbsentMembers().forEach(absentMembers::set);
+      }
+    }
+    return new RelayRoles(
+        ownMembers.selectRelays(), ownMembers.listWeights(), absentMembers, idleLanes);
+  }
+}

@@ -1,0 +1,168 @@
+package org.zinnia.tierlog.dissemination.relay;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+/** Pushes one lane's batches to this replica's receivers in each batch's {@link RelayPlan}. */
+public final class Relay {
+  /**
+   * A batch whose copies for the whole committee are smaller than this is not worth a hub. The
+   * leader uploads up to this much in each interval, so it must fit a slow link.
+   */
+  private static final int MAX_DIRECT_BYTES = 256 << 10;
+
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Parameters parameters;
+  private final ValidatorSet committee;
+  private final RosterHistory rosters;
+  private final UploadMonitor upload;
+
+  /** When each pause expires, by member. */
+  private final Map<Integer, Long> pauseEndsMs = new HashMap<>();
+
+  private final List<Push> deferred = new ArrayList<>();
+  private final Deadline deferralEnd;
+  private final Deadline nextAnnouncement;
+  private @Nullable RelayRoster announced;
+
+  private record Push(Collection<Integer> receivers, PeerMessage message) {}
+
+  public Relay(
+      StepClock clock, Outbox outbox, Epoch epoch, ValidatorSet committee, RosterHistory rosters) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.parameters = epoch.getParameters();
+    this.committee = committee;
+    this.rosters = rosters;
+    this.upload = new UploadMonitor(clock, outbox, epoch.getTiming(), committee.getEngine());
+
+    this.deferralEnd = new Deadline(clock);
+    this.nextAnnouncement = new Deadline(clock);
+  }
+
+  /** Returns how long a pause or an exemption lasts unless it is renewed. */
+  static long getLeaseMs(Parameters parameters) {
+    return 2L * parameters.laneTimeoutMs();
+  }
+
+  /** Returns whether the batch goes through hubs. The leader sends a smaller one to all members. */
+  boolean isLarge(Proposal batch) {
+    return (long) batch.getBatch().byteCount() * (committee.getSize() - 1) > MAX_DIRECT_BYTES;
+  }
+
+  /** Passes on a batch that has just been stored. */
+  public void pushBatch(PeerMessage.BatchDelivery delivery) {
+    Proposal batch = delivery.proposal();
+    RosterHistory.Route route = rosters.getRoute(batch);
+    int proposer = committee.getLeader(batch.getView());
+    Set<Integer> receivers = listReceivers(route);
+    receivers.remove(proposer);
+    if (proposer == outbox.getSelf() || !isLarge(batch)) {
+      receivers.removeIf(committee::contains);
+    }
+    if (proposer != outbox.getSelf()) {
+      announceRoster(route, route.receivers());
+    }
+    RelayRoster roster = route.roster();
+    if (roster != null && roster.viewCertificate() != null && isLarge(batch)) {
+      // A view change leaves a backlog, and no upload to spare for the dead.
+      // A lying leader can call anyone absent, so the receiver's echoes overrule it.
+      receivers.removeIf(
+          member ->
+              roster.roles().absentMembers().get(member)
+                  && !committee.contains(member)
+                  && !upload.pollAlive(member));
+    }
+    upload.beforePush(receivers, batch.getBatch().byteCount());
+    defer(receivers, delivery);
+    if (batch.getBatch().hasContent()) {
+      flush();
+    }
+  }
+
+  /** Passes on a commit that no later batch will carry. */
+  public void pushCommit(PeerMessage.LaneCommit commit) {
+    Set<Integer> receivers = listReceivers(rosters.getLatest());
+    receivers.removeIf(committee::contains);
+    defer(receivers, commit);
+  }
+
+  /**
+   * Sends the route's roster ahead of its first batch, and again each timeout for receivers that
+   * have lost it.
+   */
+  void announceRoster(RosterHistory.Route route, Collection<Integer> receivers) {
+    RelayRoster roster = route.roster();
+    if (roster != null && (!roster.equals(announced) || nextAnnouncement.hasExpired())) {
+      announced = roster;
+      nextAnnouncement.restart(parameters.laneTimeoutMs());
+      outbox.multicast(receivers, roster);
+    }
+  }
+
+  public void onProbe(int sender, PeerMessage.RelayProbe probe) {
+    if (rosters.isSupplier(sender)) {
+      outbox.send(sender, new PeerMessage.RelayEcho(probe.engine(), probe.sentMs()));
+    }
+  }
+
+  public void onEcho(int sender, PeerMessage.RelayEcho echo) {
+    upload.onEcho(sender, echo);
+  }
+
+  public int computeQueueDelayMs() {
+    return upload.computeQueueDelayMs();
+  }
+
+  public void setPaused(int member, boolean isPaused) {
+    pauseEndsMs.put(member, isPaused ? clock.getNowMs() + getLeaseMs(parameters) : 0);
+  }
+
+  public void poll() {
+    if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
+      flush();
+    }
+  }
+
+  private Set<Integer> listReceivers(RosterHistory.Route route) {
+    Set<Integer> receivers = new LinkedHashSet<>(route.receivers());
+    receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > clock.getNowMs());
+
+    return receivers;
+  }
+
+  /**
+   * Keeps a message that nobody waits for until the next push, so that it costs no packet or
+   * wake-up of its own.
+   */
+  private void defer(Collection<Integer> receivers, PeerMessage message) {
+    if (receivers.isEmpty()) {
+      return;
+    }
+    if (deferred.isEmpty()) {
+      deferralEnd.restart(parameters.laneIntervalMs());
+    }
+    deferred.add(new Push(receivers, message));
+  }
+
+  private void flush() {
+    deferred.forEach(push -> outbox.multicast(push.receivers(), push.message()));
+    deferred.clear();
+  }
+}

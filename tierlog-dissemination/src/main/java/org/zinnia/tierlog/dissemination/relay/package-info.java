@@ -1,0 +1,2 @@
+/** The tree that carries each batch from its lane's leader to every replica. */
+package org.zinnia.tierlog.dissemination.relay;

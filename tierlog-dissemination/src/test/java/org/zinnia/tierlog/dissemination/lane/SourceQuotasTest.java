@@ -1,0 +1,125 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.dissemination.relay.RelayExemption;
+import org.zinnia.tierlog.dissemination.relay.RelayPlan;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Batch;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+class SourceQuotasTest {
+  private static final int JUNK_BYTES = 250_000;
+  private static final int DURATION_MS = 60_000;
+
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
+  private final Dissemination dissemination =
+      new Dissemination(
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
+          fixture.store,
+          fixture.misbehavior,
+          new LaneEnvironment(
+              epoch,
+              fixture.lanes,
+              new IdleLinks(),
+              new RelayExemption(1, () -> false),
+              _ -> {},
+              () -> false));
+
+  @Test
+  void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {
+    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    for (int byteCount : List.of(Limits.MAX_BATCH_BYTES, 0)) {
+      Batch junk = new Batch(SigningCluster.createHash(1), byteCount);
+      for (ProposalRef parent = null; !lane.getChain().getNewest().equals(parent); ) {
+        parent = lane.getChain().getNewest();
+        pushBatch(supplier, parent, junk);
+      }
+    }
+    ProposalRef root = lane.getChain().getRoot();
+    assertThat(pushBatch(supplier, root, BatchBody.EMPTY.getBatch())).isFalse();
+
+    lane.followView(new View(1, lane.getCommittee().getCandidates(1).indexOf(supplier)));
+
+    assertThat(pushBatch(supplier, root, BatchBody.EMPTY.getBatch())).isTrue();
+  }
+
+  /** Each block discards the supplier's branch, which frees its quota of unordered batches. */
+  @Test
+  void aSupplierOfBatchesThatAreNeverOrderedCannotFillTheDisk() {
+    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    BatchBody junk =
+        BatchBody.concatenate(
+            List.of(fixture.cluster.createBundle(new StreamId(supplier, 0), 5, 1, JUNK_BYTES)));
+
+    long storedBytes = 0;
+    for (int nowMs = 0; nowMs < DURATION_MS; nowMs += 500) {
+      fixture.clock.setTime(nowMs, 0);
+      ProposalRef root = lane.getChain().getRoot();
+      for (int count = 0;
+          count < 20 && lane.getChain().getNewest().height() == root.height() + count;
+          count++) {
+        Proposal batch =
+            fixture.cluster.createBatch(
+                lane.getIndex(), lane.getChain().getNewest(), junk.getBatch());
+        dissemination.onMessage(
+            supplier,
+            new PeerMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
+            junk.getBundles());
+      }
+      storedBytes += lane.getBacklogSize();
+      lane.onCommitted(fixture.addBatch(lane.getIndex(), root));
+    }
+
+    long windowBytes = epoch.getParameters().laneWindowBytes();
+    assertThat(storedBytes).isBetween(windowBytes, 2 * windowBytes);
+  }
+
+  @Test
+  void aRelayIsNotChargedForTheBatchesOfAReplacedLeader() {
+    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    lane.onCommitted(fixture.addBatch(lane.getIndex()));
+    Batch junk = new Batch(SigningCluster.createHash(1), JUNK_BYTES);
+    while (lane.getBacklogSize() < 2L * epoch.getParameters().laneWindowBytes()) {
+      assertThat(pushBatch(supplier, lane.getChain().getNewest(), junk)).isTrue();
+    }
+    lane.onCommitted(fixture.addBatch(lane.getIndex(), lane.getChain().getRoot()));
+    ProposalRef root = lane.getChain().getRoot();
+    Batch empty = BatchBody.EMPTY.getBatch();
+    assertThat(pushBatch(supplier, root, empty)).isFalse();
+
+    Proposal successor =
+        new Proposal(
+            new View(1, 0), root, lane.getCommittee().getGenesisCertificate(), List.of(), empty);
+    lane.addBatch(0, successor, 0, List.of());
+    lane.onCommitted(new LaneTip(successor.getRef(), fixture.cluster.certifyCommit(successor)));
+
+    assertThat(pushBatch(supplier, successor.getRef(), empty)).isTrue();
+  }
+
+  /** Returns whether the lane then holds the batch. */
+  private boolean pushBatch(int sender, ProposalRef parent, Batch payload) {
+    Proposal batch = fixture.cluster.createBatch(lane.getIndex(), parent, payload);
+    dissemination.onMessage(
+        sender, new PeerMessage.BatchDelivery(batch, null, false, Bytes.EMPTY), List.of());
+    return lane.getChain().holds(batch.getRef());
+  }
+}

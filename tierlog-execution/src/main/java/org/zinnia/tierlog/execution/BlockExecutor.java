@@ -1,0 +1,254 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BlockContents;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+
+/**
+ * Feeds one {@link Span} of the committed log to a state machine, block by block. One thread
+ * executes; any thread may call {@link #getCertifiedState}.
+ *
+ * <p>Its position is never stored by itself. A snapshot holds the state together with its height,
+ * and execution resumes from there, so a crash at any point applies each index exactly once. Only
+ * certified states are stored: a restart cannot resume from a state that the cluster disagrees
+ * with.
+ */
+public final class BlockExecutor {
+  /** With {@link #SNAPSHOT_INTERVAL_BLOCKS}, it bounds what a restart replays to a few seconds. */
+  static final long SNAPSHOT_INTERVAL_BYTES = 256L << 20;
+
+  static final int SNAPSHOT_INTERVAL_BLOCKS = 512;
+
+  private static final System.Logger LOGGER = System.getLogger(BlockExecutor.class.getName());
+
+  private final Configuration firstConfiguration;
+  private final long baseHeight;
+  private final LogStore log;
+  private final ExecutionStore store;
+  private final ExecutionState state;
+  private final Consumer<StateSummary> summaryListener;
+  private final UncertifiedStates uncertifiedStates = new UncertifiedStates();
+
+  private boolean isStarted;
+  private long executedHeight;
+  private long storedHeight;
+  private long bytesSinceStored;
+  private volatile @Nullable CertifiedState certifiedState;
+
+  /**
+   * Creates an executor of the span that starts at {@code baseHeight}. {@code machine} must be in
+   * its genesis state. It reads nothing yet.
+   */
+  public BlockExecutor(
+      Genesis genesis,
+      long baseHeight,
+      LogStore log,
+      ExecutionStore store,
+      StateMachine machine,
+      Consumer<StateSummary> summaryListener) {
+    this.firstConfiguration = Configuration.createFirst(genesis);
+    this.baseHeight = baseHeight;
+    this.log = log;
+    this.store = store;
+    this.state = new ExecutionState(genesis, machine);
+    this.summaryListener = summaryListener;
+  }
+
+  /**
+   * Executes the next committed block, and returns false if there is none. The listener receives a
+   * summary at each height that is divisible by {@link StateSummary#INTERVAL_BLOCKS}. The first
+   * call restores the stored snapshot, and reports its summary first.
+   *
+   * @throws IllegalStateException if the block certifies another state than this replica computed
+   */
+  public boolean executeNextBlock() {
+    if (!isStarted) {
+      if (store.getSnapshotHeight(baseHeight) > log.getCommittedHeight()) {
+        // The end of the log is being restored.
+        return false;
+      }
+      isStarted = true;
+      resumeFromSnapshot();
+    }
+    if (executedHeight >= log.getContiguousHeight(executedHeight)) {
+      return false;
+    }
+    CommittedBlock block = log.readBlock(executedHeight + 1);
+    executeInstructions(block);
+    executedHeight = block.getHeight();
+    store.recordExecutedHeight(executedHeight);
+    if (executedHeight % StateSummary.INTERVAL_BLOCKS == 0) {
+      storeIfSpanEnds(publishSnapshot(block.proposal().getRef()));
+    }
+    applyCertification(block);
+    return true;
+  }
+
+  /** Returns the latest certified state that this replica holds, or null if there is none yet. */
+  public @Nullable CertifiedState getCertifiedState() {
+    return certifiedState;
+  }
+
+  long getFirstSkippedHeight() {
+    return uncertifiedStates.getFirstSkippedHeight();
+  }
+
+  long getBaseHeight() {
+    return baseHeight;
+  }
+
+  long getExecutedHeight() {
+    return executedHeight;
+  }
+
+  /** Makes execution start at the span's base, and leave the stored snapshot as it is. */
+  void startFromBase() {
+    isStarted = true;
+    restoreBaseState();
+    storedHeight = Long.MAX_VALUE;
+  }
+
+  /**
+   * The state at the base of the next span is certified, so reaching it confirms every outcome of
+   * this span. The stored snapshot makes them durable, and marks the span as executed.
+   */
+  private void storeIfSpanEnds(ExecutionSnapshot snapshot) {
+    if (log.getSpans().stream().anyMatch(span -> span.baseHeight() == executedHeight)
+        && store.hasBaseState(executedHeight)) {
+      StateSummary expected =
+          ExecutionSnapshot.Header.parse(store.readBaseState(executedHeight)).summary();
+      Checks.checkState(
+          snapshot.summary().equals(expected),
+          "execution diverged: backfill computed %s, expected %s",
+          snapshot.summary(),
+          expected);
+      storeSnapshot(snapshot);
+    }
+  }
+
+  private void executeInstructions(CommittedBlock block) {
+    bytesSinceStored += block.runs().stream().mapToLong(StoredRun::length).sum();
+    ExecutionState.HashedOutcomes outcomes =
+        state.executeBlock(block.getCheckpoint(), new BlockContents(log, block)::forEachRun);
+    if (outcomes != null) {
+      store.writeOutcomes(block.getHeight(), outcomes.codes(), outcomes.leaf());
+    }
+  }
+
+  private ExecutionSnapshot publishSnapshot(ProposalRef block) {
+    ExecutionSnapshot snapshot = state.createSnapshot(block);
+    uncertifiedStates.addSnapshot(snapshot);
+    summaryListener.accept(snapshot.summary());
+    return snapshot;
+  }
+
+  private void applyCertification(CommittedBlock block) {
+    ExecutionSnapshot snapshot = uncertifiedStates.applyCheckpoint(block.getCheckpoint());
+    if (snapshot == null) {
+      return;
+    }
+    OrderCertificate certificate = block.getOrderCertificate();
+    if (certificate != null) {
+      uncertifiedStates.onServed(snapshot.getHeight());
+      certifiedState =
+          new CertifiedState(
+              certificate,
+              snapshot.summary(),
+              snapshot.application(),
+              snapshot.streams()::proveCounters,
+              snapshot::toChunks);
+    }
+    long blocksSinceStored = snapshot.getHeight() - storedHeight;
+    if (blocksSinceStored >= SNAPSHOT_INTERVAL_BLOCKS
+        || (blocksSinceStored > 0
+            && (bytesSinceStored >= SNAPSHOT_INTERVAL_BYTES || followsLostBlock(snapshot)))) {
+      storeSnapshot(snapshot);
+    }
+  }
+
+  /** Returns whether a restart could not compute {@code snapshot} from the stored one. */
+  private boolean followsLostBlock(ExecutionSnapshot snapshot) {
+    // A snapshot whose own block is lost may lack its resume point.
+    return store.getExecutableHeight(Math.max(baseHeight, storedHeight - 1))
+        < snapshot.getHeight() - 1;
+  }
+
+  private void storeSnapshot(ExecutionSnapshot snapshot) {
+    store.writeSnapshot(snapshot.getHeight(), snapshot.toChunks());
+    storedHeight = snapshot.getHeight();
+    bytesSinceStored = 0;
+  }
+
+  /** A snapshot that fails a check costs time and no data: the log reproduces it. */
+  private void resumeFromSnapshot() {
+    List<Bytes> chunks = store.readSnapshot(baseHeight);
+    try {
+      if (!chunks.isEmpty()) {
+        ExecutionSnapshot.Header header = ExecutionSnapshot.Header.parse(chunks);
+        checkSummaryMatchesLog(header.summary());
+        restoreState(header, chunks);
+        return;
+      }
+    } catch (DecodeException | IllegalArgumentException e) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "Executing from height "
+              + baseHeight
+              + ", because the snapshot is invalid: "
+              + e.getMessage());
+    }
+    restoreBaseState();
+  }
+
+  private void restoreBaseState() {
+    if (baseHeight > 0) {
+      List<Bytes> baseChunks = store.readBaseState(baseHeight);
+      restoreState(ExecutionSnapshot.Header.parse(baseChunks), baseChunks);
+    }
+  }
+
+  private void restoreState(ExecutionSnapshot.Header header, List<Bytes> chunks) {
+    long height = header.summary().block().height();
+    state.restoreSnapshot(
+        header,
+        chunks,
+        firstConfiguration.advanceTo(
+            height, log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
+    executedHeight = height;
+    storedHeight = executedHeight;
+    publishSnapshot(header.summary().block());
+  }
+
+  private void checkSummaryMatchesLog(StateSummary summary) {
+    Checks.checkRange(
+        "snapshot height", summary.block().height(), baseHeight + 1, log.getCommittedHeight());
+    if (store.getExecutableHeight(summary.block().height() - 1) < summary.block().height()) {
+      // Its block is missing. The next certified digest checks the state.
+      return;
+    }
+    CommittedBlock block = log.readBlock(summary.block().height());
+    Hash blockHash = block.proposal().getRef().hash();
+    Checks.checkArgument(
+        summary.block().hash().equals(blockHash),
+        "the snapshot is of block %s, expected %s",
+        summary.block().hash(),
+        blockHash);
+    long blockLogSize = block.getCheckpoint().logSize();
+    Checks.checkRange("snapshot logSize", summary.logSize(), blockLogSize, blockLogSize);
+  }
+}

@@ -1,0 +1,150 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.OutcomeTransfer.MissingOutcomes;
+import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+
+/**
+ * Executes old blocks: backfilled ones, and those whose outcomes damage has destroyed. It stops at
+ * a missing block, and goes on when that is back. One thread calls it.
+ */
+final class HistoryExecutor {
+  /**
+   * A retry restores a whole state, which must not delay every new block while an archive is down.
+   */
+  static final int CALLS_PER_RETRY = 16;
+
+  private record LeafRange(long firstIndex, long endIndex) {
+    boolean overlapsRange(MissingOutcomes other) {
+      return Math.max(firstIndex, other.firstIndex()) < Math.min(endIndex, other.endIndex());
+    }
+  }
+
+  private final Genesis genesis;
+  private final LogStore log;
+  private final ExecutionStore store;
+  private final Supplier<StateMachine> machineFactory;
+
+  /** By base height: how far execution has gone from the span's snapshot. */
+  private final Map<Long, Long> reachedHeights = new HashMap<>();
+
+  /** By base height: the leaves of each span that has been executed up to the next state. */
+  private final Map<Long, LeafRange> completedSpans = new HashMap<>();
+
+  private @Nullable BlockExecutor executor;
+
+  /** Whether {@link #executor} repeats blocks below the span's snapshot. */
+  private boolean isRepairing;
+
+  /** The height at which {@link #executor} has nothing left to do. */
+  private long endHeight;
+
+  private int callsUntilRetry;
+
+  HistoryExecutor(
+      Genesis genesis, LogStore log, ExecutionStore store, Supplier<StateMachine> machineFactory) {
+    this.genesis = genesis;
+    this.log = log;
+    this.store = store;
+    this.machineFactory = machineFactory;
+  }
+
+  /** Executes one block, and returns false if none is both due and stored. */
+  boolean executeNextBlock() {
+    if (callsUntilRetry > 0) {
+      callsUntilRetry--;
+      return false;
+    }
+    try {
+      if (!canContinue() && !selectSpan()) {
+        return false;
+      }
+      BlockExecutor current = Objects.requireNonNull(executor);
+      boolean hasExecuted = current.executeNextBlock();
+      if (!isRepairing) {
+        reachedHeights.merge(current.getBaseHeight(), current.getExecutedHeight(), Math::max);
+      }
+      if (current.getExecutedHeight() >= endHeight
+          || (isRepairing && !lacksOutcomes(current.getExecutedHeight(), endHeight))) {
+        executor = null;
+        store.syncOutcomes();
+      }
+      return hasExecuted;
+    } catch (HistoryUnavailableException _) {
+      // The state is that of half a block. A later call starts again from a stored one.
+      executor = null;
+      callsUntilRetry = CALLS_PER_RETRY;
+      return false;
+    }
+  }
+
+  private boolean canContinue() {
+    return executor != null
+        && store.getExecutableHeight(executor.getExecutedHeight()) > executor.getExecutedHeight();
+  }
+
+  /** Runs whenever execution is idle, so it skips the store's queries for completed spans. */
+  private boolean selectSpan() {
+    List<MissingOutcomes> missing = store.getOutcomeTransfer().listMissingOutcomes();
+    List<Long> baseHeights =
+        log.getSpans().stream()
+            .map(Span::baseHeight)
+            .filter(height -> completedSpans.containsKey(height) || store.hasBaseState(height))
+            .toList();
+    for (int index = 0; index < baseHeights.size(); index++) {
+      long baseHeight = baseHeights.get(index);
+      LeafRange completed = completedSpans.get(baseHeight);
+      if (completed != null && missing.stream().noneMatch(completed::overlapsRange)) {
+        continue;
+      }
+      long nextBaseHeight = index + 1 < baseHeights.size() ? baseHeights.get(index + 1) : 0;
+      long snapshotHeight = store.getSnapshotHeight(baseHeight);
+      long reachedHeight = Math.max(snapshotHeight, reachedHeights.getOrDefault(baseHeight, 0L));
+      if (completed == null && nextBaseHeight > 0 && reachedHeight >= nextBaseHeight) {
+        completedSpans.put(
+            baseHeight,
+            new LeafRange(
+                log.readAccumulator(baseHeight).leafCount(),
+                log.readAccumulator(nextBaseHeight).leafCount()));
+      }
+      if (Math.min(nextBaseHeight, store.getExecutableHeight(snapshotHeight)) > reachedHeight) {
+        startExecutor(baseHeight, nextBaseHeight, /* isRepair= */ false);
+        return true;
+      }
+      long repairHeight = Math.min(snapshotHeight, store.getExecutableHeight(baseHeight));
+      if (lacksOutcomes(baseHeight, repairHeight)) {
+        startExecutor(baseHeight, repairHeight, /* isRepair= */ true);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean lacksOutcomes(long baseHeight, long lastHeight) {
+    // The first test reads nothing from the disk.
+    return store.lacksOutcomes(0, Long.MAX_VALUE)
+        && store.lacksOutcomes(
+            log.readAccumulator(baseHeight).leafCount(),
+            log.readAccumulator(lastHeight).leafCount());
+  }
+
+  private void startExecutor(long baseHeight, long lastHeight, boolean isRepair) {
+    // Releases the earlier state before the next one is allocated.
+    executor = null;
+    executor = new BlockExecutor(genesis, baseHeight, log, store, machineFactory.get(), _ -> {});
+    isRepairing = isRepair;
+    endHeight = lastHeight;
+    if (isRepair) {
+      executor.startFromBase();
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+
+/**
+ * Executes the whole log: its last span, and whenever that has no new block, a span whose outcomes
+ * are incomplete. One thread calls {@link #executeNextBlock}.
+ *
+ * <p>Missing outcomes are recomputed wherever a state and the blocks after it are stored. Meanwhile
+ * a second state machine is in memory.
+ */
+public final class LogExecutor implements StateTransfer {
+  private final Genesis genesis;
+  private final LogStore log;
+  private final ExecutionStore store;
+  private final Supplier<StateMachine> machineFactory;
+  private final Consumer<StateSummary> summaryListener;
+
+  private volatile BlockExecutor live;
+  private final HistoryExecutor history;
+  private int callsUntilRetry;
+  private long reportedHeight;
+  private volatile @Nullable CertifiedState certifiedState;
+
+  /**
+   * Creates an executor that reads nothing yet.
+   *
+   * @param machineFactory returns a new state machine in its genesis state
+   * @param summaryListener receives the summaries of the last span only, at increasing heights
+   */
+  public LogExecutor(
+      Genesis genesis,
+      LogStore log,
+      ExecutionStore store,
+      Supplier<StateMachine> machineFactory,
+      Consumer<StateSummary> summaryListener) {
+    this.genesis = genesis;
+    this.log = log;
+    this.store = store;
+    this.machineFactory = machineFactory;
+    this.summaryListener = summaryListener;
+    this.history = new HistoryExecutor(genesis, log, store, machineFactory);
+    this.live = createExecutor(log.getSpans().getLast());
+  }
+
+  /**
+   * Executes one block, and returns false if there is none.
+   *
+   * @throws IllegalStateException if the log certifies another state than this replica computed
+   */
+  public boolean executeNextBlock() {
+    List<Span> spans = log.getSpans();
+    if (live.getBaseHeight() != spans.getLast().baseHeight()) {
+      // The earlier span may have a lost block, above which nothing can be executed again.
+      storeCertifiedState();
+      store.syncOutcomes();
+      certifiedState = null;
+      live = createExecutor(spans.getLast());
+    }
+    return executeLatestBlock(spans.getLast()) || history.executeNextBlock();
+  }
+
+  private boolean executeLatestBlock(Span span) {
+    if (callsUntilRetry > 0) {
+      callsUntilRetry--;
+      return false;
+    }
+    try {
+      boolean hasExecuted = live.executeNextBlock();
+      CertifiedState state = live.getCertifiedState();
+      if (state != null) {
+        certifiedState = state;
+      }
+      return hasExecuted;
+    } catch (HistoryUnavailableException _) {
+      // The archive is down, and the state may be that of half a block.
+      storeCertifiedState();
+      live = createExecutor(span);
+      callsUntilRetry = HistoryExecutor.CALLS_PER_RETRY;
+      return false;
+    }
+  }
+
+  /** Drops the summaries that execution repeats after a retry. */
+  private void reportSummary(StateSummary summary) {
+    if (summary.block().height() > reportedHeight) {
+      reportedHeight = summary.block().height();
+      summaryListener.accept(summary);
+    }
+  }
+
+  /** Stores the latest certified state, so that a restart needs none of the blocks below it. */
+  public void storeCertifiedState() {
+    CertifiedState state = live.getCertifiedState();
+    if (state != null
+        && state.summary().block().height() > store.getSnapshotHeight(live.getBaseHeight())) {
+      store.writeSnapshot(state.summary().block().height(), state.serializer().get());
+    }
+  }
+
+  @Override
+  public @Nullable CertifiedState getCertifiedState() {
+    return certifiedState;
+  }
+
+  @Override
+  public long getFirstSkippedHeight() {
+    return live.getFirstSkippedHeight();
+  }
+
+  @Override
+  public long estimateStateBytes(CertifiedState state) {
+    return state.application().getEncodedBytes();
+  }
+
+  @Override
+  public Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration) {
+    return machineFactory.get().createChunkCheck(summary.applicationDigest(), configuration);
+  }
+
+  @Override
+  public VerifiedState verifyState(
+      StateSummary summary, List<Bytes> chunks, Configuration configuration) {
+    ExecutionSnapshot.Header header = ExecutionSnapshot.Header.parse(chunks);
+    Checks.checkArgument(
+        header.summary().equals(summary),
+        "the snapshot has %s, expected %s",
+        header.summary(),
+        summary);
+    header.restoreApplication(machineFactory.get(), chunks, configuration);
+    return new VerifiedState(header.outcomes(), header.streams().getNextSequences());
+  }
+
+  @Override
+  public StateSummary readSummary(List<Bytes> chunks) {
+    return ExecutionSnapshot.Header.parse(chunks).summary();
+  }
+
+  private BlockExecutor createExecutor(Span span) {
+    return new BlockExecutor(
+        genesis, span.baseHeight(), log, store, machineFactory.get(), this::reportSummary);
+  }
+}

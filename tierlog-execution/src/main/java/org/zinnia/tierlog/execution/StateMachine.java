@@ -1,0 +1,84 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.state.StateProof;
+
+/**
+ * The application that every replica runs over the log. Its outcomes and digests must depend on the
+ * configurations, the timestamps and the instructions alone. One thread makes every call.
+ */
+public interface StateMachine {
+  /** Sets the Unix time of the block whose instructions follow. */
+  void beginBlock(long timestampMs);
+
+  /**
+   * Executes consecutive instructions, and returns their outcome codes. Any bytes may be ordered,
+   * so an invalid instruction is an outcome and never an exception.
+   *
+   * @param firstIndex the log index of the first
+   * @param member the member whose client key signed them
+   */
+  byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions);
+
+  /** Follows the instructions of every block, including an empty one. */
+  void endBlock();
+
+  /** Follows a governance record, after the end of the block that records it. */
+  void applyConfiguration(Configuration configuration);
+
+  /** Captures the current state, at a cost proportional to what changed since the last call. */
+  Snapshot createSnapshot();
+
+  /**
+   * Replaces the state with one from {@link Snapshot#toChunks}, if its digest is {@code
+   * expectedDigest}. After an exception the state is unchanged.
+   *
+   * @param configuration the one that was applied last before that state
+   * @throws IllegalArgumentException if the chunks hold another state
+   * @throws DecodeException if they are malformed
+   */
+  void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration configuration);
+
+  /**
+   * Returns a check of the successive chunks of one download, with the parameters and exceptions of
+   * {@link #restoreSnapshot}. It bounds their total size by that of a real state. Thread-safe.
+   */
+  Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration);
+
+  /** An immutable state. Thread-safe. */
+  interface Snapshot {
+    /** Returns the state's {@link StateSummary#applicationDigest}. */
+    Hash getDigest();
+
+    /** Returns about how much memory this snapshot does not share with the previous one. */
+    long getChangedBytes();
+
+    /** Returns about the total size of {@link #toChunks}. */
+    long getEncodedBytes();
+
+    /**
+     * Returns an answer that carries its own proof against the digest.
+     *
+     * @throws IllegalArgumentException if the state has nothing that {@code query} names
+     * @throws DecodeException if {@code query} is malformed
+     */
+    Bytes answerQuery(Bytes query);
+
+    /**
+     * Returns an encoded {@link StateProof} against the digest.
+     *
+     * @throws IllegalArgumentException if the state is of a protocol version without tables
+     */
+    Bytes proveRows(Query query);
+
+    /** Serialises the state. */
+    List<Bytes> toChunks();
+  }
+}

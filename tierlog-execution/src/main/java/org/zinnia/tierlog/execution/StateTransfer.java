@@ -1,0 +1,55 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+
+/** What giving snapshots to peers, and taking them, needs from execution. Thread-safe. */
+public interface StateTransfer {
+  /** The limit on the number of chunks of a state. */
+  int MAX_CHUNKS = 1 << 16;
+
+  /** The limit on one chunk. The largest holds the counters of every stream of every member. */
+  int MAX_CHUNK_BYTES = 9 << 20;
+
+  /** The parts of a verified state that the store and the sequencer continue from. */
+  record VerifiedState(MerkleAccumulator outcomeAccumulator, Map<StreamId, Long> nextSequences) {}
+
+  /** Returns the latest certified state that this replica holds, or null if there is none yet. */
+  @Nullable CertifiedState getCertifiedState();
+
+  /**
+   * Returns a height from which certification has kept skipping every state that this replica had
+   * retained, so that none is served, or 0 if it has not.
+   */
+  long getFirstSkippedHeight();
+
+  /** Returns about the size of the application's chunks in {@code state}. */
+  long estimateStateBytes(CertifiedState state);
+
+  /**
+   * Returns a check of the application's chunks of one download, which are all but the first, with
+   * the parameters and exceptions of {@link #verifyState}. It bounds their total size by that of a
+   * real state.
+   */
+  Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration);
+
+  /** Returns the summary that the {@code chunks} of a state contain. */
+  StateSummary readSummary(List<Bytes> chunks);
+
+  /**
+   * Checks that {@code chunks} hold exactly the state that {@code summary} describes.
+   *
+   * @param configuration the one that follows the summary's block
+   * @throws IllegalArgumentException if they hold another state
+   * @throws DecodeException if they are malformed
+   */
+  VerifiedState verifyState(StateSummary summary, List<Bytes> chunks, Configuration configuration);
+}

@@ -1,0 +1,92 @@
+package org.zinnia.tierlog.mempool.entry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.log.StreamId;
+
+class EntryReplicaTest {
+  private static final int LARGE_BYTES = 1_000_000;
+
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(7, 1), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final EntryReplica entry =
+      new EntryReplica(
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
+          epoch,
+          fixture.lanes,
+          new FlowControl(
+              fixture.clock,
+              fixture.store,
+              fixture.listener,
+              epoch.getTiming(),
+              epoch.getParameters().laneWindowBytes(),
+              1),
+          fixture.counters);
+
+  @Test
+  void bundlesThatFillGapsCountAgainstTheirMembersQuota() {
+    int streamCount = 128;
+    IntStream.range(0, streamCount).forEach(stream -> isAccepted(1, stream, 5, 0));
+
+    long acceptedCount =
+        IntStream.range(0, streamCount)
+            .filter(stream -> isAccepted(1, stream, 0, LARGE_BYTES))
+            .count();
+
+    assertThat(acceptedCount * LARGE_BYTES).isBetween(88L << 20, 97L << 20);
+  }
+
+  @Test
+  void bundlesAfterAGapLeaveRoomForTheOneThatFillsIt() {
+    assertThat(fillQuota(1, 1, 100_000)).isPositive();
+
+    assertThat(isAccepted(1, 0, 0, LARGE_BYTES)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void membersThatFillTheirQuotasBlockNobodysFailover(long firstSequence) {
+    IntStream.rangeClosed(1, 5).forEach(member -> fillQuota(member, firstSequence, LARGE_BYTES));
+
+    assertThat(fillQuota(6, 0, LARGE_BYTES)).isGreaterThan(10);
+    assertThat(isAccepted(0, 0, 0, LARGE_BYTES)).isTrue();
+  }
+
+  @Test
+  void sendsAFailedOverBacklogAtOnceWhileTheLogIsStalledButNotDuringAnOutage() {
+    IntStream.range(0, 10).forEach(sequence -> isAccepted(1, 0, sequence, 50_000));
+    assertThat(entry.getLogCondition()).isEqualTo(LogCondition.STALLED);
+    assertThat(fixture.countSentMessages()).isEqualTo(10);
+
+    fixture.clock.setTime(3L * epoch.getTiming().targetDelayMs(), 0);
+    assertThat(isAccepted(1, 0, 10, 50_000)).isTrue();
+    assertThat(fixture.countSentMessages()).isEqualTo(10);
+  }
+
+  /** Submits consecutive bundles until one is refused, and returns how many were accepted. */
+  private int fillQuota(int member, long firstSequence, int byteCount) {
+    int count = 0;
+    while (isAccepted(member, 0, firstSequence + count, byteCount)) {
+      count++;
+    }
+    return count;
+  }
+
+  private boolean isAccepted(int member, int stream, long sequence, int byteCount) {
+    return entry.submit(
+            fixture.cluster.createBundle(new StreamId(member, stream), sequence, 1, byteCount))
+        instanceof Admission.Accepted;
+  }
+}

@@ -1,0 +1,136 @@
+package org.zinnia.tierlog.mempool.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+
+class FetcherTest {
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final int timeoutMs = epoch.getTiming().requestTimeoutMs();
+  private final FlowControl flow =
+      new FlowControl(
+          fixture.clock,
+          fixture.store,
+          fixture.listener,
+          epoch.getTiming(),
+          epoch.getParameters().laneWindowBytes(),
+          2);
+  private final Fetcher fetcher =
+      new Fetcher(
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
+          epoch,
+          flow,
+          epoch.getCommittees().getFirst());
+
+  @Test
+  void aSilentPeerCostsOneTimeoutAndIsThenAvoided() {
+    sendRequest();
+    assertThat(isReadyAt(timeoutMs - 1)).isFalse();
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+
+    sendRequest();
+    assertThat(fetcher.isExpected(2)).isTrue();
+    assertThat(fetcher.isAvoided(1)).isTrue();
+  }
+
+  @Test
+  void likelyHoldersThatAnswerAtOnceWithNothingDoNotGetEveryRequest() {
+    List<Integer> asked = new ArrayList<>();
+    for (int nowMs = 0; asked.size() < 100; nowMs++) {
+      if (isReadyAt(nowMs)) {
+        sendRequest();
+        asked.add(IntStream.range(0, 8).filter(fetcher::isExpected).findAny().orElseThrow());
+        fetcher.onAnswerEnd(asked.getLast(), false);
+      }
+    }
+
+    assertThat(asked.subList(50, 100)).filteredOn(peer -> peer > 2).hasSizeGreaterThan(20);
+  }
+
+  @Test
+  void aLostConnectionEndsTheRequestAtOnce() {
+    sendRequest();
+    fetcher.onConnectionLost(2);
+    assertThat(isReadyAt(1)).isFalse();
+
+    fetcher.onConnectionLost(1);
+    assertThat(isReadyAt(1)).isTrue();
+    assertThat(fetcher.isAvoided(1)).isTrue();
+  }
+
+  @Test
+  void aPeerThatTricklesTimesOut() {
+    sendRequest();
+    for (int nowMs = 0; nowMs < timeoutMs; nowMs++) {
+      assertThat(isReadyAt(nowMs)).isFalse();
+      fetcher.onAnswerPart(1, 100);
+    }
+
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+  }
+
+  @Test
+  void oneRequestAdmitsABoundedAnswerFromOnePeer() {
+    sendRequest();
+    assertThat(fetcher.isExpected(1)).isTrue();
+    assertThat(fetcher.isExpected(2)).isFalse();
+
+    IntStream.range(0, 3).forEach(_ -> fetcher.onAnswerPart(1, Limits.MAX_BATCH_BYTES));
+    assertThat(fetcher.isExpected(1)).isFalse();
+  }
+
+  @Test
+  void withoutRepairCreditASlowAnswerIsNotRequestedAgain() {
+    flow.tryChargeRepair(Limits.MAX_BATCH_BYTES);
+    sendRequest();
+
+    assertThat(isReadyAt(4L * timeoutMs)).isFalse();
+  }
+
+  @Test
+  void aCommitteeThatAlwaysAnswersIsNotTheOnlyOneAsked() {
+    ValidatorSet committee = epoch.getCommittees().getFirst();
+    List<Integer> asked = new ArrayList<>();
+    for (int nowMs = 0; asked.size() < 20; nowMs += 10) {
+      fetcher.sendRequest(List.of(), -1, new PeerMessage.ReplyRequest(1));
+      asked.add(IntStream.range(0, 8).filter(fetcher::isExpected).findAny().orElseThrow());
+      assertThat(isReadyAt(nowMs)).isFalse();
+      if (committee.contains(asked.getLast())) {
+        fetcher.onProgress(asked.getLast());
+      }
+      fetcher.onAnswerEnd(asked.getLast(), false);
+    }
+
+    assertThat(asked).filteredOn(peer -> !committee.contains(peer)).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  private void sendRequest() {
+    ProposalRef root = fixture.cluster.getLaneGenesis(0);
+    fetcher.sendRequest(
+        List.of(1, 2),
+        /* leader= */ 3,
+        new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root));
+  }
+
+  private boolean isReadyAt(long nowMs) {
+    fixture.clock.setTime(nowMs, 0);
+    return fetcher.pollReady();
+  }
+}

@@ -1,0 +1,217 @@
+package org.zinnia.tierlog.ordering;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.EpochStart;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.lane.BatchPublisher;
+import org.zinnia.tierlog.dissemination.lane.HeldBatch;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.dissemination.lane.LaneVoter;
+import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.mempool.queue.Mempool;
+import org.zinnia.tierlog.protocol.agreement.Payload;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/** Hosts the engine of this replica's own lane. */
+public final class LaneValidator extends TierHost implements LaneVoter {
+  private final Outbox outbox;
+  private final Lane lane;
+  private final Mempool mempool;
+  private final BatchPublisher publisher;
+  private final FlowControl flow;
+  private final IntSupplier topLayerLeader;
+  private final Engine engine;
+
+  /**
+   * The body of this leader's last proposal, which is the only one that the engine sends or
+   * resends.
+   */
+  private BatchBody proposedBody = BatchBody.EMPTY;
+
+  private long reportedHeight;
+  private boolean isBundleOverdue;
+
+  public LaneValidator(
+      TierServices services,
+      EpochStart start,
+      Lane lane,
+      Mempool mempool,
+      BatchPublisher publisher,
+      FlowControl flow,
+      IntSupplier topLayerLeader) {
+    super(services, lane.getCommittee().getEngine());
+    Epoch epoch = start.epoch();
+    Parameters parameters = epoch.getParameters();
+    ValidatorSet committee = lane.getCommittee();
+    this.outbox = services.outbox();
+    this.lane = lane;
+    this.mempool = mempool;
+    this.publisher = publisher;
+    this.flow = flow;
+    this.topLayerLeader = topLayerLeader;
+    EngineConfig config =
+        new EngineConfig(
+            committee,
+            services.outbox().getSelf(),
+            services.keys().selectKeys(start.epoch().getConfiguration()).voteSigner(),
+            parameters.laneIntervalMs(),
+            epoch.getTiming());
+    this.engine = createEngine(config, lane.getChain(), start);
+  }
+
+  public Engine getEngine() {
+    return engine;
+  }
+
+  @Override
+  public void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+    switch (message) {
+      case PeerMessage.Agreement(EngineMessage.Propose header) -> acceptProposal(sender, header);
+      case PeerMessage.Agreement(EngineMessage other) -> {
+        publisher.onEngineMessage(sender, other);
+        engine.onMessage(sender, other);
+      }
+      case PeerMessage.BundleForward forward -> {
+        mempool.setView(engine.getView(), engine.getLeader());
+        mempool.offerBundle(sender, forward.route(), bundles.getFirst());
+      }
+      case PeerMessage.StreamProbe probe -> mempool.onProbe(sender, probe);
+      case PeerMessage.RelayReport report -> publisher.onRelayReport(sender, report);
+      default -> onMisbehavior(sender, "unexpected message for " + message.engine());
+    }
+  }
+
+  @Override
+  public boolean acceptProposal(int sender, EngineMessage.Propose header) {
+    boolean isAccepted = engine.acceptProposal(sender, header);
+    if (isAccepted) {
+      publisher.onAccepted(header.proposal().getRef());
+    }
+    return isAccepted;
+  }
+
+  @Override
+  public @Nullable ProposalRef getMissingProposal() {
+    return engine.getMissingProposal();
+  }
+
+  @Override
+  public void onConnectionLost(int member) {
+    engine.onConnectionLost(member);
+    publisher.onConnectionLost(member);
+  }
+
+  @Override
+  public void onOrdered(QuorumCertificate certificate) {
+    engine.onVerifiedCertificate(certificate);
+    reportCommitted(certificate.getCommitted());
+  }
+
+  @Override
+  public void poll() {
+    QuorumCertificate commit = engine.getHighestCommit();
+    if (commit != null) {
+      reportCommitted(commit.getCommitted());
+    }
+    mempool.setView(engine.getView(), engine.getLeader());
+    publisher.pollReport(engine.getLeader());
+    isBundleOverdue = mempool.pollInclusion();
+    if (engine.getLeader() == outbox.getSelf()) {
+      mempool.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
+    }
+    engine.poll();
+    flow.setTransferSlackMs(engine.getTransferSlackMs());
+    lane.followView(engine.getView());
+    mempool.announceLoad();
+  }
+
+  private void reportCommitted(ProposalRef tip) {
+    for (HeldBatch batch : lane.getChain().getPath(reportedHeight, tip)) {
+      reportedHeight = batch.getRef().height();
+      engine.onCommitted(batch.proposal());
+      mempool.onCommitted(batch);
+    }
+  }
+
+  @Override
+  public void multicast(Collection<Integer> members, EngineMessage message) {
+    if (message instanceof EngineMessage.Propose propose) {
+      publisher.sendProposal(members, propose, proposedBody);
+    } else {
+      super.multicast(members, message);
+    }
+  }
+
+  @Override
+  public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
+    BatchBody body = mempool.takeBatch(parent, publisher::computeQueueDelayMs);
+    if (body == null) {
+      return isRequired ? createEmptyPayload(parent) : null;
+    }
+    proposedBody = body;
+    return proposedBody.getBatch();
+  }
+
+  @Override
+  public @Nullable Payload createEmptyPayload(ProposalRef parent) {
+    if (!mempool.hasRoomForEmptyBatch(parent)) {
+      return null;
+    }
+    proposedBody = BatchBody.EMPTY;
+    return proposedBody.getBatch();
+  }
+
+  @Override
+  public void addOwnProposal(Proposal proposal) {
+    publisher.addOwnBatch(proposal, proposedBody);
+  }
+
+  @Override
+  public void onCommit(QuorumCertificate certificate) {
+    lane.addVerifiedCertificate(certificate);
+    publisher.onCommit(certificate);
+    if (engine.getLeader() == outbox.getSelf()) {
+      outbox.send(topLayerLeader.getAsInt(), new PeerMessage.LaneCommit(certificate));
+    }
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return flow.isOverloaded();
+  }
+
+  @Override
+  public boolean isCpuBusy() {
+    return flow.isCpuBusy();
+  }
+
+  @Override
+  public boolean hasSpareCapacity() {
+    return flow.hasSpareCapacity();
+  }
+
+  @Override
+  public boolean isLeaderCensoring() {
+    return isBundleOverdue;
+  }
+
+  @Override
+  public boolean hasMisbehaved(int member) {
+    return super.hasMisbehaved(member)
+        || (member == engine.getLeader() && mempool.isRateLimitExceededIn(engine.getView()));
+  }
+}

@@ -1,0 +1,259 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.service.ClockMonitor;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.LaneEvidence;
+import org.zinnia.tierlog.protocol.log.LaneTip;
+
+/**
+ * The leader's choice of the next block. For each lane it takes the highest committed batch that it
+ * holds and that a quorum reports. A lane with nothing new repeats its tip, and nothing waits for
+ * it.
+ */
+final class BlockBuilder {
+  /**
+   * After finding nothing to order, the leader looks again this many times in a proposal interval
+   * at most.
+   */
+  private static final int ATTEMPTS_PER_INTERVAL = 10;
+
+  private final StepClock clock;
+  private final Keyring keys;
+  private final ClockMonitor clockMonitor;
+  private final Epoch epoch;
+  private final List<Lane> lanes;
+  private final BlockChain chain;
+  private final BlockRules rules;
+  private final StatusTable statuses;
+  private final EvidencePool evidencePool;
+  private final GovernancePool governancePool;
+  private final PromotionPool promotionPool;
+  private final ExecutedStates executedStates;
+  private final Deadline nextEmptyBlock;
+
+  /** Whether the last attempt left out a batch that too few replicas report. */
+  private boolean isAnyLaneBlocked;
+
+  private long nextAttemptMs = Long.MIN_VALUE;
+
+  BlockBuilder(
+      StepClock clock,
+      Keyring keys,
+      ClockMonitor clockMonitor,
+      Epoch epoch,
+      List<Lane> lanes,
+      BlockChain chain,
+      BlockRules rules,
+      StatusTable statuses,
+      EvidencePool evidencePool,
+      GovernancePool governancePool,
+      PromotionPool promotionPool,
+      ExecutedStates executedStates) {
+    this.clock = clock;
+    this.keys = keys;
+    this.clockMonitor = clockMonitor;
+    this.epoch = epoch;
+    this.lanes = lanes;
+    this.chain = chain;
+    this.rules = rules;
+    this.statuses = statuses;
+    this.evidencePool = evidencePool;
+    this.governancePool = governancePool;
+    this.promotionPool = promotionPool;
+    this.executedStates = executedStates;
+    this.nextEmptyBlock = new Deadline(clock);
+  }
+
+  /**
+   * Returns the next block, or null if the clock is not trusted, or if the block would be empty and
+   * no empty one is due.
+   */
+  @Nullable Block createBlock(HeldBlock parent, View view, boolean isRequired) {
+    if (!canSelectTimestamp(parent)) {
+      return null;
+    }
+    // An idle log still commits, which keeps the followers' timers running and shows readers that
+    // it is fresh.
+    boolean isDue = isRequired || nextEmptyBlock.hasExpired();
+    if (!isDue && (parent.endsEpoch(epoch) || !clock.isDue(nextAttemptMs))) {
+      return null;
+    }
+    Block block =
+        parent.endsEpoch(epoch)
+            ? BlockRules.createBoundaryDescendant(parent)
+            : build(parent, view, isDue);
+    if (block != null) {
+      nextEmptyBlock.restart(epoch.getTiming().idleBlockIntervalMs());
+    } else if (isAnyLaneBlocked) {
+      nextAttemptMs =
+          clock.getNowMs() + epoch.getParameters().blockIntervalMs() / ATTEMPTS_PER_INTERVAL;
+    }
+    return block;
+  }
+
+  /** Returns a block that repeats its parent's cut, or null if the clock is not trusted. */
+  @Nullable Block createEmptyBlock(HeldBlock parent, View view) {
+    if (!canSelectTimestamp(parent)) {
+      return null;
+    }
+    return parent.endsEpoch(epoch)
+        ? BlockRules.createBoundaryDescendant(parent)
+        : assemble(parent, view, BlockRules.repeatCut(parent), selectState(parent), null);
+  }
+
+  private boolean canSelectTimestamp(HeldBlock parent) {
+    return parent.endsEpoch(epoch) || clockMonitor.isClockTrusted();
+  }
+
+  private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
+    LaneEvidence evidence = evidencePool.findUnrecorded(parent.log().cut());
+    List<LaneTip> cut = selectCut(rules.skipLanes(parent, evidence));
+    if (!isDue && evidence == null && !ordersBundles(parent, cut)) {
+      return null;
+    }
+    Map.Entry<Long, Hash> state = selectState(parent);
+    if (BlockRules.isExecutionLagging(parent.ref().height() + 1, state.getKey())) {
+      if (!isDue) {
+        return null;
+      }
+      cut = rules.skipLanes(parent, evidence);
+    } else if (rules.startsTerm(view)) {
+      cut = rules.skipLanes(parent, evidence);
+    }
+    return assemble(parent, view, cut, state, evidence);
+  }
+
+  /**
+   * Empty batches alone are not worth a block, which would make the next bundles wait for a whole
+   * interval.
+   */
+  private boolean ordersBundles(HeldBlock parent, List<LaneTip> cut) {
+    return IntStream.range(0, cut.size())
+        .anyMatch(
+            lane ->
+                lanes
+                    .get(lane)
+                    .getChain()
+                    .hasContent(
+                        parent.log().cut().get(lane).batch().height(), cut.get(lane).batch()));
+  }
+
+  /**
+   * Returns the latest height and state digest that this replica and a quorum have reached, or else
+   * the parent's.
+   */
+  private Map.Entry<Long, Hash> selectState(HeldBlock parent) {
+    Checkpoint previous = parent.checkpoint();
+    Map.Entry<Long, Hash> state = executedStates.findAtOrBelow(statuses.getQuorumExecutedHeight());
+    return state != null && state.getKey() > previous.executedHeight()
+        ? state
+        : Map.entry(previous.executedHeight(), previous.stateDigest());
+  }
+
+  private Block assemble(
+      HeldBlock parent,
+      View view,
+      List<LaneTip> cut,
+      Map.Entry<Long, Hash> state,
+      @Nullable LaneEvidence evidence) {
+    Checkpoint previous = parent.checkpoint();
+    long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
+    GovernanceRecord record = governancePool.findRecord(timestampMs);
+    ConfigurationChange change = record != null ? record : promotionPool.findPromotion(timestampMs);
+    Bytes seedSignature =
+        rules.isBoundary(previous, view, timestampMs, change)
+            ? keys.selectKeys(epoch.getConfiguration())
+                .voteSigner()
+                .sign(epoch.getValidators().createMessage(rules.getSeedStatement()))
+            : null;
+    LogState log = chain.sequence(parent, cut);
+    return new Block(
+        cut,
+        rules.createCheckpoint(
+            parent,
+            view,
+            log,
+            timestampMs,
+            state.getKey(),
+            state.getValue(),
+            seedSignature,
+            change),
+        seedSignature,
+        evidence);
+  }
+
+  /**
+   * Verifies the chosen certificates together. If that fails, it finds the invalid ones and skips
+   * their lanes.
+   */
+  private List<LaneTip> selectCut(List<LaneTip> skippingCut) {
+    List<LaneTip> cut = new ArrayList<>(skippingCut);
+    Map<Integer, QuorumCertificate> chosen = new TreeMap<>();
+    isAnyLaneBlocked = false;
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      QuorumCertificate certificate = selectCertificate(lane, cut.get(lane));
+      if (certificate != null) {
+        chosen.put(lane, certificate);
+      }
+    }
+    boolean areAllValid =
+        epoch.verifyLaneCertificates(
+            chosen.entrySet().stream()
+                .filter(
+                    entry ->
+                        !lanes.get(entry.getKey()).getCertificates().isVerified(entry.getValue()))
+                .map(Map.Entry::getValue)
+                .toList());
+    chosen.forEach(
+        (lane, certificate) -> {
+          if (areAllValid || lanes.get(lane).verifyCertificate(certificate)) {
+            lanes.get(lane).getCertificates().addVerified(certificate);
+            cut.set(lane, new LaneTip(certificate.getCommitted(), certificate));
+          }
+        });
+    return cut;
+  }
+
+  private @Nullable QuorumCertificate selectCertificate(int index, LaneTip skipped) {
+    Lane lane = lanes.get(index);
+    ProposalRef parentTip = skipped.batch();
+    QuorumCertificate highest =
+        skipped.isSuspended()
+            ? null
+            : lane.getCertificates()
+                .findHighest(batch -> rules.mayAdvance(index, parentTip, batch));
+    if (highest == null) {
+      return null;
+    }
+    ProposalRef tip = highest.getCommitted();
+    long quorumHeight = statuses.getQuorumHeight(index, lane.getChain(), tip);
+    QuorumCertificate selected =
+        lane.getCertificates()
+            .findHighest(
+                batch ->
+                    batch.height() > parentTip.height()
+                        && batch.height() <= quorumHeight
+                        && lane.getChain().isAncestor(batch, tip));
+    isAnyLaneBlocked |= selected == null;
+    return selected;
+  }
+}

@@ -1,0 +1,148 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.fetch.CongestionControl;
+import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+
+/**
+ * Fetches the blocks that this replica lacks into its inbox.
+ *
+ * <p>It also keeps the replica current while the leader commits without sending it anything. One
+ * replica's complaints cannot replace such a leader, so it polls a peer for as long as that helps.
+ */
+final class BlockFetcher {
+  private final RandomGenerator random;
+  private final Epoch epoch;
+  private final Engine engine;
+  private final BlockChain chain;
+  private final BlockInbox inbox;
+  private final Fetcher fetcher;
+  private final Deadline pollingEnd;
+  private final Deadline nextPoll;
+
+  /** The highest block that is needed and has not been received. */
+  private @Nullable ProposalRef target;
+
+  private boolean isNearTip;
+
+  BlockFetcher(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      Epoch epoch,
+      CongestionControl flow,
+      Engine engine,
+      BlockChain chain,
+      BlockInbox inbox) {
+    this.random = random;
+    this.epoch = epoch;
+    this.engine = engine;
+    this.chain = chain;
+    this.inbox = inbox;
+    this.fetcher =
+        new Fetcher(
+            clock,
+            outbox,
+            random,
+            epoch,
+            flow,
+            epoch.getCommitteesFrom(outbox.getSelf()).getFirst());
+    this.pollingEnd = new Deadline(clock);
+    this.nextPoll = new Deadline(clock);
+  }
+
+  /** Returns a request for the blocks that follow this replica's committed ones. */
+  PeerMessage createRequest() {
+    return new PeerMessage.BlockRequest(
+        epoch.getValidators().getEngine(),
+        chain.getRoot().height(),
+        target == null ? chain.getRoot() : target);
+  }
+
+  void onResponse(int sender, PeerMessage.BlockResponse response) {
+    QuorumCertificate certificate = response.certificate();
+    ProposalRef tip = target;
+    if (certificate != null && certificate.isCommit()) {
+      ProposalRef committed = certificate.getCommitted();
+      boolean isConnected = inbox.connectsToRoot(response.blocks(), committed);
+      // Any other old certificate would cost a pairing, and bring the log no further.
+      if ((isConnected || committed.height() > getKnownHeight())
+          && !inbox.hasCommit(committed)
+          && engine.verifyCertificate(sender, certificate)) {
+        inbox.addCommit(certificate);
+      }
+      if (isConnected && inbox.hasCommit(committed)) {
+        tip = committed;
+        pollingEnd.restart(epoch.getTiming().blockTimeoutMs());
+      }
+    }
+    boolean isComplete = target == null;
+    if (tip != null && inbox.addChain(response.blocks(), tip)) {
+      fetcher.onProgress(sender);
+      isNearTip = inbox.getCommitLag() <= TopLayer.CATCH_UP_BLOCKS;
+      isComplete = tip.height() >= getKnownHeight();
+    }
+    fetcher.onAnswerEnd(sender, isComplete);
+  }
+
+  /**
+   * Polls for a replica to which no leader sends anything. Each request goes to a random voter, so
+   * that none can keep it behind by short answers.
+   */
+  void pollAsLearner() {
+    updateTarget();
+    boolean isDue =
+        target != null
+            || (inbox.getCommitLag() <= TopLayer.CATCH_UP_BLOCKS && nextPoll.hasExpired());
+    if (isDue && fetcher.pollReady()) {
+      nextPoll.restart(epoch.getTiming().roundTripMs());
+      List<Integer> voters = epoch.getValidators().getMembers();
+      fetcher.sendRequest(
+          List.of(voters.get(random.nextInt(voters.size()))), engine.getLeader(), createRequest());
+    }
+  }
+
+  /**
+   * Returns whether the latest answer with new blocks left few to commit. The end of a long answer
+   * shows nothing, since the log has grown during its replay.
+   */
+  boolean isNearTip() {
+    return isNearTip;
+  }
+
+  void poll(boolean isLeaderSilent) {
+    updateTarget();
+    boolean isDue =
+        target != null || (isLeaderSilent && !pollingEnd.hasExpired() && nextPoll.hasExpired());
+    if (isDue && fetcher.pollReady()) {
+      nextPoll.restart(epoch.getTiming().roundTripMs());
+      // A vote waits for a short gap, and only the leader is known to be alive and to hold it.
+      boolean asksLeader = !isLeaderSilent && inbox.getCommitLag() <= EngineConfig.PIPELINE_DEPTH;
+      fetcher.sendRequest(
+          asksLeader ? List.of(engine.getLeader()) : List.of(),
+          engine.getLeader(),
+          createRequest());
+    }
+  }
+
+  private void updateTarget() {
+    QuorumCertificate commit = inbox.getLowestCommit();
+    ProposalRef missing = commit == null ? engine.getMissingProposal() : commit.getCommitted();
+    target = missing == null ? null : inbox.findGap(missing);
+  }
+
+  private long getKnownHeight() {
+    return chain.getRoot().height() + inbox.getCommitLag();
+  }
+}

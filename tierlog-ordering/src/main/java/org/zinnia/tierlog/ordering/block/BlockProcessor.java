@@ -1,0 +1,218 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.port.BlockStore;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.service.DiskTrust;
+import org.zinnia.tierlog.core.service.MisbehaviorRecord;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.dissemination.lane.LaneChain;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+/**
+ * Moves received blocks into the chain once they are valid and their data is held, and committed
+ * ones into the log.
+ */
+final class BlockProcessor {
+  /**
+   * While it catches up, a replica requests the batches of this many blocks at a time, and one such
+   * step ahead. A lane that waits for a slow peer then does not stop the others.
+   */
+  private static final int PREFETCH_BLOCKS = 32;
+
+  private final StepClock clock;
+  private final BlockStore store;
+  private final DiskTrust diskTrust;
+  private final MisbehaviorRecord misbehavior;
+  private final Epoch epoch;
+  private final List<Lane> lanes;
+  private final BlockChain chain;
+  private final BlockInbox inbox;
+  private final BlockRules rules;
+  private final ExecutedStates executedStates;
+
+  BlockProcessor(
+      StepClock clock,
+      BlockStore store,
+      DiskTrust diskTrust,
+      MisbehaviorRecord misbehavior,
+      Epoch epoch,
+      List<Lane> lanes,
+      BlockChain chain,
+      BlockInbox inbox,
+      BlockRules rules,
+      ExecutedStates executedStates) {
+    this.clock = clock;
+    this.store = store;
+    this.diskTrust = diskTrust;
+    this.misbehavior = misbehavior;
+    this.epoch = epoch;
+    this.lanes = lanes;
+    this.chain = chain;
+    this.inbox = inbox;
+    this.rules = rules;
+    this.executedStates = executedStates;
+  }
+
+  /**
+   * Appends the next committed block to the log and returns it, or returns null if there is none or
+   * its data is missing.
+   */
+  @Nullable CommittedBlock commitNextBlock() {
+    QuorumCertificate certificate = inbox.getLowestCommit();
+    if (certificate == null || inbox.findGap(certificate.getCommitted()) != null) {
+      return null;
+    }
+    List<Proposal> path = inbox.getPath(certificate.getCommitted());
+    Checks.checkState(
+        !path.isEmpty() && path.getFirst().getParent().equals(chain.getRoot()),
+        "committed block %s does not extend the log at %s: more than f replicas are faulty",
+        certificate.getCommitted(),
+        chain.getRoot());
+    Proposal next = path.getFirst();
+    if (!chain.holds(next.getRef()) && !holdCommitted(path)) {
+      return null;
+    }
+    boolean isBoundary = next.getBlock().checkpoint().isBoundary();
+    LogState log = chain.getBlock(next.getRef()).log();
+    CommittedBlock block =
+        new CommittedBlock(
+            next,
+            isBoundary || path.size() == 1 ? certificate : null,
+            isBoundary ? List.copyOf(path.subList(1, path.size())) : List.of(),
+            log.batches(),
+            log.runs());
+    diskTrust.inspectBlock(next);
+    if (diskTrust.isFenced()) {
+      return null;
+    }
+    store.appendCommit(block);
+    chain.advanceRoot(next.getRef());
+    inbox.removeReached();
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      lanes.get(lane).onCommitted(next.getBlock().cut().get(lane));
+    }
+    return block;
+  }
+
+  /**
+   * A quorum has checked a committed block, so its signatures are not checked again. Its log is
+   * recomputed.
+   */
+  private boolean holdCommitted(List<Proposal> path) {
+    Proposal proposal = path.getFirst();
+    Block block = proposal.getBlock();
+    // A replica that fetched one block's batches in each round trip could fall behind for ever.
+    List<Proposal> longestPath = inbox.getCommittedPath();
+    List<Proposal> ahead = longestPath.isEmpty() ? path : longestPath;
+    int count = 2 * PREFETCH_BLOCKS - (int) (chain.getRoot().height() % PREFETCH_BLOCKS);
+    prefetchBatches(ahead.get(Math.min(ahead.size(), count) - 1).getBlock());
+
+    if (!requireBatches(block)) {
+      return false;
+    }
+    HeldBlock parent = chain.getRootBlock();
+    LogState log = chain.sequence(parent, block.cut());
+    Checks.checkState(
+        rules.isCutValid(parent, block.cut())
+            && rules.isCheckpointValid(
+                parent, proposal.getView(), block, log, block.checkpoint().stateDigest()),
+        "this replica computes another log than committed %s",
+        proposal);
+    chain.add(proposal, log);
+    return true;
+  }
+
+  private void prefetchBatches(Block block) {
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      LaneChain laneChain = lanes.get(lane).getChain();
+      ProposalRef tip = block.cut().get(lane).batch();
+      if (!laneChain.hasReached(tip)
+          && lanes.get(lane).getBacklogSize() < epoch.getParameters().laneWindowBytes()) {
+        lanes.get(lane).require(tip);
+      }
+    }
+  }
+
+  /** Returns whether the block's batches are held, and asks for those that are not. */
+  private boolean requireBatches(Block block) {
+    boolean isComplete = true;
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      ProposalRef tip = block.cut().get(lane).batch();
+      if (!lanes.get(lane).getChain().holds(tip)) {
+        lanes.get(lane).require(tip);
+        isComplete = false;
+      }
+    }
+    return isComplete;
+  }
+
+  /**
+   * Validates the received blocks whose parent is held. The newest goes first in asking for
+   * batches.
+   *
+   * @param certified the block of the highest quorum certificate
+   */
+  void validateBlocks(ProposalRef certified) {
+    for (BlockInbox.Entry entry : inbox.getConnectedEntries().reversed()) {
+      String fault = tryValidate(entry, certified);
+      if (fault != null) {
+        entry.stage = BlockInbox.Stage.INVALID;
+        if (entry.source == BlockInbox.Source.LEADER) {
+          int proposer = epoch.getValidators().getLeader(entry.proposal.getView());
+          misbehavior.reportMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the block's fault, or null if it is now held or still waits for batches or execution.
+   */
+  private @Nullable String tryValidate(BlockInbox.Entry entry, ProposalRef certified) {
+    Proposal proposal = entry.proposal;
+    Block block = proposal.getBlock();
+    HeldBlock parent = chain.getBlock(proposal.getParent());
+    if (entry.stage == BlockInbox.Stage.RECEIVED) {
+      String fault = rules.findHeaderFault(parent, proposal);
+      // A quorum has checked a certified header. Release 0.1.0 had another order of leaders, so the
+      // seed signature of its last boundary can fail here.
+      if (fault != null && !inbox.getPath(certified).contains(proposal)) {
+        return fault;
+      }
+      entry.stage = BlockInbox.Stage.HEADER_VALID;
+    }
+    long executedHeight = block.checkpoint().executedHeight();
+    boolean repeatsState = executedHeight == parent.checkpoint().executedHeight();
+    if (!requireBatches(block) || (!repeatsState && !executedStates.hasExecuted(executedHeight))) {
+      return null;
+    }
+    if (!rules.isCutValid(parent, block.cut())) {
+      return "a tip does not extend its lane's previous tip within the byte limit";
+    }
+    Hash stateDigest =
+        repeatsState ? parent.checkpoint().stateDigest() : executedStates.getDigest(executedHeight);
+    LogState log = chain.sequence(parent, block.cut());
+    if (!parent.endsEpoch(epoch)
+        && (stateDigest == null
+            || !rules.isCheckpointValid(parent, proposal.getView(), block, log, stateDigest))) {
+      return "its checkpoint differs from the recomputed one";
+    }
+    if (entry.source != BlockInbox.Source.STORE) {
+      diskTrust.inspectBlock(proposal);
+      store.appendBlock(proposal);
+    }
+    chain.add(proposal, log);
+    inbox.removeReached();
+    clock.requestPoll();
+    return null;
+  }
+}

@@ -1,0 +1,69 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+
+/**
+ * The state digests that this replica has computed and that no committed checkpoint has passed yet.
+ */
+public final class ExecutedStates {
+  private final NavigableMap<Long, Hash> digestsByHeight = new TreeMap<>();
+  private long executedHeight;
+  private long certifiedHeight;
+
+  /** The height of the last snapshot that execution continued from. */
+  private long resumedHeight;
+
+  private long firstSkippedHeight;
+
+  /** Takes the value of {@code StateTransfer.getFirstSkippedHeight}. */
+  public void setFirstSkippedHeight(long height) {
+    firstSkippedHeight = height;
+  }
+
+  long getFirstSkippedHeight() {
+    return firstSkippedHeight;
+  }
+
+  public void add(StateSummary summary) {
+    if (summary.block().height() > executedHeight + StateSummary.INTERVAL_BLOCKS) {
+      resumedHeight = summary.block().height();
+    }
+    executedHeight = summary.block().height();
+    if (executedHeight > certifiedHeight) {
+      digestsByHeight.put(executedHeight, summary.computeDigest());
+    }
+  }
+
+  public void onCommitted(Checkpoint checkpoint) {
+    certifiedHeight = checkpoint.executedHeight();
+    digestsByHeight.headMap(certifiedHeight, true).clear();
+  }
+
+  /** Returns the height of the latest summary. */
+  public long getExecutedHeight() {
+    return executedHeight;
+  }
+
+  /**
+   * Returns whether execution has passed through {@code height}. A block that names a state below a
+   * snapshot cannot be judged, and need not be: it is committed, or on a branch that has lost.
+   */
+  boolean hasExecuted(long height) {
+    return resumedHeight <= height && height <= executedHeight;
+  }
+
+  @Nullable Hash getDigest(long height) {
+    return digestsByHeight.get(height);
+  }
+
+  /** Returns the latest height and digest at or below {@code height}. */
+  Map.@Nullable Entry<Long, Hash> findAtOrBelow(long height) {
+    return digestsByHeight.floorEntry(height);
+  }
+}

@@ -1,0 +1,70 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+
+/**
+ * Forwards the leader's broadcasts to a group, and sends it the group's answers in few messages.
+ */
+final class GroupHub {
+  /** An answer waits for others for the block interval divided by this: 5 ms by default. */
+  private static final int LINGER_DIVISOR = 20;
+
+  private final Outbox outbox;
+  private final EngineId engine;
+  private final int lingerMs;
+  private final Deadline nextReport;
+  private final Map<Integer, EngineMessage.Vote> votes = new HashMap<>();
+  private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
+  private List<Integer> members = List.of();
+
+  GroupHub(StepClock clock, Outbox outbox, Epoch epoch) {
+    this.outbox = outbox;
+    this.engine = epoch.getValidators().getEngine();
+    this.lingerMs = epoch.getParameters().blockIntervalMs() / LINGER_DIVISOR;
+    this.nextReport = new Deadline(clock);
+  }
+
+  void forwardBroadcast(GroupBroadcast broadcast) {
+    members = broadcast.members();
+    outbox.multicast(members, broadcast);
+  }
+
+  /** Takes a vote or a status of this replica or of a member of its group. */
+  void addAnswer(int member, PeerMessage.Scoped answer) {
+    if (member != outbox.getSelf() && !members.contains(member)) {
+      return;
+    }
+    if (isEmpty()) {
+      nextReport.restart(lingerMs);
+    }
+    switch (answer) {
+      case PeerMessage.Agreement(EngineMessage.Vote vote) -> votes.put(member, vote);
+      case PeerMessage.Status status -> statuses.put(member, status);
+      default -> throw new IllegalArgumentException("neither a vote nor a status: " + answer);
+    }
+  }
+
+  void poll(int leader) {
+    if (!isEmpty() && (votes.size() > members.size() || nextReport.hasExpired())) {
+      outbox.send(leader, new GroupReport(engine, new TreeMap<>(votes), new TreeMap<>(statuses)));
+      votes.clear();
+      statuses.clear();
+    }
+  }
+
+  private boolean isEmpty() {
+    return votes.isEmpty() && statuses.isEmpty();
+  }
+}

@@ -1,0 +1,153 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+
+/**
+ * Times everything that a block must include: committed batches, evidence and governance records.
+ * All follow one schedule. The leader is reminded of what it has left out, and is overdue if that
+ * is still not committed at the order deadline. A backlog is no excuse, because one block orders
+ * all that a quorum holds.
+ */
+final class InclusionMonitor {
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Epoch epoch;
+  private final Timing timing;
+  private final List<Lane> lanes;
+  private final BlockChain chain;
+  private final List<LaneQueue> queues;
+  private final Deadline nextReportReminder;
+  private int reportCount;
+  private long reportsSinceMs;
+  private @Nullable View view;
+
+  private record Commit(QuorumCertificate certificate, long sinceMs) {}
+
+  /** The unordered commits of one lane, oldest first. The lane's window bounds them. */
+  private record LaneQueue(Deque<Commit> commits, Deadline nextReminder) {}
+
+  InclusionMonitor(
+      StepClock clock, Outbox outbox, Epoch epoch, List<Lane> lanes, BlockChain chain) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.epoch = epoch;
+    this.timing = epoch.getTiming();
+    this.lanes = lanes;
+    this.chain = chain;
+    this.queues =
+        Stream.generate(() -> new LaneQueue(new ArrayDeque<>(), new Deadline(clock)))
+            .limit(epoch.getLaneCount())
+            .toList();
+    this.nextReportReminder = new Deadline(clock);
+  }
+
+  /** Starts all times afresh in a new view, whose leader is not blamed for its predecessor. */
+  void setView(View currentView) {
+    if (!currentView.equals(view)) {
+      view = currentView;
+      reportCount = 0;
+      resetBatches();
+    }
+  }
+
+  /** Forgets the batches' times, while this replica is too far behind to judge. */
+  void resetBatches() {
+    queues.forEach(queue -> queue.commits().clear());
+  }
+
+  /** Returns whether a committed batch is overdue. */
+  boolean pollBatches(int leader) {
+    boolean isOverdue = false;
+    for (int index = 0; index < lanes.size(); index++) {
+      isOverdue |= pollLane(lanes.get(index), queues.get(index), leader);
+    }
+    return isOverdue;
+  }
+
+  private boolean pollLane(Lane lane, LaneQueue queue, int leader) {
+    Deque<Commit> commits = queue.commits();
+    QuorumCertificate newest = lane.getCommitted();
+    if (newest == null) {
+      commits.clear();
+      return false;
+    }
+    while (!commits.isEmpty()
+        && lane.getChain().getProposal(commits.getFirst().certificate().getCommitted()) == null) {
+      commits.removeFirst();
+    }
+    if (commits.isEmpty()
+        || commits.getLast().certificate().getCommitted().height()
+            < newest.getCommitted().height()) {
+      commits.add(new Commit(newest, clock.getNowMs()));
+    }
+    long sinceMs = commits.getFirst().sinceMs();
+    boolean isProposed =
+        chain.getProposedTip(lane.getIndex()).height()
+            >= commits.getFirst().certificate().getCommitted().height();
+    if (!isProposed && takeReminder(sinceMs, queue.nextReminder())) {
+      // Most certificates are never verified, but a complaint must not rest on a forged one.
+      if (!lane.verifyCertificate(newest)) {
+        commits.clear();
+        return false;
+      }
+      outbox.send(leader, new PeerMessage.LaneCommit(newest));
+    }
+    return isOverdue(sinceMs);
+  }
+
+  /**
+   * Returns whether any of {@code reports} is overdue. Only this replica may know of them, so the
+   * leader gets them at once, and with each reminder so do neighbours, until a quorum can complain.
+   */
+  boolean pollReports(int leader, List<PeerMessage> reports) {
+    if (reports.size() != reportCount) {
+      reportCount = reports.size();
+      reportsSinceMs = clock.getNowMs();
+      reports.forEach(report -> outbox.send(leader, report));
+    }
+    if (reports.isEmpty()) {
+      return false;
+    }
+    if (takeReminder(reportsSinceMs, nextReportReminder)) {
+      // A block records one report, so one is enough to judge the leader by.
+      outbox.multicast(listRecipients(leader), reports.getFirst());
+    }
+    return isOverdue(reportsSinceMs);
+  }
+
+  private boolean takeReminder(long sinceMs, Deadline nextReminder) {
+    return clock.isDue(sinceMs + timing.orderReminderMs())
+        && nextReminder.restartIfExpired(timing.orderReminderMs());
+  }
+
+  private boolean isOverdue(long sinceMs) {
+    return clock.isDue(sinceMs + timing.orderDeadlineMs());
+  }
+
+  /** Lists the leader, this replica's committee, and its slot in the other committees. */
+  private Set<Integer> listRecipients(int leader) {
+    List<ValidatorSet> committees = epoch.getCommitteesFrom(outbox.getSelf());
+    int slot = committees.getFirst().getIndex(outbox.getSelf());
+    Set<Integer> recipients = new TreeSet<>(committees.getFirst().getMembers());
+    committees.forEach(
+        other -> recipients.add(other.getMembers().get(Math.floorMod(slot, other.getSize()))));
+    recipients.add(leader);
+    return recipients;
+  }
+}

@@ -1,0 +1,264 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+/**
+ * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
+ * commit announcements down, votes and statuses up. In a large membership they pass through one hub
+ * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md.
+ */
+final class LeaderLink {
+  private final Outbox outbox;
+  private final Keyring keys;
+  private final Epoch epoch;
+  private final Engine engine;
+  private final StatusTable statuses;
+  private final View view;
+  private final boolean usesHubs;
+  private final int leader;
+  private final GroupHub groupHub;
+
+  private final Deadline leaderSilence;
+  private final Deadline nextDirectRequest;
+
+  /** Exists if this replica leads through hubs. */
+  private final @Nullable HubTable hubs;
+
+  /** The other members of this replica's group. */
+  private final List<Integer> groupPeers;
+
+  /** Hubs that have passed on an invalid signature. It may be the leader's, so none is blamed. */
+  private final BitSet ignoredHubs = new BitSet();
+
+  /** The replica that passed on the latest proposal, and so takes the answers. */
+  private int upstream;
+
+  private long proposedHeight;
+  private @Nullable EngineMessage lastVote;
+
+  /** Creates the link of the current view. */
+  LeaderLink(
+      StepClock clock,
+      Outbox outbox,
+      RandomGenerator random,
+      Keyring keys,
+      Epoch epoch,
+      Engine engine,
+      StatusTable statuses,
+      IntPredicate isLaneLeader) {
+    this.outbox = outbox;
+    this.keys = keys;
+    this.epoch = epoch;
+    this.engine = engine;
+    this.statuses = statuses;
+    this.view = engine.getView();
+    this.leader = engine.getLeader();
+    this.groupHub = new GroupHub(clock, outbox, epoch);
+
+    this.leaderSilence = new Deadline(clock);
+    this.nextDirectRequest = new Deadline(clock);
+    this.usesHubs = engine.getConfig().usesHubs();
+    this.hubs =
+        usesHubs && isLeader()
+            ? new HubTable(outbox.getSelf(), clock, random, epoch, isLaneLeader)
+            : null;
+    this.groupPeers = usesHubs ? listGroupPeers() : List.of();
+    onProposal(leader);
+  }
+
+  View getView() {
+    return view;
+  }
+
+  /** Returns whether a proposal is overdue, even for an idle log. */
+  boolean isLeaderSilent() {
+    return leaderSilence.hasExpired();
+  }
+
+  /** Sends a message of the engine. A proposal or vote that is sent again bypasses the hubs. */
+  void multicast(Collection<Integer> members, EngineMessage message, boolean hasSpareCapacity) {
+    switch (message) {
+      case EngineMessage.Propose(Proposal proposal, _)
+          when hubs != null && proposal.getHeight() > proposedHeight -> {
+        proposedHeight = proposal.getHeight();
+        if (engine.getConfig().areHubsOptional() && hasSpareCapacity) {
+          hubs.onDirectProposal();
+        } else {
+          hubs.onProposal();
+        }
+        hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
+      }
+      case EngineMessage.Heartbeat _ when hubs != null ->
+          hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
+      case EngineMessage.Vote _ when members.contains(leader) && !message.equals(lastVote) -> {
+        lastVote = message;
+        sendAnswer(new PeerMessage.Agreement(message));
+      }
+      default -> outbox.multicast(members, new PeerMessage.Agreement(message));
+    }
+  }
+
+  /** Sends a status to the leader itself. */
+  void sendDirectly(PeerMessage.Status status) {
+    outbox.send(leader, status);
+  }
+
+  /** Asks {@code members} to repeat their statuses, which their hubs may have withheld. */
+  void requestStatuses(Collection<Integer> members) {
+    if (usesHubs) {
+      outbox.multicast(members, createDirectRequest());
+    }
+  }
+
+  /** Sends this replica's vote or status toward the leader. */
+  void sendAnswer(PeerMessage.Scoped answer) {
+    if (upstream == outbox.getSelf() && !isLeader()) {
+      groupHub.addAnswer(upstream, answer);
+    } else {
+      outbox.send(upstream, answer);
+    }
+  }
+
+  void onVote(int sender, EngineMessage.Vote vote) {
+    groupHub.addAnswer(sender, new PeerMessage.Agreement(vote));
+    if (!statuses.hasVoted(sender, vote.statement().proposal().height())) {
+      onBypass(sender);
+    }
+    recordVote(sender, vote);
+    engine.onMessage(sender, vote);
+  }
+
+  /** A replica keeps the statuses that reach it early, for a view that it is about to lead. */
+  void onStatus(int sender, PeerMessage.Status status) {
+    groupHub.addAnswer(sender, status);
+    if (statuses.update(sender, status)) {
+      onBypass(sender);
+    }
+  }
+
+  void onReport(int sender, GroupReport report) {
+    if (hubs == null) {
+      return;
+    }
+    for (int member : hubs.onReport(sender)) {
+      PeerMessage.Status status = report.statuses().get(member);
+      // A hub must not overwrite what a member has sent directly.
+      if (status != null && !hubs.isBypassing(member)) {
+        statuses.update(member, status);
+      }
+      EngineMessage.Vote vote = report.votes().get(member);
+      if (vote != null) {
+        recordVote(member, vote);
+        engine.onForwardedVote(member, vote);
+      }
+    }
+  }
+
+  /** Checks a broadcast's route and novelty, and only then its signature. */
+  boolean acceptBroadcast(int sender, GroupBroadcast broadcast) {
+    if (broadcast.hub() == outbox.getSelf()) {
+      return sender == broadcast.leader();
+    }
+    if (sender != broadcast.hub()
+        || ignoredHubs.get(sender)
+        || !broadcast.members().contains(outbox.getSelf())
+        || !engine.isNew(broadcast.leader(), broadcast.message())) {
+      return false;
+    }
+    ignoredHubs.set(sender, !BroadcastSignatures.verifyBroadcast(epoch, broadcast));
+    return !ignoredHubs.get(sender);
+  }
+
+  /**
+   * Reports an authentic broadcast whose content was new to the engine. A hub forwards no other,
+   * and only to its own group, so a lying leader cannot make it fill its control queues.
+   */
+  void onNewBroadcast(GroupBroadcast broadcast) {
+    if (broadcast.hub() == outbox.getSelf()
+        && broadcast.leader() == leader
+        && broadcast
+            .members()
+            .equals(groupPeers.stream().filter(broadcast.members()::contains).toList())) {
+      groupHub.forwardBroadcast(broadcast);
+    }
+  }
+
+  /** Reports a new proposal that came through {@code hub}, which is the leader for a direct one. */
+  void onProposal(int hub) {
+    upstream = hub;
+    leaderSilence.restart(epoch.getTiming().proposalTimeoutMs());
+  }
+
+  void onBypass(int member) {
+    if (hubs != null && engine.isAccepted(member)) {
+      hubs.onBypass(member);
+    }
+  }
+
+  void onInvalidForwardedVote(int member) {
+    statuses.onVote(member, 0);
+    Objects.requireNonNull(hubs).onInvalidVote(member);
+  }
+
+  void poll() {
+    groupHub.poll(leader);
+    if (usesHubs
+        && !isLeader()
+        && isLeaderSilent()
+        && nextDirectRequest.restartIfExpired(epoch.getTiming().proposalTimeoutMs())) {
+      outbox.send(leader, createDirectRequest());
+    }
+  }
+
+  private PeerMessage createDirectRequest() {
+    return new PeerMessage.DirectRouteRequest(epoch.getValidators().getEngine());
+  }
+
+  private void recordVote(int member, EngineMessage.Vote vote) {
+    if (engine.isAccepted(member)) {
+      statuses.onVote(member, vote.statement().proposal().height());
+    }
+  }
+
+  private void sendOnRoute(HubTable.Route route, EngineMessage message) {
+    if (route.hub() == HubTable.NO_HUB) {
+      outbox.multicast(route.members(), new PeerMessage.Agreement(message));
+    } else {
+      outbox.send(
+          route.hub(),
+          BroadcastSignatures.signBroadcast(
+              epoch, keys.selectKeys(epoch.getConfiguration()), route, message));
+    }
+  }
+
+  boolean isLeader() {
+    return leader == outbox.getSelf();
+  }
+
+  private List<Integer> listGroupPeers() {
+    return HubTable.listGroups(epoch, leader).stream()
+        .filter(group -> group.contains(outbox.getSelf()))
+        .flatMap(List::stream)
+        .filter(member -> member != outbox.getSelf())
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,467 @@
+package org.zinnia.tierlog.ordering.block;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.core.port.BlockStore;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.service.ClockMonitor;
+import org.zinnia.tierlog.core.service.EpochStart;
+import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.ordering.TierHost;
+import org.zinnia.tierlog.ordering.TierServices;
+import org.zinnia.tierlog.protocol.agreement.Payload;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+
+/** Hosts the engine of tier 2 for one epoch. */
+public final class TopLayer extends TierHost {
+  /**
+   * A replica that knows of more missing commits than this is catching up, and neither relays nor
+   * judges.
+   */
+  public static final int CATCH_UP_BLOCKS = 16;
+
+  private final TierServices services;
+  private final Epoch epoch;
+  private final List<Lane> lanes;
+  private final FlowControl flow;
+  private final ExecutedStates executedStates;
+  private final BlockChain chain;
+  private final BlockInbox inbox;
+  private final BlockProcessor processor;
+  private final StatusTable statuses;
+  private final EvidencePool evidencePool;
+  private final GovernancePool governancePool;
+  private final PromotionPool promotionPool;
+  private final BlockBuilder builder;
+  private final StatusReporter reporter;
+  private final StatusProbe probe;
+  private final InclusionMonitor monitor;
+  private final CertificationMonitor certificationMonitor;
+  private final BlockFetcher fetcher;
+  private final Engine engine;
+
+  /** The certificate in the last block that was committed at the start. */
+  private final QuorumCertificate startJustify;
+
+  /** The stored lock, and then the engine's highest certificate whenever its block is held. */
+  private QuorumCertificate lastHeldCertificate;
+
+  private long restoredHeight;
+  private LeaderLink link;
+
+  private boolean isWorkOverdue;
+
+  public TopLayer(
+      TierServices services,
+      BlockStore store,
+      EpochStart start,
+      List<Lane> lanes,
+      FlowControl flow,
+      StreamCounters counters,
+      ExecutedStates executedStates) {
+    super(services, start.epoch().getValidators().getEngine());
+    this.services = services;
+    this.epoch = start.epoch();
+    this.executedStates = executedStates;
+    Parameters parameters = epoch.getParameters();
+    BlockRules rules = new BlockRules(epoch, lanes);
+    this.chain = new BlockChain(start, counters, lanes);
+    this.inbox = new BlockInbox(chain);
+    this.processor =
+        new BlockProcessor(
+            services.clock(),
+            store,
+            services.diskTrust(),
+            services.misbehavior(),
+            epoch,
+            lanes,
+            chain,
+            inbox,
+            rules,
+            executedStates);
+    this.statuses = new StatusTable(epoch, services.outbox().getSelf());
+    this.evidencePool = new EvidencePool(services.misbehavior(), epoch, lanes);
+    this.governancePool =
+        new GovernancePool(
+            services.outbox().getSelf(),
+            services.clock(),
+            services.clockMonitor(),
+            services.misbehavior(),
+            epoch);
+    this.promotionPool = new PromotionPool(services.misbehavior(), epoch);
+    this.builder =
+        new BlockBuilder(
+            services.clock(),
+            services.keys(),
+            services.clockMonitor(),
+            epoch,
+            lanes,
+            chain,
+            rules,
+            statuses,
+            evidencePool,
+            governancePool,
+            promotionPool,
+            executedStates);
+    this.reporter = new StatusReporter(services.clock(), epoch, lanes, executedStates);
+    this.probe = new StatusProbe(services.clock(), services.outbox(), epoch, lanes, statuses);
+
+    this.monitor = new InclusionMonitor(services.clock(), services.outbox(), epoch, lanes, chain);
+    this.certificationMonitor = new CertificationMonitor(services.clock(), epoch);
+    this.lanes = lanes;
+    this.flow = flow;
+    EngineConfig config =
+        new EngineConfig(
+            epoch.getValidators(),
+            services.outbox().getSelf(),
+            services.keys().selectKeys(epoch.getConfiguration()).voteSigner(),
+            parameters.blockIntervalMs(),
+            epoch.getTiming());
+    this.engine = createEngine(config, chain, start);
+    this.fetcher =
+        new BlockFetcher(
+            services.clock(),
+            services.outbox(),
+            services.random(),
+            epoch,
+            flow,
+            engine,
+            chain,
+            inbox);
+    this.link = createLink();
+    this.lastHeldCertificate = engine.getHighestCertificate();
+    CommittedBlock last = start.lastBlock();
+    this.startJustify =
+        last == null ? epoch.getValidators().getGenesisCertificate() : last.proposal().getJustify();
+    if (last != null && last.certificate() != null) {
+      engine.onVerifiedCertificate(last.certificate());
+    }
+  }
+
+  public Engine getEngine() {
+    return engine;
+  }
+
+  /**
+   * Completes the engine's report. Its highest certificate may be of a block that no peer supplies,
+   * or of one that the log has passed, as by a snapshot. No view can start from either.
+   */
+  public RecoveryReport createRecoveryReport() {
+    RecoveryReport report = engine.createRecoveryReport();
+    return new RecoveryReport(
+        report.nonce(),
+        report.isDiskTrusted(),
+        startJustify.isAbove(report.highest()) ? startJustify : report.highest(),
+        Stream.concat(
+                Stream.of(report.highest(), lastHeldCertificate),
+                chain.streamProposals().map(Proposal::getJustify))
+            .filter(certificate -> chain.holds(certificate.getProposal()))
+            .max(Comparator.comparing(QuorumCertificate::getRank))
+            .orElse(null),
+        chain.getRoot().height());
+  }
+
+  /** Follows a verified plan, unless it gives up blocks that this replica holds. */
+  public void onRecoveryPlan(RecoveryPlan plan) {
+    if (plan.consent().maxDiscardedHeight() == 0 || !plan.omitsBlocksOf(createRecoveryReport())) {
+      engine.onRecoveryPlan(plan);
+      inbox.removeCommits(engine::isGivenUp);
+    }
+  }
+
+  /** Returns the height of the newest block in the store, committed or not. */
+  public long getStoredHeight() {
+    return Math.max(restoredHeight, chain.getHeldHeight());
+  }
+
+  /** Returns the received blocks that lead to the highest commit that the log lacks. */
+  public List<Proposal> getLatestCommittedBlocks() {
+    return inbox.getLatestCommittedBlocks();
+  }
+
+  public Checkpoint getCheckpoint() {
+    return chain.getRootBlock().checkpoint();
+  }
+
+  public MerkleAccumulator getLogAccumulator() {
+    return chain.getRootBlock().log().accumulator();
+  }
+
+  /** Returns how many committed blocks of this epoch are known to be missing from the log. */
+  public long getCommitLag() {
+    return inbox.getCommitLag();
+  }
+
+  public boolean isCatchingUp() {
+    return inbox.getCommitLag() > CATCH_UP_BLOCKS;
+  }
+
+  /** Puts back an uncommitted block that an earlier incarnation stored. */
+  public void restoreBlock(Proposal proposal) {
+    inbox.add(proposal, BlockInbox.Source.STORE);
+    restoredHeight = Math.max(restoredHeight, proposal.getHeight());
+  }
+
+  /** Returns the known uncommitted blocks above {@code height} that lead to {@code tip}. */
+  public List<Proposal> getUncommittedBlocks(long height, ProposalRef tip) {
+    List<Proposal> path =
+        inbox.getPath(tip).stream().filter(block -> block.getHeight() > height).toList();
+    return path.subList(
+        Math.max(0, path.size() - PeerMessage.BlockResponse.MAX_BLOCKS), path.size());
+  }
+
+  /** Returns a request for the committed blocks that follow this replica's. */
+  public PeerMessage createBlockRequest() {
+    return fetcher.createRequest();
+  }
+
+  public void onMessage(int sender, PeerMessage.Scoped message) {
+    if (!isVoter() && !(message instanceof PeerMessage.BlockResponse)) {
+      return;
+    }
+    switch (message) {
+      case PeerMessage.Agreement(EngineMessage.Propose propose) ->
+          acceptProposal(sender, sender, propose);
+      case PeerMessage.Agreement(EngineMessage.Vote vote) -> getLink().onVote(sender, vote);
+      case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
+      case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
+      case GroupReport report -> getLink().onReport(sender, report);
+      case PeerMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
+          reporter.onRepeatRequest();
+      case PeerMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
+      case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
+      case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
+      case PeerMessage.PromotionRequest request ->
+          promotionPool.onRequest(sender, request.promotion(), getCheckpoint());
+      case PeerMessage.Status status -> getLink().onStatus(sender, status);
+      case PeerMessage.BlockResponse response -> fetcher.onResponse(sender, response);
+      default -> onMisbehavior(sender, "unexpected message for " + message.engine());
+    }
+  }
+
+  public void onConnectionLost(int member) {
+    engine.onConnectionLost(member);
+  }
+
+  private void onBroadcast(int sender, GroupBroadcast broadcast) {
+    if (!getLink().acceptBroadcast(sender, broadcast)) {
+      return;
+    }
+    boolean isNew =
+        broadcast.message() instanceof EngineMessage.Propose propose
+            ? acceptProposal(broadcast.leader(), broadcast.hub(), propose)
+            : acceptAnnouncement(broadcast.leader(), broadcast.message());
+    if (isNew) {
+      getLink().onNewBroadcast(broadcast);
+    }
+  }
+
+  /** Returns whether the proposal is new. */
+  private boolean acceptProposal(int author, int hub, EngineMessage.Propose propose) {
+
+    boolean isNew = engine.acceptProposal(author, propose);
+    if (isNew) {
+      inbox.addProposed(propose.proposal());
+
+      getLink().onProposal(hub);
+    }
+    return isNew;
+  }
+
+  /** Returns whether the announcement has raised the highest certificate. */
+  private boolean acceptAnnouncement(int author, EngineMessage announcement) {
+    QuorumCertificate previous = engine.getHighestCertificate();
+    engine.onMessage(author, announcement);
+    return engine.getHighestCertificate().isAbove(previous);
+  }
+
+  /** Takes the verified certificate that ends this epoch. The blocks up to it are then pulled. */
+  public void onBoundary(OrderCertificate boundary) {
+    inbox.addCommit(boundary.certificate());
+  }
+
+  /** Forgets the commits that {@code filter} accepts, unless they have been applied. */
+  public void removeCommits(Predicate<QuorumCertificate> filter) {
+    inbox.removeCommits(filter);
+  }
+
+  /**
+   * Appends the next committed block to the log and returns it, or returns null if none is ready.
+   */
+  public @Nullable CommittedBlock commitNextBlock() {
+    CommittedBlock block = processor.commitNextBlock();
+    if (block != null) {
+      engine.onCommitted(block.proposal());
+    }
+    return block;
+  }
+
+  /** Returns false for a learner, and for a member that replays an epoch before its admission. */
+  public boolean isVoter() {
+    return epoch.getValidators().contains(services.outbox().getSelf());
+  }
+
+  /** Returns whether a replica that only pulls blocks keeps up with the log. */
+  public boolean isNearTip() {
+    return fetcher.isNearTip() && !isCatchingUp();
+  }
+
+  public void poll() {
+    if (!isVoter()) {
+      // The engine only verifies the certificates of the pulled blocks.
+      fetcher.pollAsLearner();
+      return;
+    }
+    if (inbox.getLowestCommit() == null) {
+      processor.validateBlocks(engine.getHighestCertificate().getProposal());
+    }
+    if (chain.holds(engine.getHighestCertificate().getProposal())) {
+      lastHeldCertificate = engine.getHighestCertificate();
+    }
+    isWorkOverdue = pollMonitor();
+    engine.poll();
+    if (!isCatchingUp()) {
+      reporter.poll(getLink());
+      probe.poll(getLink());
+    }
+    getLink().poll();
+    fetcher.poll(getLink().isLeaderSilent());
+  }
+
+  /** Returns whether the leader is overdue with something that this replica holds. */
+  private boolean pollMonitor() {
+    monitor.setView(engine.getView());
+    if (isCatchingUp()
+        || BlockRules.isExecutionLagging(
+            chain.getRoot().height(), executedStates.getExecutedHeight())) {
+      monitor.resetBatches();
+    }
+    List<PeerMessage> reports = new ArrayList<>();
+    if (!isCatchingUp()) {
+      reports.addAll(governancePool.listReports(getCheckpoint()));
+      reports.addAll(evidencePool.listReports());
+      reports.addAll(promotionPool.listReports(getCheckpoint()));
+    }
+    boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
+    boolean isStateOverdue =
+        certificationMonitor.pollStates(engine.getView(), executedStates, getCheckpoint())
+            && !isCatchingUp();
+    return monitor.pollReports(engine.getLeader(), reports) || isBatchOverdue || isStateOverdue;
+  }
+
+  @Override
+  public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
+    return builder.createBlock(chain.getBlock(parent), engine.getView(), isRequired);
+  }
+
+  @Override
+  public @Nullable Payload createEmptyPayload(ProposalRef parent) {
+    return builder.createEmptyBlock(chain.getBlock(parent), engine.getView());
+  }
+
+  /** The leader validates its own block like any other. */
+  @Override
+  public void addOwnProposal(Proposal proposal) {
+    inbox.add(proposal, BlockInbox.Source.LEADER);
+  }
+
+  /**
+   * A vote also certifies the ancestors above the proposal's certificate, so their timestamps are
+   * checked too. Those of certified blocks are not, so a chain can be extended after any outage.
+   */
+  @Override
+  public boolean isTimely(Proposal proposal) {
+    ProposalRef certified = proposal.getJustify().getProposal();
+    HeldBlock base = chain.holds(certified) ? chain.getBlock(certified) : chain.getRootBlock();
+    if (base.endsEpoch(epoch)) {
+      // Its descendants repeat its checkpoint, and order nothing.
+      return true;
+    }
+    long wallClockMs = services.clock().getWallClockMs();
+    long minMs = wallClockMs - ClockMonitor.MAX_DRIFT_MS;
+    long maxMs = Math.max(base.checkpoint().timestampMs(), wallClockMs + ClockMonitor.MAX_DRIFT_MS);
+    return services.clockMonitor().isClockTrusted()
+        && Stream.iterate(
+                proposal,
+                block -> block != null && block.getHeight() > certified.height(),
+                block -> chain.getProposal(block.getParent()))
+            .mapToLong(block -> block.getBlock().checkpoint().timestampMs())
+            .allMatch(timestampMs -> minMs <= timestampMs && timestampMs <= maxMs);
+  }
+
+  @Override
+  public void onVoteSent() {
+    reporter.reportWithVote(getLink());
+  }
+
+  @Override
+  public void onInvalidForwardedVote(int member) {
+    getLink().onInvalidForwardedVote(member);
+  }
+
+  @Override
+  public void onCommit(QuorumCertificate certificate) {
+    inbox.addCommit(certificate);
+  }
+
+  @Override
+  public void multicast(Collection<Integer> members, EngineMessage message) {
+    getLink().multicast(members, message, hasSpareCapacity());
+  }
+
+  private LeaderLink getLink() {
+    if (!link.getView().equals(engine.getView())) {
+      link = createLink();
+    }
+    return link;
+  }
+
+  private LeaderLink createLink() {
+    return new LeaderLink(
+        services.clock(),
+        services.outbox(),
+        services.random(),
+        services.keys(),
+        epoch,
+        engine,
+        statuses,
+        member -> lanes.get(epoch.getLane(member)).getLeader() == member);
+  }
+
+  @Override
+  public boolean isCpuBusy() {
+    return flow.isCpuBusy();
+  }
+
+  @Override
+  public boolean hasSpareCapacity() {
+    return flow.hasSpareCapacity();
+  }
+
+  @Override
+  public boolean isLeaderCensoring() {
+    return isWorkOverdue;
+  }
+}

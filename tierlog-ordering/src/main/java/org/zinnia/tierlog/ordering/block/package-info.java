@@ -1,0 +1,2 @@
+/** Tier 2: all replicas agree on a chain of cuts, and sequence the batches that each cut adds. */
+package org.zinnia.tierlog.ordering.block;

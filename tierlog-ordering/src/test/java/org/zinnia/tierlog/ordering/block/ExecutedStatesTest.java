@@ -1,0 +1,25 @@
+package org.zinnia.tierlog.ordering.block;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+
+class ExecutedStatesTest {
+  @Test
+  void statesThatASnapshotSkipsDoNotCountAsExecuted() {
+    ExecutedStates states = new ExecutedStates();
+    LongStream.of(4, 8, 20, 24).forEach(height -> states.add(createSummary(height)));
+
+    assertThat(LongStream.of(12, 16, 20, 24, 28).filter(states::hasExecuted))
+        .containsExactly(20L, 24L);
+  }
+
+  private static StateSummary createSummary(long height) {
+    return new StateSummary(
+        new ProposalRef(height, Hash.ZERO), 0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO);
+  }
+}

@@ -1,0 +1,37 @@
+package org.zinnia.tierlog.ordering.block;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+
+class HubTableTest {
+  @Test
+  void directProposalReachesEveryoneAndOnlyItsVotersBecomeHubs() {
+    LaneFixture fixture = new LaneFixture(new SigningCluster(17, 1), RecoveryMarker.NONE);
+    Epoch epoch = fixture.start.epoch();
+    HubTable hubs =
+        new HubTable(fixture.outbox.getSelf(), fixture.clock, fixture.random, epoch, _ -> false);
+    List<List<Integer>> groups = HubTable.listGroups(epoch, fixture.outbox.getSelf());
+    List<Integer> members = groups.stream().flatMap(List::stream).toList();
+    members.forEach(hubs::onBypass);
+    hubs.onProposal();
+    assertThat(hubs.listRoutes()).hasSize(groups.size() + 1);
+
+    hubs.onDirectProposal();
+    assertThat(hubs.listRoutes()).containsExactly(new HubTable.Route(HubTable.NO_HUB, members));
+
+    members.forEach(hubs::onBypass);
+    hubs.onDirectProposal();
+    hubs.onBypass(members.getFirst());
+    fixture.clock.setTime(4L * epoch.getTiming().blockTimeoutMs(), 0);
+    hubs.onProposal();
+    assertThat(hubs.listRoutes())
+        .extracting(HubTable.Route::hub)
+        .containsExactly(members.getFirst(), HubTable.NO_HUB);
+  }
+}

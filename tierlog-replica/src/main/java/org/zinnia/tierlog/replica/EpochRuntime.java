@@ -1,0 +1,210 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.RecoveredState;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.service.EpochStart;
+import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.dissemination.lane.Dissemination;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.dissemination.lane.LaneEnvironment;
+import org.zinnia.tierlog.dissemination.relay.RelayExemption;
+import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.mempool.queue.Mempool;
+import org.zinnia.tierlog.ordering.LaneValidator;
+import org.zinnia.tierlog.ordering.TierServices;
+import org.zinnia.tierlog.ordering.block.ExecutedStates;
+import org.zinnia.tierlog.ordering.block.TopLayer;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Tier 2 and all lanes of one epoch. At the boundary the replica discards it and starts another.
+ */
+final class EpochRuntime {
+  private final Epoch epoch;
+  private final int self;
+  private final int ownLane;
+  private final TopLayer topLayer;
+  private final RelayExemption exemption;
+  private final FlowControl flow;
+  private final List<Lane> lanes;
+  private final Mempool mempool;
+  private final Dissemination dissemination;
+
+  /** Null if this replica is in no committee of the epoch. */
+  private final @Nullable LaneValidator validator;
+
+  EpochRuntime(
+      TierServices services,
+      ReplicaStore store,
+      ReplicaListener listener,
+      EpochStart start,
+      StreamCounters counters,
+      ExecutedStates executedStates) {
+    this.epoch = start.epoch();
+    this.self = services.outbox().getSelf();
+    this.ownLane = epoch.getLane(self);
+    this.flow =
+        new FlowControl(
+            services.clock(),
+            store,
+            listener,
+            epoch.getTiming(),
+            epoch.getParameters().laneWindowBytes(),
+            epoch.getLaneCount());
+    this.lanes =
+        IntStream.range(0, epoch.getLaneCount())
+            .mapToObj(lane -> new Lane(services.clock(), start, lane))
+            .toList();
+    this.topLayer = new TopLayer(services, store, start, lanes, flow, counters, executedStates);
+    this.exemption =
+        new RelayExemption(
+            epoch.getValidators().getSize(),
+            () ->
+                topLayer.getEngine().getLeader() == self
+                    || topLayer.isCatchingUp()
+                    || isRecentlyDeposed());
+    this.mempool =
+        new Mempool(
+            services.clock(),
+            services.outbox(),
+            epoch,
+            lanes,
+            flow,
+            counters,
+            topLayer::isCatchingUp);
+    LaneEnvironment environment =
+        new LaneEnvironment(
+            epoch,
+            lanes,
+            flow,
+            exemption,
+            services.diskTrust()::inspectBatch,
+            topLayer::isCatchingUp);
+
+    this.dissemination =
+        new Dissemination(
+            services.clock(),
+            services.outbox(),
+            services.random(),
+            store,
+            services.misbehavior(),
+            environment);
+    this.validator =
+        !lanes.get(ownLane).getCommittee().contains(self)
+            ? null
+            : dissemination.attachVoter(
+                services.keys(),
+                publisher ->
+                    new LaneValidator(
+                        services,
+                        start,
+                        lanes.get(ownLane),
+                        mempool,
+                        publisher,
+                        flow,
+                        topLayer.getEngine()::getLeader));
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  TopLayer getTopLayer() {
+    return topLayer;
+  }
+
+  RelayExemption getRelayExemption() {
+    return exemption;
+  }
+
+  FlowControl getFlowControl() {
+    return flow;
+  }
+
+  Dissemination getDissemination() {
+    return dissemination;
+  }
+
+  /** Returns whether this replica votes in its own lane. */
+  boolean isValidatorActive() {
+    return validator != null && validator.getEngine().isActive();
+  }
+
+  /** Returns whether this replica leads either tier. */
+  boolean isLeading() {
+    return topLayer.getEngine().getLeader() == self || lanes.get(ownLane).getLeader() == self;
+  }
+
+  /** Returns whether this replica was too slow to lead either tier, and so should shed work. */
+  boolean isRecentlyDeposed() {
+    return topLayer.getEngine().isRecentlyDeposed()
+        || (validator != null && validator.getEngine().isRecentlyDeposed());
+  }
+
+  List<Lane> getLanes() {
+    return lanes;
+  }
+
+  /** Keeps what the previous epoch has measured of the load, which a reshuffle does not change. */
+  void inheritLoad(EpochRuntime previous) {
+    flow.inheritRates(previous.flow);
+    exemption.inheritLoad(previous.exemption);
+  }
+
+  /** Puts back what an earlier incarnation had stored of this epoch and not committed. */
+  void restore(RecoveredState state) {
+    flow.restoreLoad();
+    state.batches().forEach(dissemination::restoreBatch);
+    state.blocks().forEach(topLayer::restoreBlock);
+  }
+
+  void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
+    int lane = message.engine().lane();
+    switch (message) {
+      case PeerMessage.LaneTips tips -> dissemination.onLaneTips(sender, tips);
+      case PeerMessage.Scoped _ when message.engine().isTopLayer() ->
+          topLayer.onMessage(sender, message);
+      case PeerMessage.OverloadNotice _ -> mempool.onLoadNotice(sender, lane, true);
+      case PeerMessage.OverloadEnd _ -> mempool.onLoadNotice(sender, lane, false);
+      default -> dissemination.onMessage(sender, message, bundles);
+    }
+  }
+
+  void onConnectionLost(int member) {
+    topLayer.onConnectionLost(member);
+    dissemination.onConnectionLost(member);
+  }
+
+  /**
+   * Appends the next committed block to the log and returns it, or returns null if none is ready.
+   */
+  @Nullable CommittedBlock commitNextBlock() {
+    CommittedBlock block = topLayer.commitNextBlock();
+    if (block != null) {
+      exemption.onCommitted(block);
+    }
+    return block;
+  }
+
+  /** Polls tier 2 first, so that each lane knows what tier 2 requires of it. */
+  void poll() {
+    topLayer.poll();
+    QuorumCertificate highest = topLayer.getEngine().getHighestCertificate();
+    if (highest.isCommit()) {
+      flow.onTopLayerProgress(highest.getProposal().height(), highest.getCommitted().height());
+    }
+
+    dissemination.poll();
+    if (topLayer.isVoter() && !topLayer.isCatchingUp() && !isRecentlyDeposed()) {
+      dissemination.pollGossip();
+    }
+  }
+}

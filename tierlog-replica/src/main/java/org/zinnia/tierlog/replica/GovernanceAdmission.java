@@ -1,0 +1,108 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+
+/**
+ * Passes a client's governance record to tier 2 only if a quorum of the next configuration is up
+ * and can run its protocol version. Members sign days ahead, so their signatures do not show that.
+ * A new member is a learner and raises no quorum, so one member that stays silent blocks no record.
+ */
+final class GovernanceAdmission {
+  /** {@code unreadyMembers} are the remaining voters that have not confirmed yet. */
+  private record Check(
+      PeerMessage.GovernanceReport report,
+      int protocolVersion,
+      Set<Integer> unreadyMembers,
+      int maxUnreadyCount,
+      Consumer<Optional<String>> resultListener) {}
+
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Deadline deadline;
+  private int maxProtocolVersion = ProtocolVersion.LATEST;
+  private @Nullable Check check;
+
+  GovernanceAdmission(StepClock clock, Outbox outbox) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.deadline = new Deadline(clock);
+  }
+
+  void setMaxProtocolVersion(int version) {
+    maxProtocolVersion = version;
+  }
+
+  void startCheck(Epoch epoch, GovernanceRecord record, Consumer<Optional<String>> resultListener) {
+    String fault =
+        check == null
+            ? record.findFault(epoch, clock.getWallClockMs())
+            : "another submission is in progress";
+    if (fault != null) {
+      resultListener.accept(Optional.of(fault));
+      return;
+    }
+    Configuration current = epoch.getConfiguration();
+    Configuration next = current.applyProposal(record.proposal());
+    List<Integer> remainingVoters = current.listVoters().stream().filter(next::isVoter).toList();
+    check =
+        new Check(
+            new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), record),
+            next.version(),
+            new TreeSet<>(remainingVoters),
+            remainingVoters.size() - Quorums.getQuorum(next.listVoters().size()),
+            resultListener);
+    deadline.restart(epoch.getParameters().blockTimeoutMs());
+    outbox.multicast(remainingVoters, new PeerMessage.ReadinessQuery(epoch.getNumber()));
+  }
+
+  /** The caller has checked that this replica votes in the query's epoch. */
+  void answerQuery(int sender, PeerMessage.ReadinessQuery query) {
+    outbox.send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
+  }
+
+  void onReply(int sender, PeerMessage.ReadinessReply reply) {
+    if (check != null
+        && reply.epoch() == check.report().engine().epoch()
+        && reply.maxProtocolVersion() >= check.protocolVersion()) {
+      check.unreadyMembers().remove(sender);
+    }
+  }
+
+  void poll() {
+    Check current = check;
+    if (current == null) {
+      return;
+    }
+    if (current.unreadyMembers().size() <= current.maxUnreadyCount()) {
+      check = null;
+      outbox.send(outbox.getSelf(), current.report());
+      current.resultListener().accept(Optional.empty());
+    } else if (deadline.hasExpired()) {
+      check = null;
+      current.resultListener().accept(Optional.of(describeRefusal(current)));
+    }
+  }
+
+  private static String describeRefusal(Check failed) {
+    String versionCause =
+        failed.protocolVersion() > ProtocolVersion.LATEST
+            ? " or have staged no build for protocol version " + failed.protocolVersion()
+            : "";
+    return "the change could leave the log without a quorum: members %s are not active%s, expected at most %d such members"
+        .formatted(failed.unreadyMembers(), versionCause, failed.maxUnreadyCount());
+  }
+}

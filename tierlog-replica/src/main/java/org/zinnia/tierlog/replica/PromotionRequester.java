@@ -1,0 +1,66 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+
+/**
+ * Asks the voters to order the {@link Promotion} of this replica, once it is a learner that could
+ * vote.
+ */
+final class PromotionRequester {
+  private final Keyring keys;
+  private final Outbox outbox;
+  private final RandomGenerator random;
+  private final Deadline nextRequest;
+  private @Nullable Nonce nonce;
+  private long requestedHeight;
+
+  PromotionRequester(StepClock clock, Keyring keys, Outbox outbox, RandomGenerator random) {
+    this.keys = keys;
+    this.outbox = outbox;
+    this.random = random;
+    this.nextRequest = new Deadline(clock);
+  }
+
+  /**
+   * Sends a promotion for {@code committed}, the last checkpoint, at most once in a block timeout.
+   * It goes to all voters, so that they replace a leader that omits it.
+   */
+  void poll(Epoch epoch, Checkpoint committed) {
+    if (committed.height() > requestedHeight
+        && nextRequest.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
+      requestedHeight = committed.height();
+      if (nonce == null) {
+        nonce = Nonce.draw(random);
+      }
+      Signer signer = keys.selectKeys(epoch.getConfiguration()).replySigner();
+      Promotion promotion =
+          Promotion.sign(epoch, keys.member(), committed.timestampMs(), nonce, signer);
+      ValidatorSet voters = epoch.getValidators();
+      outbox.multicast(
+          voters.getMembers(), new PeerMessage.PromotionRequest(voters.getEngine(), promotion));
+    }
+  }
+
+  /**
+   * Returns whether {@code boundary} holds a promotion that this process has signed. Its member has
+   * never voted before, so the process has nothing to recover, and the new quorum may need its
+   * vote.
+   */
+  boolean isOwnPromotion(Checkpoint boundary) {
+    return boundary.getConfigurationChange() instanceof Promotion promotion
+        && promotion.member() == keys.member()
+        && promotion.nonce().equals(nonce);
+  }
+}

@@ -1,0 +1,182 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.service.DiskTrust;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.core.service.SyncQueue;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * Tells a replica that has skipped blocks by a snapshot whether they hold a later start of its own
+ * member. Peers keep each member's latest {@link StartProof} for that. See docs/recovery.md.
+ */
+final class StartRegistry {
+  private final Keyring keys;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final SyncQueue syncQueue;
+  private final Outbox outbox;
+  private final DiskTrust trust;
+  private final Map<Integer, StartProof> proofsByMember;
+  private final Set<Integer> answeredPeers = new HashSet<>();
+  private final Deadline nextQuery;
+
+  /** Limits the file writes that peers can cause. */
+  private final Deadline nextWrite;
+
+  private boolean hasUnwrittenProofs;
+  private long announcedHeight;
+  private boolean hasBeenStale;
+
+  /** The nonce of the query that was started last. */
+  private @Nullable Nonce queryNonce;
+
+  StartRegistry(
+      Keyring keys,
+      EpochChain epochs,
+      ReplicaStore store,
+      SyncQueue syncQueue,
+      Outbox outbox,
+      StepClock clock,
+      DiskTrust trust) {
+    this.keys = keys;
+    this.epochs = epochs;
+    this.store = store;
+    this.syncQueue = syncQueue;
+    this.outbox = outbox;
+    this.trust = trust;
+    this.proofsByMember = new TreeMap<>(store.readStartProofs());
+    this.nextQuery = new Deadline(clock);
+    this.nextWrite = new Deadline(clock);
+    this.announcedHeight = store.getNonceHeight();
+  }
+
+  /** Starts a query if a trusted log lacks blocks above its last nonce. */
+  void checkSkippedBlocks(RandomGenerator random) {
+    if (trust.isTopLayerTrusted()
+        && store.getContiguousHeight(store.getNonceHeight()) < store.getCommittedHeight()) {
+      queryNonce = Nonce.draw(random);
+      answeredPeers.clear();
+      nextQuery.expire();
+      trust.setSkippedBlocksUnchecked(true);
+    }
+  }
+
+  /** A false proof harms only its sender. */
+  void onNotice(int sender, PeerMessage.StartNotice notice) {
+    proofsByMember.put(sender, notice.proof());
+    hasUnwrittenProofs = true;
+  }
+
+  void onQuery(int sender, PeerMessage.StartQuery query) {
+    outbox.send(sender, new PeerMessage.StartAnswer(query.nonce(), proofsByMember.get(sender)));
+  }
+
+  void onAnswer(int sender, PeerMessage.StartAnswer answer) {
+    StartProof proof = answer.proof();
+    if (answer.nonce().equals(queryNonce)
+        && answeredPeers.add(sender)
+        && proof != null
+        && isAuthentic(proof)) {
+      trust.onStartProof(proof.height());
+    }
+  }
+
+  void poll() {
+    if (hasUnwrittenProofs && nextWrite.restartIfExpired(getTimeoutMs())) {
+      hasUnwrittenProofs = false;
+      store.replaceStartProofs(proofsByMember);
+    }
+    hasBeenStale |= !trust.isTopLayerTrusted();
+    if (store.getNonceHeight() != announcedHeight) {
+      announceStart();
+    }
+    if (queryNonce != null && trust.hasUncheckedBlocks()) {
+      pollQuery(queryNonce);
+    }
+  }
+
+  /**
+   * Only a disk that has replaced another tells every member, so the start of a whole cluster is
+   * not all-to-all.
+   */
+  private void announceStart() {
+    announcedHeight = store.getNonceHeight();
+    Epoch epoch = epochs.getEpochAfter(announcedHeight);
+    Bytes signature =
+        keys.selectKeys(epoch.getConfiguration())
+            .replySigner()
+            .sign(createMessage(epoch, announcedHeight));
+    PeerMessage notice = new PeerMessage.StartNotice(new StartProof(announcedHeight, signature));
+    List<Integer> peers =
+        epoch.getCommittees().stream()
+            .filter(committee -> hasBeenStale || committee.contains(keys.member()))
+            .flatMap(committee -> committee.getMembers().stream())
+            .filter(member -> member != keys.member())
+            .toList();
+    if (hasBeenStale) {
+      outbox.multicast(peers, notice);
+    } else {
+      // A proof of a height that a crash has lost would expose the disk that made it.
+      syncQueue.runAfterSync(() -> outbox.multicast(peers, notice));
+    }
+    hasBeenStale = false;
+  }
+
+  private void pollQuery(Nonce nonce) {
+    ValidatorSet validators = epochs.getLatestEpoch().getValidators();
+    List<Integer> missingPeers =
+        validators.getMembers().stream()
+            .filter(member -> member != keys.member() && !answeredPeers.contains(member))
+            .toList();
+    if (validators.getSize() - missingPeers.size() >= validators.getQuorum()) {
+      trust.setSkippedBlocksUnchecked(false);
+    } else if (nextQuery.restartIfExpired(getTimeoutMs() / 2)) {
+      outbox.multicast(missingPeers, new PeerMessage.StartQuery(nonce));
+    }
+  }
+
+  /** A start above the committed height shows in the blocks that are still to come. */
+  private boolean isAuthentic(StartProof proof) {
+    if (proof.height() > store.getCommittedHeight()) {
+      return false;
+    }
+    Epoch epoch = epochs.getEpochAfter(proof.height());
+    return epoch.getConfiguration().isActive(keys.member())
+        && epoch
+            .getCrypto()
+            .ed25519()
+            .verify(
+                epoch.getMember(keys.member()).replyKey(),
+                createMessage(epoch, proof.height()),
+                proof.signature());
+  }
+
+  /** The epoch's first checkpoint makes a proof from a discarded log invalid. */
+  private Bytes createMessage(Epoch epoch, long height) {
+    return Domain.START_PROOF.createMessage(
+        epoch.getClusterId(),
+        out -> out.write(epoch.getStartCheckpoint()).writeInt(keys.member()).writeLong(height));
+  }
+
+  private int getTimeoutMs() {
+    return epochs.getLatestEpoch().getParameters().blockTimeoutMs();
+  }
+}

@@ -1,0 +1,160 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.ordering.block.TopLayer;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
+
+/**
+ * Decides whether a replica may copy blocks, or a snapshot, into its log. A replica that has just
+ * started, or has not committed for a lease, may have missed a recovery plan, and the certificates
+ * of the discarded log still verify. It therefore waits for the commit of its nonce, or for a
+ * quorum that knows of no later term, which overlaps the quorum of every plan.
+ *
+ * <p>Only a replica that lacks committed blocks, and cannot follow new ones, asks a quorum. Neither
+ * the start of a cluster nor the end of an outage is thus all-to-all.
+ */
+final class TermLease {
+  private static final long DURATION_MS = FreshnessProof.LEASE_DURATION_MS;
+
+  /** A replica that lags further may not receive the block with its nonce. */
+  private static final int MAX_WAITING_LAG_BLOCKS = 128;
+
+  /** A leader that leaves the nonce out delays the queries by no more than this. */
+  private static final int MAX_WAITING_INTERVALS = 2;
+
+  private record Announcement(long term, long receivedAtMs) {}
+
+  private final int self;
+  private final EpochChain epochs;
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Map<Integer, Announcement> announcementsByPeer = new HashMap<>();
+  private final Deadline nextQuery;
+
+  /** In Unix time too, since the monotonic clock stops with a suspended host. */
+  private long expiryMs = Long.MIN_VALUE;
+
+  private long expiryWallClockMs = Long.MIN_VALUE;
+
+  /** The blocks up to this height were on the disk at the start, or arrived during a lease. */
+  private long ownHeight;
+
+  private long knownHeight;
+  private long waitingSinceMs = Long.MAX_VALUE;
+  private boolean hasSeenLaterEpoch;
+
+  TermLease(int self, EpochChain epochs, StepClock clock, Outbox outbox) {
+    this.self = self;
+    this.epochs = epochs;
+    this.clock = clock;
+    this.outbox = outbox;
+    this.nextQuery = new Deadline(clock);
+  }
+
+  /** Reports that tier 2 has been restored from the store. */
+  void onRestored(TopLayer topLayer) {
+    ownHeight = topLayer.getStoredHeight();
+  }
+
+  void onNotice(int sender, PeerMessage.TermNotice notice) {
+    announcementsByPeer.put(sender, new Announcement(notice.term(), clock.getNowMs()));
+  }
+
+  /** Reports a peer in a later epoch, from which only a snapshot may be available. */
+  void onLaterEpoch() {
+    hasSeenLaterEpoch = true;
+  }
+
+  void onCommitted() {
+    if (isValid()) {
+      renewLease();
+    }
+  }
+
+  boolean isValid() {
+    return clock.getNowMs() < expiryMs && clock.getWallClockMs() < expiryWallClockMs;
+  }
+
+  boolean mayCommitNextBlock(TopLayer topLayer) {
+    return isValid() || topLayer.getCheckpoint().height() < ownHeight;
+  }
+
+  /** Acquires a lease if the log needs one to advance. */
+  void poll(TopLayer topLayer) {
+    long previousHeight = knownHeight;
+    knownHeight = topLayer.getCheckpoint().height() + topLayer.getCommitLag();
+    if (isValid()) {
+      ownHeight = topLayer.getStoredHeight();
+      hasSeenLaterEpoch = false;
+    } else if (hasSeenLaterEpoch || knownHeight > ownHeight) {
+      waitingSinceMs = Math.min(waitingSinceMs, clock.getNowMs());
+      if (knownHeight > previousHeight
+          && clock.getNowMs() - waitingSinceMs < (long) MAX_WAITING_INTERVALS * getQueryIntervalMs()
+          && topLayer.getCommitLag() <= MAX_WAITING_LAG_BLOCKS) {
+        nextQuery.restart(getQueryIntervalMs());
+      }
+      if (topLayer.getLatestCommittedBlocks().stream()
+              .anyMatch(block -> isFresh(block, topLayer.getEngine()))
+          || pollQuorum()) {
+        renewLease();
+        clock.requestPoll();
+      }
+    }
+  }
+
+  /**
+   * An active replica awaits no nonce, and relies on a term starting more than a lease after the
+   * last block that it discards. If a wrong clock misleads it, it exits when it meets the others.
+   */
+  private boolean isFresh(Proposal block, Engine engine) {
+    return engine.isActive()
+        ? Math.abs(clock.getWallClockMs() - block.getBlock().checkpoint().timestampMs())
+            < DURATION_MS
+        : engine.hasOwnNonce(block);
+  }
+
+  private int getQueryIntervalMs() {
+    return epochs.getLatestEpoch().getParameters().blockTimeoutMs() / 2;
+  }
+
+  /** Returns whether a quorum has recently announced no later term, and otherwise asks the rest. */
+  private boolean pollQuorum() {
+    ValidatorSet validators = epochs.getLatestEpoch().getValidators();
+    List<Integer> missingPeers =
+        validators.getMembers().stream()
+            .filter(member -> member != self && !hasConfirmed(member))
+            .toList();
+    if (validators.getSize() - missingPeers.size() >= validators.getQuorum()) {
+      return true;
+    }
+    if (nextQuery.restartIfExpired(getQueryIntervalMs())) {
+      outbox.multicast(missingPeers, new PeerMessage.TermQuery(Limits.MAX_COUNTER));
+    }
+    return false;
+  }
+
+  private boolean hasConfirmed(int peer) {
+    Announcement announcement = announcementsByPeer.get(peer);
+    return announcement != null
+        && announcement.term() <= epochs.getLatestTerm()
+        && clock.getNowMs() - announcement.receivedAtMs() < DURATION_MS;
+  }
+
+  private void renewLease() {
+    expiryMs = clock.getNowMs() + DURATION_MS;
+    expiryWallClockMs = clock.getWallClockMs() + DURATION_MS;
+    announcementsByPeer.clear();
+    waitingSinceMs = Long.MAX_VALUE;
+  }
+}

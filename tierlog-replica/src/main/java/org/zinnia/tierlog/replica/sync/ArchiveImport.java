@@ -1,0 +1,124 @@
+package org.zinnia.tierlog.replica.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.zinnia.tierlog.core.port.CommitReader;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * Backfills a stopped replica's store from an archive, which it trusts no more than a peer. A
+ * {@link SpanExtender} verifies each block and batch, and writes the store's own records. No
+ * snapshot, run, Merkle node or safety state of the archive is used.
+ */
+public final class ArchiveImport {
+  /** A range's first block that the archive did not supply in a valid form. */
+  public record Failure(long height, String cause) {}
+
+  /** Each sync advances the index checkpoint, which bounds the replay after an interruption. */
+  private static final int BLOCKS_PER_SYNC = 32;
+
+  private final int member;
+  private final ReplicaStore store;
+  private final EpochChain storeEpochs;
+  private final EpochChain clusterEpochs;
+  private final LongConsumer onSynced;
+  private long importedBlockCount;
+
+  /**
+   * Prepares an import into {@code store}.
+   *
+   * @param clusterEpochs the boundaries known from elsewhere, which show what recovery plans have
+   *     discarded
+   * @param onSynced takes the number of imported blocks whenever they are durable
+   */
+  public ArchiveImport(
+      int member, ReplicaStore store, EpochChain clusterEpochs, LongConsumer onSynced) {
+    this.member = member;
+    this.store = store;
+    this.storeEpochs = new EpochChain(clusterEpochs.getEpoch(0));
+    this.clusterEpochs = clusterEpochs;
+    this.onSynced = onSynced;
+  }
+
+  /**
+   * Imports each range that the store lacks, up to its first failure. What precedes that is kept.
+   *
+   * @param archive returns a reader that starts at a height
+   * @param maxHeight the height up to which the log may grow
+   */
+  public List<Failure> importBlocks(LongFunction<CommitReader> archive, long maxHeight) {
+    List<Failure> failures = new ArrayList<>();
+    for (Span range : listRanges(maxHeight)) {
+      SpanExtender extender;
+      try {
+        extender =
+            new SpanExtender(
+                member,
+                store,
+                storeEpochs,
+                new CommitVerifier(storeEpochs),
+                StoreReads.BLOCKING,
+                this::onBlockAppended,
+                range);
+      } catch (HistoryUnavailableException e) {
+        failures.add(
+            new Failure(
+                range.baseHeight() + 1,
+                "the data directory lacks the block before it: " + e.getMessage()));
+        continue;
+      }
+      CommitReader reader = archive.apply(range.baseHeight() + 1);
+      long previousHeight = store.getCommittedHeight();
+      new RangeImport(member, extender, reader, List.of(storeEpochs, clusterEpochs))
+          .importBlocks()
+          .ifPresent(cause -> failures.add(new Failure(extender.getHeight() + 1, cause)));
+      if (store.getCommittedHeight() > previousHeight && isDiskUntrusted()) {
+        CertifiedTipImport.importBlocks(store, reader);
+      }
+    }
+    syncStore();
+    return failures;
+  }
+
+  public long getImportedBlockCount() {
+    return importedBlockCount;
+  }
+
+  /**
+   * Only an untrusted disk's log grows. A trusted one must replay new blocks itself, since they may
+   * show that it has been superseded.
+   */
+  private List<Span> listRanges(long maxHeight) {
+    List<Span> ranges = new ArrayList<>(Backfill.listMissingRanges(store));
+    long height = store.getCommittedHeight();
+    long endHeight =
+        isDiskUntrusted()
+            ? maxHeight
+            : Math.min(maxHeight, height + store.getSalvage().getTipLag());
+    if (height < endHeight) {
+      ranges.add(new Span(height, endHeight));
+    }
+    return ranges;
+  }
+
+  private boolean isDiskUntrusted() {
+    return store.getRecoveredState().marker().equals(RecoveryMarker.BOTH);
+  }
+
+  private void onBlockAppended() {
+    if (++importedBlockCount % BLOCKS_PER_SYNC == 0) {
+      syncStore();
+    }
+  }
+
+  private void syncStore() {
+    store.sync();
+    onSynced.accept(importedBlockCount);
+  }
+}

@@ -1,0 +1,237 @@
+package org.zinnia.tierlog.replica.sync;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
+import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
+import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
+import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.execution.StateTransfer;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * Answers peers from the store. It runs on the protocol thread and only queues read tasks.
+ *
+ * <p>A pull of recent batches or blocks holds up a vote, so it has a queue and a budget of its own.
+ * Old history and snapshots take at most one read thread at a time.
+ */
+public final class HistoryServer {
+  /** A requester that is at most this far behind is voting, or about to. */
+  private static final int RECENT_BLOCKS = 16;
+
+  private static final int MAX_RUNNING_RECENT_READS = 16;
+
+  /**
+   * Below this rate of the log, ordinary answers outrun it at any distance, and links may be slow.
+   */
+  private static final int LONG_ANSWER_LOG_BYTES_PER_SECOND = 8 << 20;
+
+  private final int self;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final Network network;
+  private final HistoryReader reader;
+  private final IntactPrefixReader prefixReader;
+  private final SweepReader sweepReader;
+  private final SnapshotSource snapshots;
+  private final ReadQueue recentReads;
+  private final ReadQueue bulkReads;
+  private final ServingRate bulkRate;
+  private final StepClock clock;
+
+  public HistoryServer(
+      int self,
+      StepClock clock,
+      EpochChain epochs,
+      ReplicaStore store,
+      ReplicaListener listener,
+      Network network,
+      Parameters parameters,
+      StateTransfer states,
+      SyncOptions options) {
+    this.self = self;
+    this.epochs = epochs;
+    this.store = store;
+    this.network = network;
+    this.reader = new HistoryReader(store, network, epochs);
+    this.prefixReader = new IntactPrefixReader(store, network, reader);
+    this.sweepReader = new SweepReader(store, network);
+    this.snapshots = new SnapshotSource(clock, epochs, store, network, states, options);
+    Predicate<Runnable> readThreads = listener::submitRead;
+    int timeoutMs = 2 * parameters.blockTimeoutMs();
+    this.clock = clock;
+    this.bulkRate = new ServingRate(options.totalBytesPerSecond(), clock.getNowMs());
+    this.recentReads =
+        new ReadQueue(
+            clock,
+            readThreads,
+            options.peerBytesPerSecond(),
+            options::totalBytesPerSecond,
+            MAX_RUNNING_RECENT_READS,
+            timeoutMs);
+    this.bulkReads =
+        new ReadQueue(
+            clock,
+            readThreads,
+            options.peerBytesPerSecond(),
+            bulkRate::getBytesPerSecond,
+            1,
+            timeoutMs);
+  }
+
+  /**
+   * Sends the lane's batches above the requester's ordered tip.
+   *
+   * @param unordered the held batches from this replica's ordered tip to the target, if it holds
+   *     that
+   */
+  public void serveBatches(int peer, BatchRequest request, List<StoredBatch> unordered) {
+    List<OrderCertificate> boundaries = store.getBoundaries();
+    long epoch = request.engine().epoch();
+    long lastHeight =
+        epoch < boundaries.size()
+            ? boundaries.get((int) epoch).checkpoint().height()
+            : store.getCommittedHeight();
+    ReadQueue queue = getQueue(request.blockHeight());
+    int answerBytes =
+        queue.equals(bulkReads) && needsLongAnswers(peer)
+            ? Fetcher.LONG_ANSWER_BYTES
+            : Limits.MAX_BATCH_BYTES;
+    queue.addRead(
+        peer,
+        () -> reader.sendBatches(peer, request, lastHeight, unordered, answerBytes),
+        // A request that waits would time out, and be answered by two peers.
+        () -> network.send(peer, new PeerMessage.BatchResponseEnd(request.engine())));
+  }
+
+  /** A lane has one request outstanding, so its replay gets one answer for each round trip. */
+  private boolean needsLongAnswers(int peer) {
+    Epoch epoch = epochs.getLatestEpoch();
+    return getLogBytesPerSecond() >= LONG_ANSWER_LOG_BYTES_PER_SECOND
+        && epoch.getValidators().contains(peer)
+        && epoch.getValidators().contains(self)
+        && !epoch.getMember(peer).region().equals(epoch.getMember(self).region());
+  }
+
+  /** Sends committed blocks above the requester's, ending with one that has a certificate. */
+  public void serveCommittedBlocks(int peer, BlockRequest request) {
+    getQueue(request.blockHeight()).addRead(peer, () -> reader.sendBlocks(peer, request));
+  }
+
+  /**
+   * Sends a suffix of the uncommitted {@code blocks} that fits in one message. They may be
+   * unvalidated, so a lying leader chooses their sizes.
+   */
+  public void serveHeldBlocks(int peer, EngineId engine, List<Proposal> blocks) {
+    recentReads.addRead(peer, () -> reader.sendHeldBlocks(peer, engine, blocks));
+  }
+
+  /** Sends the certificate that ended {@code epoch} to a peer that is still in it. */
+  public void serveBoundary(int peer, long epoch) {
+    QuorumCertificate certificate = store.getBoundaries().get((int) epoch).certificate();
+    BlockResponse response =
+        new BlockResponse(new EngineId(epoch, EngineId.TOP_LAYER), List.of(), certificate);
+    recentReads.addRead(
+        peer,
+        () -> {
+          network.send(peer, response);
+          return 0;
+        });
+  }
+
+  /**
+   * Lets a peer replay the blocks below damage that has cut off the end of the log. It offers none
+   * unless it has them all, since the peer would wait for the rest.
+   */
+  public void serveIntactPrefix(int peer, PeerMessage.Scoped message) {
+    EngineId engine = message.engine();
+    int lastEpoch = store.getBoundaries().size();
+    if (engine.epoch() > Math.min(lastEpoch, epochs.getLatestEpoch().getNumber())
+        || store.getContiguousHeight(0) < store.getCommittedHeight()
+        || !store.getSalvage().listLostRanges().isEmpty()) {
+      return;
+    }
+    switch (message) {
+      case BatchRequest request
+          when MessageReader.isValidIn(epochs.getEpoch(engine.epoch()), request, List.of()) ->
+          serveBatches(peer, request, List.of());
+      case BlockRequest request when engine.epoch() < lastEpoch ->
+          serveCommittedBlocks(peer, request);
+      case BlockRequest request ->
+          getQueue(request.blockHeight())
+              .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
+      case PeerMessage.Agreement(EngineMessage.RecoveryQuery _),
+          PeerMessage.Agreement(EngineMessage.RollCall _)
+          when engine.isTopLayer() -> {
+        if (engine.epoch() < lastEpoch) {
+          serveBoundary(peer, engine.epoch());
+        } else {
+          recentReads.addRead(peer, () -> prefixReader.sendLastCommit(peer, engine));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Answers a request of snapshot transfer or of backfill. */
+  public void serveRequest(int peer, SyncMessage.Request request) {
+    bulkReads.addRead(
+        peer,
+        switch (request) {
+          case SyncMessage.SnapshotRequest offer -> snapshots.prepareOffer(peer, offer);
+          case SyncMessage.StateRequest range -> snapshots.prepareRange(peer, range);
+          case SyncMessage.BlocksRequest(long height) ->
+              () -> reader.sendBackfillBlocks(peer, height);
+          case SyncMessage.RunsRequest runs -> () -> sweepReader.sendRuns(peer, runs);
+          case SyncMessage.RunBatchRequest batch -> () -> sweepReader.sendBatch(peer, batch);
+          case SyncMessage.ListedBatchRequest batch ->
+              () -> sweepReader.sendListedBatch(peer, batch);
+          case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
+          case SyncMessage.OrphansRequest _ -> () -> sweepReader.sendOrphans(peer);
+          case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
+          case SyncMessage.BatchesRequest batches ->
+              () -> reader.sendBackfillBatches(peer, batches);
+        });
+  }
+
+  public void onCommitted(CommittedBlock block) {
+    bulkRate.onOrdered(block.runs().stream().mapToLong(StoredRun::length).sum(), clock.getNowMs());
+  }
+
+  /** Reports whether this replica leads either tier, or is overloaded. */
+  public void setBusy(boolean isBusy) {
+    bulkRate.setBusy(isBusy);
+  }
+
+  public long getLogBytesPerSecond() {
+    return bulkRate.getLogBytesPerSecond();
+  }
+
+  public void poll() {
+    recentReads.poll();
+    bulkReads.poll();
+    snapshots.poll();
+  }
+
+  private ReadQueue getQueue(long requesterHeight) {
+    return store.getCommittedHeight() - requesterHeight <= RECENT_BLOCKS ? recentReads : bulkReads;
+  }
+}

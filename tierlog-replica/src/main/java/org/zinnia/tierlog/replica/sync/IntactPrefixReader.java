@@ -1,0 +1,65 @@
+package org.zinnia.tierlog.replica.sync;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
+import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+
+/**
+ * Sends the blocks below damage that has cut off the end of the log, on a read thread. They may be
+ * the last copy. A recovery plan needs the block of the highest certificate that any replica knows,
+ * so it sends no certificate of a block above them.
+ */
+record IntactPrefixReader(ReplicaStore store, Network network, HistoryReader reader) {
+  private static final int MAX_SCANNED_BLOCKS = 32;
+  private static final long SCAN_COST_BYTES = MAX_SCANNED_BLOCKS * HistoryReader.RECORD_COST_BYTES;
+
+  /** Sends the prefix's last commit certificate, if it has one of {@code engine}. */
+  long sendLastCommit(int peer, EngineId engine) {
+    QuorumCertificate commit = findLastCommit(engine);
+    if (commit != null) {
+      network.send(peer, new BlockResponse(engine, List.of(), commit));
+    }
+    return SCAN_COST_BYTES;
+  }
+
+  long sendBlocks(int peer, BlockRequest request) {
+    QuorumCertificate commit = findLastCommit(request.engine());
+    if (commit == null) {
+      return SCAN_COST_BYTES;
+    }
+    if (request.blockHeight() < commit.getCommitted().height()) {
+      return SCAN_COST_BYTES + reader.sendBlocks(peer, request, commit);
+    }
+    return SCAN_COST_BYTES
+        + reader.sendHeldBlocks(
+            peer,
+            request.engine(),
+            LongStream.rangeClosed(request.blockHeight() + 1, commit.getProposal().height())
+                .mapToObj(height -> store.readBlock(height).proposal())
+                .toList());
+  }
+
+  private @Nullable QuorumCertificate findLastCommit(EngineId engine) {
+    long endHeight = store.getCommittedHeight();
+    // The block that has lost a batch may still have its header, which certifies the one before.
+    for (long height = endHeight + 1;
+        height > Math.max(0, endHeight - MAX_SCANNED_BLOCKS);
+        height--) {
+      CommittedBlock block =
+          height > endHeight ? store.getSalvage().findBlock(height) : store.readBlock(height);
+      if (block != null
+          && block.proposal().getEngine().equals(engine)
+          && block.proposal().getJustify().isCommit()) {
+        return block.proposal().getJustify();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,168 @@
+package org.zinnia.tierlog.replica.sync;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SnapshotManifest;
+import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
+import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
+import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
+import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.execution.StateTransfer;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * Offers this replica's certified state to peers. An offered state is <em>pinned</em> in memory, so
+ * that its transfer can finish while execution goes on. All peers share a pin until it is half the
+ * snapshot lag old, and it is evicted by the second one after it, so no peer can end another's
+ * transfer early or make this replica serialise its state more often than that.
+ *
+ * <p>The protocol thread makes every call. The tasks that they return run on a read thread.
+ */
+final class SnapshotSource {
+  private static final int MAX_PINS = 2;
+  private static final int PIN_IDLE_TIMEOUT_MS = 60_000;
+
+  private static final class Pin {
+    final CertifiedState state;
+    final long createdAtMs;
+    long lastUseMs;
+    private @Nullable Bytes encoding;
+
+    Pin(CertifiedState state, long createdAtMs) {
+      this.state = state;
+      this.createdAtMs = createdAtMs;
+    }
+
+    long getHeight() {
+      return state.summary().block().height();
+    }
+
+    boolean satisfies(SnapshotRequest request) {
+      return getHeight() >= request.minHeight()
+          && state.certificate().checkpoint().epoch() >= request.epoch();
+    }
+
+    synchronized Bytes getEncoding() {
+      if (encoding == null) {
+        List<Bytes> chunks = state.serializer().get();
+        int byteCount =
+            Integer.BYTES
+                + chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.getLength()).sum();
+        encoding = new Encoder(byteCount).writeList(chunks, Encoder::writeBytes).toBytes();
+      }
+      return encoding;
+    }
+  }
+
+  private final StepClock clock;
+  private final EpochChain epochs;
+  private final LogStore store;
+  private final Network network;
+  private final StateTransfer states;
+  private final SyncOptions options;
+
+  /** In ascending order of height. */
+  private final Deque<Pin> pins = new ArrayDeque<>();
+
+  SnapshotSource(
+      StepClock clock,
+      EpochChain epochs,
+      ReplicaStore store,
+      Network network,
+      StateTransfer states,
+      SyncOptions options) {
+    this.clock = clock;
+    this.epochs = epochs;
+    this.store = store;
+    this.network = network;
+    this.states = states;
+    this.options = options;
+  }
+
+  LongSupplier prepareOffer(int peer, SnapshotRequest request) {
+    Pin pin = pinState(request);
+    return () ->
+        sendAnswer(peer, pin == null ? SnapshotOffer.EMPTY : readOffer(pin, (int) request.epoch()));
+  }
+
+  LongSupplier prepareRange(int peer, StateRequest request) {
+    Pin pin =
+        pins.stream().filter(held -> held.getHeight() == request.height()).findAny().orElse(null);
+    if (pin != null) {
+      pin.lastUseMs = clock.getNowMs();
+    }
+    return () -> {
+      Bytes encoding = pin == null ? Bytes.EMPTY : pin.getEncoding();
+      boolean isInRange = request.length() <= encoding.getLength() - request.offset();
+      Bytes range = isInRange ? encoding.slice(request.offset(), request.length()) : Bytes.EMPTY;
+      network.send(peer, new PeerMessage.Sync(new StateRange(request, range)));
+      return range.getLength();
+    };
+  }
+
+  void poll() {
+    pins.removeIf(pin -> clock.isDue(pin.lastUseMs + PIN_IDLE_TIMEOUT_MS));
+  }
+
+  private @Nullable Pin pinState(SnapshotRequest request) {
+    CertifiedState latest = states.getCertifiedState();
+    if (latest == null || states.estimateStateBytes(latest) > options.maxStateBytes()) {
+      return null;
+    }
+    Pin fresh = new Pin(latest, clock.getNowMs());
+    // A state that came from a snapshot is offered only once its block has been backfilled.
+    boolean hasBlock = store.getContiguousHeight(fresh.getHeight() - 1) >= fresh.getHeight();
+    // Age is in time, not in blocks: the log may be stopped until the requester has caught up.
+    long minAgeMs =
+        (long) options.snapshotLagBlocks()
+            * epochs.getLatestEpoch().getParameters().blockIntervalMs()
+            / 2;
+    boolean isDue = pins.isEmpty() || fresh.createdAtMs - pins.getLast().createdAtMs > minAgeMs;
+    if (isDue && hasBlock && fresh.satisfies(request)) {
+      pins.addLast(fresh);
+      if (pins.size() > MAX_PINS) {
+        pins.removeFirst();
+      }
+    }
+    Pin pin = pins.peekLast();
+    if (pin == null || !pin.satisfies(request)) {
+      return null;
+    }
+    pin.lastUseMs = clock.getNowMs();
+    return pin;
+  }
+
+  private SnapshotOffer readOffer(Pin pin, int firstEpoch) {
+    OrderCertificate certificate = pin.state.certificate();
+    List<OrderCertificate> boundaries =
+        store.getBoundaries().subList(firstEpoch, (int) certificate.checkpoint().epoch());
+    if (boundaries.size() > SnapshotOffer.MAX_BOUNDARIES) {
+      return new SnapshotOffer(boundaries.subList(0, SnapshotOffer.MAX_BOUNDARIES), null);
+    }
+    return new SnapshotOffer(
+        boundaries,
+        new SnapshotManifest(
+            certificate,
+            pin.state.summary(),
+            store.readBlock(pin.getHeight()).proposal(),
+            store.readAccumulator(pin.getHeight()),
+            pin.getEncoding().getLength()));
+  }
+
+  private long sendAnswer(int peer, SnapshotOffer offer) {
+    network.send(peer, new PeerMessage.Sync(offer));
+    return offer.toBytes().getLength();
+  }
+}

@@ -1,0 +1,44 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.execution.StateTransfer;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+
+/** The state of a replica that executes nothing. */
+final class EmptyStateTransfer implements StateTransfer {
+  @Override
+  public @Nullable CertifiedState getCertifiedState() {
+    return null;
+  }
+
+  @Override
+  public long getFirstSkippedHeight() {
+    return 0;
+  }
+
+  @Override
+  public long estimateStateBytes(CertifiedState state) {
+    return 0;
+  }
+
+  @Override
+  public Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration) {
+    return _ -> {};
+  }
+
+  @Override
+  public StateSummary readSummary(List<Bytes> chunks) {
+    throw new IllegalArgumentException("this shell has no state");
+  }
+
+  @Override
+  public VerifiedState verifyState(
+      StateSummary summary, List<Bytes> chunks, Configuration configuration) {
+    throw new IllegalArgumentException("this shell has no state");
+  }
+}

@@ -1,0 +1,49 @@
+package org.zinnia.tierlog.replica.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+class BackfillPacerTest {
+  private static final int MIB = 1 << 20;
+
+  private int cpuPercent;
+  private long nowMs;
+  private boolean isCongested;
+  private final BackfillPacer pacer = new BackfillPacer(32 * MIB, () -> OptionalInt.of(cpuPercent));
+
+  @Test
+  void followsTheSpareCpuTimeWithinItsBounds() {
+    assertThat(measureMebibytesPerSecond(70)).isBetween(31L, 33L);
+    assertThat(measureMebibytesPerSecond(30)).isBetween(500L, 520L);
+    assertThat(measureMebibytesPerSecond(95)).isBetween(31L, 33L);
+  }
+
+  @Test
+  void yieldsToLiveTrafficAndThenReturnsToItsBaseRate() {
+    isCongested = true;
+    assertThat(measureMebibytesPerSecond(30)).isEqualTo(4);
+    isCongested = false;
+    assertThat(measureMebibytesPerSecond(95)).isBetween(31L, 33L);
+  }
+
+  private long measureMebibytesPerSecond(int loadPercent) {
+    cpuPercent = loadPercent;
+    countMebibytes(10_000);
+    return countMebibytes(10_000) / 10;
+  }
+
+  private long countMebibytes(long durationMs) {
+    long count = 0;
+    for (long endMs = nowMs + durationMs; nowMs < endMs; count++) {
+      pacer.updateRate(nowMs);
+      if (isCongested) {
+        pacer.onCongestion(48_000_000);
+      }
+      pacer.chargeBytes(MIB, nowMs);
+      nowMs = Math.max(nowMs, pacer.getAvailableAtMs());
+    }
+    return count;
+  }
+}
