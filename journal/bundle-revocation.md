@@ -45,6 +45,21 @@ sees exactly what it sees in a run without a plan, in which it must answer. So n
 The SDK checks its freshness lease when a receipt arrives. The pause detection only added a second check one task later, so it is deleted.
 What is promised instead is that no later answer relies on the confirmation, and that a retry pays exactly once.
 
+## Takeover time
+
+From the signal that ends the writer to the standby's answer for a new payment, without other load. Four replicas with emulated continental links and two gateways
+share four cores of a 32-core machine that runs other work. The builds alternate over three labs each, and each lab has the takeovers SIGKILL, SIGTERM and SIGKILL.
+The new build also has the new key table, so the gain is not that of this change alone.
+
+| Signal | Build | Seconds | Median | Records added |
+|---|---|---|---|---|
+| SIGKILL | 0.3.0 | 3.12, 3.89, 3.84, 3.31, 3.30, 3.05 | 3.3 | 65,545 |
+| SIGKILL | Generations | 1.58, 1.77, 2.00, 1.66, 2.27, 1.88 | 1.8 | 1 |
+| SIGTERM | 0.3.0 | 2.33, 2.52, 2.36 | 2.4 | 25 |
+| SIGTERM | Generations | 2.02, 1.72, 1.70 | 1.7 | 1 |
+
+One cost: a replaced writer that still runs used to meet a filler with its next bundle. Now replicas only refuse that bundle, which proves nothing, so it learns of its successor from its poll, every 2 s.
+
 ## Wrong guesses
 
 - The first version put the term into the bundle's encoding but not into the signed header. `ProofFuzzTest` caught it: a changed term still verified.

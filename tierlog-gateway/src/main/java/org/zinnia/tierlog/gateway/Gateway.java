@@ -133,7 +133,7 @@ public final class Gateway implements AutoCloseable {
     termination.join();
   }
 
-  /** Refuses new requests, saves the pending payments and releases the streams. */
+  /** Refuses new requests, and saves the pending payments. */
   @Override
   public synchronized void close() {
     admission.close();
