@@ -24,6 +24,8 @@ Once the invariant demanded the commit, 5 of the same 40 seeds failed.
 and 1,542 ms after one restart in a bare quorum. Tier 2 had 8 and 6 aggregators. In 100 seeds of `simulate --disk-loss`, which end with a power cut, the median recovery
 rose from 425 to 762 ms, and the maximum from 2,146 to 2,970 ms.
 
+With 1,000 members the same power cut took 2,095 ms with 8 aggregators, and 4,246 ms with 5 while 320 stayed away. That leaves little of the 5 s for a backlog.
+
 ## Which process is later?
 
 "Any later nonce of my member fences me" fails: a liar can propose the nonce of a dead predecessor again, and stop every replica that has ever restarted. A nonce therefore carries the height at which it
