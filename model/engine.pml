@@ -357,7 +357,7 @@ end:
      }
 #endif
 
-  /* Complaints bind nobody, so the next view may be entered at any time. */
+  /* Timeout votes bind nobody, so the next view may be entered at any time. */
   :: d_step {
        validator[i].awaited_nonce == 0 && STATE(i).current_view < VIEWS - 1 ->
        STATE(i).current_view++;

@@ -69,14 +69,15 @@ final class CommitTimer {
   }
 
   /**
-   * Returns whether the leader is slow, even if the pending commit may take {@code slackMs} longer.
+   * Returns whether the leader is slow, even if the pending commit may take {@code extensionMs}
+   * longer.
    */
-  boolean isLeaderSlow(long slackMs) {
+  boolean isLeaderSlow(long extensionMs) {
     SentVote vote = votes.peekFirst();
     return vote != null
         && vote.timeMs() - firstSlowCommitMs >= getToleranceMs()
         && followsSlowCommit(vote)
-        && clock.isDue(vote.timeMs() + slowCommitMs + slackMs);
+        && clock.isDue(vote.timeMs() + slowCommitMs + extensionMs);
   }
 
   private boolean followsSlowCommit(SentVote vote) {

@@ -1,9 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
@@ -17,10 +15,12 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.RollCall;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallResult;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewConflict;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -51,15 +51,15 @@ public final class Engine {
   private final Pacemaker pacemaker;
 
   private final CommitTimer commitTimer;
-  private final OverloadSlack overloadSlack;
-  private final TransferSlack transferSlack;
+  private final OverloadTimeoutExtension overloadTimeoutExtension;
+  private final TransferTimeoutExtension transferTimeoutExtension;
   private final PauseDetector pauseDetector;
   private final Recovery recovery;
   private final RollCallAggregator rollCallAggregator;
   private final RollCallResponder rollCallResponder;
   private final NoncePool nonces;
   private final Candidacy candidacy;
-  private final DepositionRecord deposition;
+  private final LeaderChangeHistory deposition;
 
   /**
    * Whether this incarnation has voted before, so that a leader that is down is not just starting.
@@ -72,7 +72,7 @@ public final class Engine {
   private QuorumCertificate highest;
   private @Nullable QuorumCertificate highestCommit;
   private Voter voter;
-  private Handover handover;
+  private LeaderStepDown stepDown;
   private @Nullable ViewClaim claim;
   private @Nullable Proposer proposer;
   private @Nullable TermChange termChange;
@@ -103,8 +103,9 @@ public final class Engine {
     this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
 
     this.commitTimer = new CommitTimer(config, clock);
-    this.overloadSlack = new OverloadSlack(config.baseTimeoutMs(), host::isOverloaded, clock);
-    this.transferSlack = new TransferSlack(config.baseTimeoutMs(), clock);
+    this.overloadTimeoutExtension =
+        new OverloadTimeoutExtension(config.baseTimeoutMs(), host::isOverloaded, clock);
+    this.transferTimeoutExtension = new TransferTimeoutExtension(config.baseTimeoutMs(), clock);
     this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, stage);
     this.rollCallAggregator = new RollCallAggregator(config, peers, clock);
@@ -115,11 +116,11 @@ public final class Engine {
     }
     this.nonces = new NoncePool(config, peers, clock);
     this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
-    this.deposition = new DepositionRecord(config.baseTimeoutMs(), clock);
+    this.deposition = new LeaderChangeHistory(config.baseTimeoutMs(), clock);
     this.followsEarlierEpoch = !stage.isStarting();
     this.highest = state.lock();
     this.voter = createVoter(state.view());
-    this.handover = new Handover(config, peers, clock, state.view());
+    this.stepDown = new LeaderStepDown(config, peers, clock, state.view());
     // The lock may be the only copy of a commit certificate after a restart of all validators.
     peers.send(
         config.self(),
@@ -154,8 +155,8 @@ public final class Engine {
   }
 
   /** Returns how much longer than a timeout this lane's large batches have recently needed. */
-  public long getTransferSlackMs() {
-    return transferSlack.getEarnedSlackMs();
+  public long getTransferTimeoutExtensionMs() {
+    return transferTimeoutExtension.getEarnedExtensionMs();
   }
 
   public RecoveryStage getRecoveryStage() {
@@ -193,7 +194,7 @@ public final class Engine {
       case Vote vote -> onVote(sender, vote, false);
       case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
       case Keepalive keepalive -> onKeepalive(sender, keepalive);
-      case Complaint complaint -> onComplaint(sender, complaint);
+      case TimeoutVote timeoutVote -> onTimeoutVote(sender, timeoutVote);
       case RoundStart start -> {
         onProgress(sender, start.progress());
         peers.send(sender, new Report(getProgress()));
@@ -204,9 +205,9 @@ public final class Engine {
       }
       case NewView newView -> onNewView(sender, newView);
       case ViewAnswer answer -> onViewAnswer(sender, answer);
-      case ViewConflict conflict -> handover.onConflict(conflict);
+      case ViewConflict conflict -> stepDown.onConflict(conflict);
       case Resignation resignation ->
-          handover.onResignation(sender, resignation, pacemaker.getRound());
+          stepDown.onResignation(sender, resignation, pacemaker.getRound());
       case NonceRequest request -> nonces.onRequest(sender, request);
       case RecoveryQuery query -> onRecoveryQuery(sender, query);
       case RollCall call -> onRollCall(sender, call);
@@ -336,8 +337,8 @@ public final class Engine {
   }
 
   /**
-   * Complains at once about a leader whose connection has failed, as it does when its process ends.
-   * If the leader is alive, its next commit restarts the timer.
+   * Sends a timeout vote at once about a leader whose connection has failed, as it does when its
+   * process ends. If the leader is alive, its next commit restarts the timer.
    */
   public void onConnectionLost(int member) {
     if (member == getLeader()) {
@@ -404,7 +405,7 @@ public final class Engine {
     nonces.onCommitted(proposal);
     rollCallAggregator.onCommitted(proposal);
     if (config.usesKeepalives()) {
-      transferSlack.onCommitted(proposal.getBatch().byteCount());
+      transferTimeoutExtension.onCommitted(proposal.getBatch().byteCount());
     }
     if (highestCommit != null && getCommittedHeight() >= proposal.getHeight()) {
       recovery.onCommitted(proposal, highestCommit);
@@ -438,26 +439,28 @@ public final class Engine {
     if (recovery.mayLead()) {
       pollLeadership(!wasPaused && !host.isDiskHung());
     } else if (isFirstViewUnused()) {
-      handover.pollRecoveringLeader();
+      stepDown.pollRecoveringLeader();
     }
-    handover.poll(
+    stepDown.poll(
         pacemaker.getRound(),
         (proposer != null || claim != null || isFirstViewUnused()) && !host.isDiskHung());
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
-    if (wasPaused || !recovery.mayComplain()) {
+    if (wasPaused || !recovery.maySendTimeoutVote()) {
       return;
     }
-    long slackMs =
-        Math.max(overloadSlack.pollSlackMs(), transferSlack.getSlackMs())
-            + config.computeSyncSlackMs(host.getMedianSyncMs());
+    long extensionMs =
+        Math.max(
+                overloadTimeoutExtension.pollExtensionMs(),
+                transferTimeoutExtension.getExtensionMs())
+            + config.computeSyncExtensionMs(host.getMedianSyncMs());
     pacemaker.poll(
-        handover.hasLeaderResigned(pacemaker.getRound())
-            || (getView().round() == pacemaker.getRound() && commitTimer.isLeaderSlow(slackMs)),
+        stepDown.hasLeaderResigned(pacemaker.getRound())
+            || (getView().round() == pacemaker.getRound() && commitTimer.isLeaderSlow(extensionMs)),
         // The first leader may start later, so it has two timeouts.
-        handover.isLeaderSilent(pacemaker.getRound())
+        stepDown.isLeaderSilent(pacemaker.getRound())
             && (!isFirstViewUnused() || !recovery.isStarting()),
         isNonceOverdue || host.isLeaderCensoring() || host.hasMisbehaved(getLeader()),
-        slackMs,
+        extensionMs,
         this::getProgress);
   }
 
@@ -496,14 +499,14 @@ public final class Engine {
   }
 
   private void tryClaimView() {
-    ComplaintCertificate complaints = safety.getState().complaints();
-    if (complaints == null) {
+    TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
+    if (timeoutVotes == null) {
       return;
     }
-    View view = candidacy.findDueView(complaints, getView(), highest.getView());
+    View view = candidacy.findDueView(timeoutVotes, getView(), highest.getView());
     if (view != null) {
       enterView(view);
-      claim = new ViewClaim(config, peers, clock, view, complaints);
+      claim = new ViewClaim(config, peers, clock, view, timeoutVotes);
     }
   }
 
@@ -531,18 +534,18 @@ public final class Engine {
 
   private void onKeepalive(int sender, Keepalive keepalive) {
     if (config.usesKeepalives() && sender == getLeader() && keepalive.view().equals(getView())) {
-      handover.onLeaderAlive();
-      transferSlack.onKeepalive(keepalive.byteCount());
+      stepDown.onLeaderAlive();
+      transferTimeoutExtension.onKeepalive(keepalive.byteCount());
     }
   }
 
   private void answerLowerLeader(int sender, View view) {
     peers.send(sender, new Report(getProgress()));
-    handover.onLowerLeader(sender, view);
+    stepDown.onLowerLeader(sender, view);
   }
 
   private void noteLeaderAlive() {
-    handover.onLeaderAlive();
+    stepDown.onLeaderAlive();
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
     if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
       pacemaker.onIdleLeader(getView());
@@ -567,15 +570,15 @@ public final class Engine {
     }
   }
 
-  private void onComplaint(int sender, Complaint complaint) {
-    onProgress(sender, complaint.progress());
-    ComplaintCertificate certificate =
-        termChange != null && complaint.round() > pacemaker.getRound()
-            ? termChange.onComplaint(sender, complaint)
-            : pacemaker.onComplaint(sender, complaint);
+  private void onTimeoutVote(int sender, TimeoutVote timeoutVote) {
+    onProgress(sender, timeoutVote.progress());
+    TimeoutCertificate certificate =
+        termChange != null && timeoutVote.round() > pacemaker.getRound()
+            ? termChange.onTimeoutVote(sender, timeoutVote)
+            : pacemaker.onTimeoutVote(sender, timeoutVote);
     if (certificate != null) {
       // All validators assemble the certificate of a term change, and few may claim its round.
-      if (complaint.round() == pacemaker.getRound()) {
+      if (timeoutVote.round() == pacemaker.getRound()) {
         candidacy.onAssembled(certificate);
       }
       enterRound(certificate);
@@ -584,7 +587,7 @@ public final class Engine {
   }
 
   private void onNewView(int sender, NewView newView) {
-    observeComplaints(sender, newView.complaints());
+    observeTimeoutVotes(sender, newView.timeoutVotes());
     View view = newView.getView();
     if (getView().isAbove(view)) {
       answerLowerLeader(sender, view);
@@ -593,7 +596,7 @@ public final class Engine {
     } else if (validators.getLeader(view) == sender) {
       QuorumCertificate base = newView.highest();
       if (view.equals(getView()) && !voter.isNew(base)) {
-        handover.onLeaderAlive();
+        stepDown.onLeaderAlive();
         if (nextRepeatedAnswer.restartIfExpired(config.roundTripMs())) {
           voter.repeatAnswer();
         }
@@ -605,7 +608,7 @@ public final class Engine {
             && isGivenUp(safety.getState().lock())) {
           safety.replaceLock(termChange.getBase());
         }
-        handover.onLeaderAlive();
+        stepDown.onLeaderAlive();
         voter.onNewView(base);
       }
     }
@@ -632,8 +635,8 @@ public final class Engine {
       observeCertificate(sender, progress.commit());
     }
     observeCertificate(sender, progress.highest());
-    if (progress.complaints() != null) {
-      observeComplaints(sender, progress.complaints());
+    if (progress.timeoutVotes() != null) {
+      observeTimeoutVotes(sender, progress.timeoutVotes());
     }
   }
 
@@ -644,7 +647,7 @@ public final class Engine {
     }
   }
 
-  private void observeComplaints(int sender, ComplaintCertificate certificate) {
+  private void observeTimeoutVotes(int sender, TimeoutCertificate certificate) {
     if (certificate.getNextRound() > pacemaker.getRound()
         && isUsable(new View(certificate.getNextRound(), 0))
         && peers.verify(sender, certificate)) {
@@ -652,9 +655,9 @@ public final class Engine {
     }
   }
 
-  private void enterRound(ComplaintCertificate certificate) {
+  private void enterRound(TimeoutCertificate certificate) {
     if (isUsable(new View(certificate.getNextRound(), 0))) {
-      safety.storeComplaints(certificate);
+      safety.storeTimeoutVotes(certificate);
       pacemaker.enterRound(certificate.getNextRound());
     }
   }
@@ -662,14 +665,14 @@ public final class Engine {
   private void enterView(View view) {
     if (view.isAbove(getView()) && isUsable(view)) {
       if (view.round() > getView().round()) {
-        overloadSlack.onNewRound();
-        transferSlack.onNewRound();
+        overloadTimeoutExtension.onNewRound();
+        transferTimeoutExtension.onNewRound();
         deposition.onNewRound();
       }
       safety.enterView(view);
       pacemaker.enterRound(view.round());
       voter = createVoter(view);
-      handover = new Handover(config, peers, clock, view);
+      stepDown = new LeaderStepDown(config, peers, clock, view);
       claim = null;
       proposer = null;
       recovery.onViewChange();
@@ -699,6 +702,6 @@ public final class Engine {
   }
 
   private Progress getProgress() {
-    return new Progress(highest, highestCommit, safety.getState().complaints());
+    return new Progress(highest, highestCommit, safety.getState().timeoutVotes());
   }
 }

@@ -19,7 +19,7 @@ public record EngineConfig(
   private static final int SYNCS_PER_COMMIT = 4;
 
   /** A new leader needs a view certificate, a first commit, and the commit of the overdue work. */
-  private static final int SYNC_SLACK_COMMITS = 3;
+  private static final int SYNC_EXTENSION_COMMITS = 3;
 
   // A long interval means that replicas share cores, so it is shortened by a constant.
   private static final int MAX_LANE_INTERVAL_REDUCTION_MS = 25;
@@ -76,12 +76,13 @@ public record EngineConfig(
   }
 
   /**
-   * Returns for how long a validator whose syncs take {@code syncMs} postpones a complaint, since
-   * the leader may be waiting for its votes. A quorum that needs its votes needs its complaint too.
+   * Returns for how long a validator whose syncs take {@code syncMs} postpones a timeout vote,
+   * since the leader may be waiting for its votes. A quorum that needs its votes needs its timeout
+   * vote too.
    */
-  long computeSyncSlackMs(long syncMs) {
+  long computeSyncExtensionMs(long syncMs) {
     long commitDelayMs = SYNCS_PER_COMMIT * syncMs;
-    return commitDelayMs < baseTimeoutMs() ? 0 : SYNC_SLACK_COMMITS * commitDelayMs;
+    return commitDelayMs < baseTimeoutMs() ? 0 : SYNC_EXTENSION_COMMITS * commitDelayMs;
   }
 
   int roundTripMs() {

@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -18,14 +18,14 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param view the highest view entered; the validator never votes in a lower one
  * @param lastVoted the highest vote, or the highest certificate adopted in place of one
  * @param lock the highest {@code justify} of any proposal voted for
- * @param complaints the highest complaint certificate, without which peers could not be brought
+ * @param timeoutVotes the highest timeout certificate, without which peers could not be brought
  *     into this validator's round after a restart
  */
 public record EngineState(
     View view,
     VoteStatement lastVoted,
     QuorumCertificate lock,
-    @Nullable ComplaintCertificate complaints)
+    @Nullable TimeoutCertificate timeoutVotes)
     implements Encodable {
   /** Returns the state of a validator that has signed nothing. */
   public static EngineState createInitial(ValidatorSet validators) {
@@ -38,7 +38,7 @@ public record EngineState(
         View.decode(decoder),
         VoteStatement.decode(decoder),
         QuorumCertificate.decode(decoder),
-        decoder.readOptional(ComplaintCertificate::decode));
+        decoder.readOptional(TimeoutCertificate::decode));
   }
 
   public EngineId getEngine() {
@@ -47,6 +47,6 @@ public record EngineState(
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.write(view).write(lastVoted).write(lock).writeOptional(complaints);
+    encoder.write(view).write(lastVoted).write(lock).writeOptional(timeoutVotes);
   }
 }

@@ -2,16 +2,17 @@ package org.zinnia.tierlog.consensus;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
 /**
- * Keeps the round, complains when the leader is late, and collects others' complaints.
+ * Keeps the round, sends a timeout vote when the leader is late, and collects others' timeout
+ * votes.
  *
  * <p>One rule covers a dead, a slow and a censoring leader: it is late when it has shown no
  * progress for a timeout, when its commits are repeatedly slow, or when the host has work that is
@@ -25,7 +26,9 @@ final class Pacemaker {
   private static final int MIN_BASE_TIMEOUT_ROUNDS = 3;
   private static final int MAX_GRACE_FACTOR = 8;
 
-  /** After this many base timeouts of progress, earlier failures and complaints are forgotten. */
+  /**
+   * After this many base timeouts of progress, earlier failures and timeout votes are forgotten.
+   */
   private static final int STABLE_TIMEOUTS = 4;
 
   /** Connections reopen one by one after an outage, so its first leader gets this much grace. */
@@ -50,11 +53,11 @@ final class Pacemaker {
   private long lastProgressMs;
   private long lateSinceMs = NEVER;
 
-  private @Nullable Bytes complaintSignature;
-  private @Nullable CandidateSweep complaintSweep;
+  private @Nullable Bytes timeoutVoteSignature;
+  private @Nullable CandidateSweep timeoutVoteSweep;
   private @Nullable CandidateSweep roundStartSweep;
-  private @Nullable SignatureCollector complaints;
-  private long complaintsStartMs;
+  private @Nullable SignatureCollector timeoutVotes;
+  private long timeoutVotesStartMs;
 
   /** Creates a pacemaker whose first timeout is longer by {@code startDelayMs}. */
   Pacemaker(
@@ -66,7 +69,7 @@ final class Pacemaker {
     this.progressTimer = new Deadline(clock);
     this.roundGrace = new Deadline(clock);
     this.startGrace = new Deadline(clock);
-    ComplaintCertificate stored = safety.getState().complaints();
+    TimeoutCertificate stored = safety.getState().timeoutVotes();
     round = Math.max(safety.getState().view().round(), stored == null ? 0 : stored.getNextRound());
     firstFailedRound = round;
     startRound(1);
@@ -102,10 +105,10 @@ final class Pacemaker {
     roundGrace.restart(factor * config.getFirstTimeoutMs());
     roundStartMs = clock.getNowMs();
     timelySinceMs = roundStartMs;
-    complaintSignature = null;
-    complaintSweep = null;
+    timeoutVoteSignature = null;
+    timeoutVoteSweep = null;
     roundStartSweep = null;
-    complaints = null;
+    timeoutVotes = null;
   }
 
   /** A round's first certificate shows that its leader has a quorum, and earns it a timeout. */
@@ -140,10 +143,10 @@ final class Pacemaker {
       firstFailedRound = round;
 
       roundGrace.expire();
-      complaintSweep = null;
+      timeoutVoteSweep = null;
     }
-    if (complaintsStartMs <= stableSinceMs) {
-      complaints = null;
+    if (timeoutVotesStartMs <= stableSinceMs) {
+      timeoutVotes = null;
     }
   }
 
@@ -161,8 +164,8 @@ final class Pacemaker {
   }
 
   void onAnswer(int member) {
-    if (complaintSweep != null) {
-      complaintSweep.onAnswer(member);
+    if (timeoutVoteSweep != null) {
+      timeoutVoteSweep.onAnswer(member);
     }
     if (roundStartSweep != null) {
       roundStartSweep.onAnswer(member);
@@ -170,34 +173,34 @@ final class Pacemaker {
   }
 
   /**
-   * Collects a complaint about the current round, and returns the certificate that it completes.
+   * Collects a timeout vote about the current round, and returns the certificate that it completes.
    */
-  @Nullable ComplaintCertificate onComplaint(int sender, EngineMessage.Complaint complaint) {
-    if (complaint.round() != round) {
+  @Nullable TimeoutCertificate onTimeoutVote(int sender, EngineMessage.TimeoutVote timeoutVote) {
+    if (timeoutVote.round() != round) {
       return null;
     }
-    ComplaintStatement statement = new ComplaintStatement(config.validators().getEngine(), round);
-    if (complaints == null) {
-      complaints = new SignatureCollector(config.validators(), peers, statement);
-      complaintsStartMs = clock.getNowMs();
+    TimeoutStatement statement = new TimeoutStatement(config.validators().getEngine(), round);
+    if (timeoutVotes == null) {
+      timeoutVotes = new SignatureCollector(config.validators(), peers, statement);
+      timeoutVotesStartMs = clock.getNowMs();
     }
-    AggregateSignature signature = complaints.addShare(sender, complaint.signature());
-    return signature == null ? null : new ComplaintCertificate(statement, signature);
+    AggregateSignature signature = timeoutVotes.addShare(sender, timeoutVote.signature());
+    return signature == null ? null : new TimeoutCertificate(statement, signature);
   }
 
   /**
-   * Complains if that is due.
+   * Sends a timeout vote if that is due.
    *
    * @param hasLeaderFailed whether the leader has resigned or proved slow, which no grace excuses
    * @param isLeaderSilent the start grace covers a leader that waits for its voters, but not a
    *     silent one
-   * @param slackMs for how long the leader may be late
+   * @param extensionMs for how long the leader may be late
    */
   void poll(
       boolean hasLeaderFailed,
       boolean isLeaderSilent,
       boolean isWorkOverdue,
-      long slackMs,
+      long extensionMs,
       Supplier<Progress> progress) {
     if (safety.getState().view().round() < round) {
       if (roundStartSweep == null) {
@@ -216,23 +219,23 @@ final class Pacemaker {
     lateSinceMs = isLate && isGraceOver ? Math.min(lateSinceMs, clock.getNowMs()) : NEVER;
     // A dead leader prolongs the overload, but a series of silent ones means that proposals queue.
     long maxSilenceMs = Math.max(1, round - firstFailedRound) * config.baseTimeoutMs();
-    long maxLateMs = isLeaderSilent ? Math.min(slackMs, maxSilenceMs) : slackMs;
+    long maxLateMs = isLeaderSilent ? Math.min(extensionMs, maxSilenceMs) : extensionMs;
     if (hasLeaderFailed
         || (lateSinceMs != NEVER
             && clock.isDue(lateSinceMs + maxLateMs)
             && (isLeaderSilent || startGrace.hasExpired()))) {
-      if (complaintSweep == null) {
-        complaintSweep = new CandidateSweep(config, peers, clock, round + 1);
+      if (timeoutVoteSweep == null) {
+        timeoutVoteSweep = new CandidateSweep(config, peers, clock, round + 1);
       }
-      complaintSweep.poll(
-          () -> new EngineMessage.Complaint(round, getComplaintSignature(), progress.get()));
+      timeoutVoteSweep.poll(
+          () -> new EngineMessage.TimeoutVote(round, getTimeoutVoteSignature(), progress.get()));
     }
   }
 
-  private Bytes getComplaintSignature() {
-    if (complaintSignature == null) {
-      complaintSignature = safety.signComplaint(round);
+  private Bytes getTimeoutVoteSignature() {
+    if (timeoutVoteSignature == null) {
+      timeoutVoteSignature = safety.signTimeoutVote(round);
     }
-    return complaintSignature;
+    return timeoutVoteSignature;
   }
 }

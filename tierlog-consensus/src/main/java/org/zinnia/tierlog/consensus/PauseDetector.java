@@ -2,7 +2,8 @@ package org.zinnia.tierlog.consensus;
 
 /**
  * Notices that this process has been suspended. Its timers have then expired through no fault of a
- * leader, and the complaints in its buffers are about a round that the others have long resolved.
+ * leader, and the timeout votes in its buffers are about a round that the others have long
+ * resolved.
  */
 final class PauseDetector {
   private final StepClock clock;

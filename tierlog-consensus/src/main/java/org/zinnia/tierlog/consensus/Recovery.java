@@ -106,10 +106,10 @@ final class Recovery {
   }
 
   /**
-   * Returns false while no new round could get this validator's vote. Its complaints would only let
-   * rounds fail, and their timeout grow, without a quorum of voters.
+   * Returns false while no new round could get this validator's vote. Its timeout votes would only
+   * let rounds fail, and their timeout grow, without a quorum of voters.
    */
-  boolean mayComplain() {
+  boolean maySendTimeoutVote() {
     return getStage().isDiskTrusted() || stage == RecoveryStage.CERTIFICATE_ASSUMED;
   }
 
@@ -246,7 +246,7 @@ final class Recovery {
       // A wrong assumption in a lane cannot fork the log.
       if (lostQuorum.canReplaceQuorum() && isCaughtUp && !isAwaitingTopLayer()) {
         assumeCertificate(highest);
-        // The others' complaints may have opened the next round to an earlier process.
+        // The others' timeout votes may have opened the next round to an earlier process.
         firstAssumedRound++;
       }
     }
@@ -318,6 +318,7 @@ final class Recovery {
   private long getRound() {
     EngineState state = safety.getState();
     return Math.max(
-        state.view().round(), state.complaints() == null ? 0 : state.complaints().getNextRound());
+        state.view().round(),
+        state.timeoutVotes() == null ? 0 : state.timeoutVotes().getNextRound());
   }
 }

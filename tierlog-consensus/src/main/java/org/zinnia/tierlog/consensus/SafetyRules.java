@@ -2,10 +2,10 @@ package org.zinnia.tierlog.consensus;
 
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.RollCallStatement;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.Checks;
@@ -47,11 +47,11 @@ final class SafetyRules {
   /** Leaves all views below {@code view} for good. */
   void enterView(View view) {
     Checks.checkState(view.isAbove(state.view()), "view %s is not above %s", view, state.view());
-    update(new EngineState(view, state.lastVoted(), state.lock(), state.complaints()), () -> {});
+    update(new EngineState(view, state.lastVoted(), state.lock(), state.timeoutVotes()), () -> {});
   }
 
-  void storeComplaints(ComplaintCertificate complaints) {
-    update(new EngineState(state.view(), state.lastVoted(), state.lock(), complaints), () -> {});
+  void storeTimeoutVotes(TimeoutCertificate timeoutVotes) {
+    update(new EngineState(state.view(), state.lastVoted(), state.lock(), timeoutVotes), () -> {});
   }
 
   /** Returns whether {@code message} starts from a point that its view is entitled to extend. */
@@ -81,7 +81,7 @@ final class SafetyRules {
     EngineMessage.Vote vote = new EngineMessage.Vote(statement, sign(statement));
     update(
         new EngineState(
-            state.view(), statement, getHigher(state.lock(), justify), state.complaints()),
+            state.view(), statement, getHigher(state.lock(), justify), state.timeoutVotes()),
         () -> release.accept(vote));
     return true;
   }
@@ -103,7 +103,7 @@ final class SafetyRules {
     VoteStatement statement = certificate.statement().toCommitVote();
     EngineMessage.Vote vote = new EngineMessage.Vote(statement, sign(statement));
     update(
-        new EngineState(state.view(), state.lastVoted(), certificate, state.complaints()),
+        new EngineState(state.view(), state.lastVoted(), certificate, state.timeoutVotes()),
         () -> release.accept(vote));
     return true;
   }
@@ -159,7 +159,7 @@ final class SafetyRules {
                 ? commit.statement()
                 : state.lastVoted(),
             getHigher(state.lock(), commit),
-            state.complaints()),
+            state.timeoutVotes()),
         () -> {});
   }
 
@@ -167,12 +167,12 @@ final class SafetyRules {
    * Lowers the lock to the base of a recovery plan that has given it up, once in the plan's term.
    */
   void replaceLock(QuorumCertificate base) {
-    update(new EngineState(state.view(), state.lastVoted(), base, state.complaints()), () -> {});
+    update(new EngineState(state.view(), state.lastVoted(), base, state.timeoutVotes()), () -> {});
   }
 
-  /** Signs a complaint. It promises nothing, so nothing is stored first. */
-  Bytes signComplaint(long round) {
-    return sign(new ComplaintStatement(state.getEngine(), round));
+  /** Signs a timeout vote. It promises nothing, so nothing is stored first. */
+  Bytes signTimeoutVote(long round) {
+    return sign(new TimeoutStatement(state.getEngine(), round));
   }
 
   /** Answers a roll call, which promises nothing either. */

@@ -1,10 +1,10 @@
 package org.zinnia.tierlog.consensus;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -12,12 +12,12 @@ import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 
 /**
- * Moves a stalled engine to the term of a recovery plan, by complaints about that term's first
+ * Moves a stalled engine to the term of a recovery plan, by timeout votes about that term's first
  * round. The {@link Pacemaker} goes on meanwhile, so a plan that only some validators have does not
  * prevent an ordinary view change.
  *
- * <p>The first complaint waits until every lease on a log that the plan discards has ended. The
- * term starts only with a quorum's complaints, so a correct validator has waited that long.
+ * <p>The first timeout vote waits until every lease on a log that the plan discards has ended. The
+ * term starts only with a quorum's timeout votes, so a correct validator has waited that long.
  */
 final class TermChange {
   private final EngineConfig config;
@@ -25,9 +25,9 @@ final class TermChange {
   private final RecoveryPlan plan;
   private final long round;
   private final Bytes signature;
-  private final ComplaintStatement statement;
-  private final SignatureCollector complaints;
-  private final Deadline nextComplaint;
+  private final TimeoutStatement statement;
+  private final SignatureCollector timeoutVotes;
+  private final Deadline nextTimeoutVote;
 
   /** Whether the previous term has a certificate above those that the plan gives up. */
   private boolean isConsentExceeded;
@@ -38,11 +38,11 @@ final class TermChange {
     this.config = config;
     this.peers = peers;
     this.round = View.createFirst(plan.term()).round();
-    this.signature = safety.signComplaint(round);
-    this.statement = new ComplaintStatement(config.validators().getEngine(), round);
-    this.complaints = new SignatureCollector(config.validators(), peers, statement);
-    this.nextComplaint = new Deadline(clock);
-    nextComplaint.restart(RecoveryPlan.TERM_DELAY_MS);
+    this.signature = safety.signTimeoutVote(round);
+    this.statement = new TimeoutStatement(config.validators().getEngine(), round);
+    this.timeoutVotes = new SignatureCollector(config.validators(), peers, statement);
+    this.nextTimeoutVote = new Deadline(clock);
+    nextTimeoutVote.restart(RecoveryPlan.TERM_DELAY_MS);
   }
 
   QuorumCertificate getBase() {
@@ -63,21 +63,23 @@ final class TermChange {
     isConsentExceeded |= plan.isExceededBy(certificate);
   }
 
-  /** Returns the round that it complains about. */
+  /** Returns the round that it votes to end. */
   long getRound() {
     return round;
   }
 
-  /** Collects a complaint, and returns the certificate that it completes. */
-  @Nullable ComplaintCertificate onComplaint(int sender, EngineMessage.Complaint complaint) {
+  /** Collects a timeout vote, and returns the certificate that it completes. */
+  @Nullable TimeoutCertificate onTimeoutVote(int sender, EngineMessage.TimeoutVote timeoutVote) {
     AggregateSignature sum =
-        complaint.round() == round ? complaints.addShare(sender, complaint.signature()) : null;
-    return sum == null ? null : new ComplaintCertificate(statement, sum);
+        timeoutVote.round() == round
+            ? timeoutVotes.addShare(sender, timeoutVote.signature())
+            : null;
+    return sum == null ? null : new TimeoutCertificate(statement, sum);
   }
 
   void poll(Progress progress) {
-    if (nextComplaint.restartIfExpired(config.baseTimeoutMs())) {
-      peers.broadcast(new EngineMessage.Complaint(round, signature, progress));
+    if (nextTimeoutVote.restartIfExpired(config.baseTimeoutMs())) {
+      peers.broadcast(new EngineMessage.TimeoutVote(round, signature, progress));
     }
   }
 }

@@ -3,8 +3,8 @@ package org.zinnia.tierlog.consensus;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -19,7 +19,7 @@ final class ViewClaim {
   private final EngineConfig config;
   private final Peers peers;
   private final View view;
-  private final ComplaintCertificate complaints;
+  private final TimeoutCertificate timeoutVotes;
   private final Deadline nextResend;
 
   /**
@@ -38,11 +38,11 @@ final class ViewClaim {
       Peers peers,
       StepClock clock,
       View view,
-      ComplaintCertificate complaints) {
+      TimeoutCertificate timeoutVotes) {
     this.config = config;
     this.peers = peers;
     this.view = view;
-    this.complaints = complaints;
+    this.timeoutVotes = timeoutVotes;
     this.nextResend = new Deadline(clock);
   }
 
@@ -58,7 +58,7 @@ final class ViewClaim {
       nextResend.expire();
     }
     if (nextResend.restartIfExpired(config.baseTimeoutMs() / 2)) {
-      peers.broadcast(new EngineMessage.NewView(view.candidate(), complaints, highest));
+      peers.broadcast(new EngineMessage.NewView(view.candidate(), timeoutVotes, highest));
     }
   }
 

@@ -40,17 +40,17 @@ class EncodingTest {
     Propose proposal = fixture.createProposal(view, fixture.genesis, ValidatorFixture.NONCE);
     QuorumCertificate commit =
         fixture.certify(fixture.createProposal(view, fixture.certify(proposal)));
-    Progress progress = new Progress(commit, commit, fixture.certifyComplaints(2));
+    Progress progress = new Progress(commit, commit, fixture.certifyTimeoutVotes(2));
     Vote vote = fixture.createVote(0, proposal);
     messages =
         List.of(
             proposal,
             vote,
             new Heartbeat(commit),
-            fixture.createComplaint(0, 3),
+            fixture.createTimeoutVote(0, 3),
             new RoundStart(progress),
             new Report(progress),
-            new NewView(2, progress.complaints(), commit),
+            new NewView(2, progress.timeoutVotes(), commit),
             new ViewAnswer(proposal.viewCertificate().statement(), vote.signature()),
             new ViewConflict(vote.getEngine(), view),
             new EngineMessage.Keepalive(vote.getEngine(), view, 1000),
@@ -62,7 +62,7 @@ class EncodingTest {
             fixture.createRollCallResult(ValidatorFixture.NONCE, progress, fixture.others),
             new RecoveryQuery(vote.getEngine(), ValidatorFixture.NONCE, true),
             new RecoveryAnswer(ValidatorFixture.NONCE, progress, true));
-    state = new EngineState(view, vote.statement(), commit, progress.complaints());
+    state = new EngineState(view, vote.statement(), commit, progress.timeoutVotes());
   }
 
   @Test

@@ -10,9 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
@@ -20,9 +17,12 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryQuery;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Resignation;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.Limits;
@@ -74,7 +74,7 @@ class FollowerTest {
     Propose first = fixture.createProposal(View.FIRST, genesis);
     VoteStatement commit =
         fixture.createProposal(View.FIRST, fixture.certify(first)).proposal().createVoteStatement();
-    ComplaintStatement complaints = new ComplaintStatement(commit.engine(), 0);
+    TimeoutStatement timeoutVotes = new TimeoutStatement(commit.engine(), 0);
     Propose later = fixture.createProposal(new View(1, 0), genesis);
     ViewStatement answers = later.viewCertificate().statement();
     List<Integer> senders = fixture.others.subList(1, 4);
@@ -85,7 +85,9 @@ class FollowerTest {
         senders.get(1),
         new Report(
             new Progress(
-                genesis, null, new ComplaintCertificate(complaints, forge(forgery, complaints)))));
+                genesis,
+                null,
+                new TimeoutCertificate(timeoutVotes, forge(forgery, timeoutVotes)))));
     fixture.deliver(
         senders.get(2),
         new Propose(later.proposal(), new ViewCertificate(answers, forge(forgery, answers))));
@@ -129,7 +131,7 @@ class FollowerTest {
   }
 
   @Test
-  void onlyTheResignationOfTheCurrentLeaderCausesAComplaint() {
+  void onlyTheResignationOfTheCurrentLeaderCausesATimeoutVote() {
     Resignation resignation = new Resignation(fixture.validators.getEngine(), View.FIRST);
     fixture.deliver(faultyMember, resignation);
     fixture.deliver(leader, new Resignation(resignation.engine(), new View(1, 0)));
@@ -138,7 +140,7 @@ class FollowerTest {
 
     fixture.deliver(leader, resignation);
     fixture.runFor(2 * ValidatorFixture.ROUND_TRIP_MS);
-    assertThat(host.takeSent(Complaint.class)).extracting(Complaint::round).containsExactly(0L);
+    assertThat(host.takeSent(TimeoutVote.class)).extracting(TimeoutVote::round).containsExactly(0L);
   }
 
   @Test
@@ -249,10 +251,11 @@ class FollowerTest {
     }
     fixture.deliver(
         faultyMember,
-        new Report(new Progress(genesis, null, fixture.certifyComplaints(Limits.MAX_COUNTER - 1))));
+        new Report(
+            new Progress(genesis, null, fixture.certifyTimeoutVotes(Limits.MAX_COUNTER - 1))));
     fixture.runFor(10 * ValidatorFixture.TIMEOUT_MS);
 
-    assertThat(host.takeSent(Complaint.class)).extracting(Complaint::round).containsExactly(0L);
+    assertThat(host.takeSent(TimeoutVote.class)).extracting(TimeoutVote::round).containsExactly(0L);
     assertUnchangedAndWorking();
   }
 

@@ -10,13 +10,13 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NonceRequest;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Resignation;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
@@ -182,7 +182,8 @@ class LeaderTest {
 
     fixture.deliver(
         correctMembers.getFirst(),
-        new RoundStart(new Progress(fixture.genesis, null, fixture.certifyComplaints(round - 1))));
+        new RoundStart(
+            new Progress(fixture.genesis, null, fixture.certifyTimeoutVotes(round - 1))));
     fixture.deliver(correctMembers.getLast(), new Report(new Progress(base, null, null)));
     assertThat(host.takeSent(NewView.class))
         .extracting(NewView::highest)
@@ -204,16 +205,16 @@ class LeaderTest {
   private void sendFutureMessages(int roundCount) {
     int sender = faultyMembers.getFirst();
     EngineId engine = fixture.validators.getEngine();
-    Complaint complaint = fixture.createComplaint(sender, Limits.MAX_COUNTER - 1);
+    TimeoutVote timeoutVote = fixture.createTimeoutVote(sender, Limits.MAX_COUNTER - 1);
     for (int index = 0; index < roundCount; index++) {
       long round = index % 2 == 0 ? Limits.MAX_COUNTER - 1 - index : index + 1;
       VoteStatement vote =
           new VoteStatement(engine, new View(round, 0), new ProposalRef(round, Hash.ZERO), null);
-      fixture.engine.onMessage(sender, new Vote(vote, complaint.signature()));
+      fixture.engine.onMessage(sender, new Vote(vote, timeoutVote.signature()));
       fixture.engine.onMessage(
-          sender, new ViewAnswer(new ViewStatement(vote.view(), vote), complaint.signature()));
+          sender, new ViewAnswer(new ViewStatement(vote.view(), vote), timeoutVote.signature()));
       fixture.engine.onMessage(
-          sender, new Complaint(round, complaint.signature(), complaint.progress()));
+          sender, new TimeoutVote(round, timeoutVote.signature(), timeoutVote.progress()));
       fixture.engine.onMessage(sender, new NonceRequest(engine, new Nonce(round, 0), false));
       host.sent.clear();
     }

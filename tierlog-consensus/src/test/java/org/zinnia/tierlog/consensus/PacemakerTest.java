@@ -8,10 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -23,7 +23,7 @@ class PacemakerTest {
   private final Pacemaker pacemaker =
       new Pacemaker(fixture.config, fixture.createSafetyRules(), peers, fixture.clock, 0);
 
-  private long slackMs;
+  private long extensionMs;
   private boolean isLeaderSilent;
 
   @Test
@@ -31,17 +31,17 @@ class PacemakerTest {
     isLeaderSilent = true;
     pacemaker.enterRound(100);
 
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo(TIMEOUT_MS);
   }
 
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 1", "4, 4"})
-  void aSilentLeaderGetsOneTimeoutOfSlackForEachFailedRound(int round, int expectedTimeouts) {
-    slackMs = 7 * TIMEOUT_MS;
+  void aSilentLeaderGetsOneTimeoutOfExtensionForEachFailedRound(int round, int expectedTimeouts) {
+    extensionMs = 7 * TIMEOUT_MS;
     isLeaderSilent = true;
     pacemaker.enterRound(round);
 
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo((1L + expectedTimeouts) * TIMEOUT_MS);
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo((1L + expectedTimeouts) * TIMEOUT_MS);
   }
 
   /** Bug 72: the first leader after a split was deposed while connections were still reopening. */
@@ -53,19 +53,19 @@ class PacemakerTest {
     fixture.clock.setTime(fixture.clock.getNowMs() + 10 * TIMEOUT_MS, 0);
 
     pacemaker.enterRound(1);
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
     pacemaker.enterRound(2);
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo(TIMEOUT_MS);
   }
 
   @Test
-  void slackPostponesAComplaintUnlessTheLeaderIsLost() {
-    slackMs = TIMEOUT_MS;
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(2 * TIMEOUT_MS);
+  void extensionPostponesATimeoutVoteUnlessTheLeaderIsLost() {
+    extensionMs = TIMEOUT_MS;
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo(2 * TIMEOUT_MS);
 
     pacemaker.enterRound(1);
     pacemaker.onLeaderLost(new View(1, 0));
-    assertThat(measureTimeUntilComplaintMs()).isOne();
+    assertThat(measureTimeUntilTimeoutVoteMs()).isOne();
   }
 
   @Test
@@ -73,7 +73,7 @@ class PacemakerTest {
     List<Long> factors = new ArrayList<>();
     for (int round = 0; round < 17; round++) {
       pacemaker.enterRound(round);
-      factors.add(measureTimeUntilComplaintMs() / TIMEOUT_MS);
+      factors.add(measureTimeUntilTimeoutVoteMs() / TIMEOUT_MS);
     }
 
     assertThat(factors)
@@ -88,89 +88,89 @@ class PacemakerTest {
     pacemaker.enterRound(view.round());
     for (int height = 1; height <= commitCount; height++) {
       pacemaker.onCommit(view, true);
-      assertThat(complainsWithin(TIMEOUT_MS / 2, false)).isFalse();
+      assertThat(sendsTimeoutVoteWithin(TIMEOUT_MS / 2, false)).isFalse();
     }
 
     pacemaker.enterRound(view.round() + 1);
 
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo((long) expectedFactor * TIMEOUT_MS);
   }
 
   @Test
   void theFirstCertificateAndEachCommitRestartTheTimer() {
     pacemaker.enterRound(1);
-    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+    assertThat(sendsTimeoutVoteWithin(TIMEOUT_MS - 1, false)).isFalse();
     pacemaker.onFirstCertificate(new View(1, 0));
-    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+    assertThat(sendsTimeoutVoteWithin(TIMEOUT_MS - 1, false)).isFalse();
     pacemaker.onCommit(new View(1, 0), true);
 
-    assertThat(measureTimeUntilComplaintMs()).isEqualTo(TIMEOUT_MS);
+    assertThat(measureTimeUntilTimeoutVoteMs()).isEqualTo(TIMEOUT_MS);
   }
 
   @Test
   void commitsAndHeartbeatsOfAnEarlierRoundDoNotRestartTheTimer() {
     pacemaker.enterRound(1);
-    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+    assertThat(sendsTimeoutVoteWithin(TIMEOUT_MS - 1, false)).isFalse();
 
     pacemaker.onCommit(View.FIRST, true);
     pacemaker.onIdleLeader(View.FIRST);
 
-    assertThat(measureTimeUntilComplaintMs()).isOne();
+    assertThat(measureTimeUntilTimeoutVoteMs()).isOne();
   }
 
   @ParameterizedTest
   @CsvSource({"1, 1", "100, 8"})
   void aCensorThatCommitsLastsExactlyItsGracePeriod(int round, int graceFactor) {
     pacemaker.enterRound(round);
-    assertThat(complainsWithin(graceFactor * TIMEOUT_MS - 1, true)).isFalse();
+    assertThat(sendsTimeoutVoteWithin(graceFactor * TIMEOUT_MS - 1, true)).isFalse();
 
     pacemaker.onCommit(new View(round, 0), true);
 
-    assertThat(complainsWithin(1, true)).isTrue();
+    assertThat(sendsTimeoutVoteWithin(1, true)).isTrue();
   }
 
   @Test
-  void aLostLeaderIsComplainedAboutUntilItCommits() {
+  void aLostLeaderGetsTimeoutVotesUntilItCommits() {
     pacemaker.onCommit(View.FIRST, true);
     pacemaker.onLeaderLost(View.FIRST);
-    assertThat(measureTimeUntilComplaintMs()).isOne();
+    assertThat(measureTimeUntilTimeoutVoteMs()).isOne();
 
     pacemaker.onCommit(View.FIRST, true);
-    assertThat(complainsWithin(TIMEOUT_MS - 1, false)).isFalse();
+    assertThat(sendsTimeoutVoteWithin(TIMEOUT_MS - 1, false)).isFalse();
   }
 
   @Test
-  void onlyAQuorumOfComplaintsAboutTheCurrentRoundIsACertificate() {
-    assertThat(pacemaker.onComplaint(0, fixture.createComplaint(0, 0))).isNull();
-    assertThat(pacemaker.onComplaint(1, fixture.createComplaint(1, 0))).isNull();
-    assertThat(pacemaker.onComplaint(2, fixture.createComplaint(2, 1))).isNull();
+  void onlyAQuorumOfTimeoutVotesAboutTheCurrentRoundIsACertificate() {
+    assertThat(pacemaker.onTimeoutVote(0, fixture.createTimeoutVote(0, 0))).isNull();
+    assertThat(pacemaker.onTimeoutVote(1, fixture.createTimeoutVote(1, 0))).isNull();
+    assertThat(pacemaker.onTimeoutVote(2, fixture.createTimeoutVote(2, 1))).isNull();
 
-    ComplaintCertificate certificate = pacemaker.onComplaint(3, fixture.createComplaint(3, 0));
+    TimeoutCertificate certificate = pacemaker.onTimeoutVote(3, fixture.createTimeoutVote(3, 0));
     assertThat(certificate.getNextRound()).isOne();
     assertThat(fixture.validators.verifyCertificate(certificate)).isTrue();
   }
 
-  private long measureTimeUntilComplaintMs() {
+  private long measureTimeUntilTimeoutVoteMs() {
     long startMs = fixture.clock.getNowMs();
-    assertThat(complainsWithin(10 * TIMEOUT_MS, false)).isTrue();
+    assertThat(sendsTimeoutVoteWithin(10 * TIMEOUT_MS, false)).isTrue();
     return fixture.clock.getNowMs() - startMs;
   }
 
-  /** Polls every millisecond, and stops at the first complaint. */
-  private boolean complainsWithin(int durationMs, boolean isLeaderCensoring) {
+  /** Polls every millisecond, and stops at the first timeout vote. */
+  private boolean sendsTimeoutVoteWithin(int durationMs, boolean isLeaderCensoring) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
       fixture.clock.setTime(fixture.clock.getNowMs() + 1, 0);
       pacemaker.poll(
           false,
           isLeaderSilent,
           isLeaderCensoring,
-          slackMs,
+          extensionMs,
           () -> new Progress(fixture.genesis, null, null));
-      boolean hasComplained = !fixture.host.takeSent(Complaint.class).isEmpty();
+      boolean hasSentTimeoutVote = !fixture.host.takeSent(TimeoutVote.class).isEmpty();
       for (EngineMessage own = peers.takeLoopback(); own != null; own = peers.takeLoopback()) {
-        hasComplained |= own instanceof Complaint;
+        hasSentTimeoutVote |= own instanceof TimeoutVote;
       }
-      if (hasComplained) {
+      if (hasSentTimeoutVote) {
         return true;
       }
     }

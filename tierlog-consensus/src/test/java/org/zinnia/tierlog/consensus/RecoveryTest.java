@@ -7,11 +7,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
@@ -216,25 +216,25 @@ class RecoveryTest {
   }
 
   @Test
-  void complainsWhileRecoveringOnceTheLeaderIsSilentForATimeout() {
+  void sendsTimeoutVoteWhileRecoveringOnceTheLeaderIsSilentForATimeout() {
     QuorumCertificate commit = commitNonce(fixture.genesis, new Nonce(8, 9));
     fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
     fixture.deliver(leader, fixture.createProposal(View.FIRST, commit));
 
     fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
-    assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
+    assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
     fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
-    assertThat(fixture.host.takeSent(Complaint.class)).isNotEmpty();
+    assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
   }
 
   @Test
-  void complainsAboutASilentFirstLeaderAfterTwoTimeouts() {
+  void votesToReplaceASilentFirstLeaderAfterTwoTimeouts() {
     completeRollCall(ValidatorFixture.NONCE);
 
     fixture.runFor(STALL_MS - 1);
-    assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
+    assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
     fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
-    assertThat(fixture.host.takeSent(Complaint.class)).isNotEmpty();
+    assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
   }
 
   @Test
@@ -247,7 +247,7 @@ class RecoveryTest {
       fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
     }
 
-    assertThat(fixture.host.takeSent(Complaint.class)).isNotEmpty();
+    assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
   }
 
   @Test
@@ -257,7 +257,7 @@ class RecoveryTest {
     fixture.deliver(leader, new Heartbeat(fixture.genesis));
 
     fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
-    assertThat(fixture.host.takeSent(Complaint.class)).isEmpty();
+    assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
   }
 
   @Test

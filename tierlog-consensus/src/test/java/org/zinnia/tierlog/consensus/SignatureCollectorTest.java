@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -18,7 +18,7 @@ class SignatureCollectorTest {
 
   private final SigningCluster cluster = new SigningCluster(SIZE, 1);
   private final ValidatorFixture fixture = new ValidatorFixture(cluster, Tier.TOP_LAYER, 0);
-  private final Statement statement = new ComplaintStatement(fixture.validators.getEngine(), 0);
+  private final Statement statement = new TimeoutStatement(fixture.validators.getEngine(), 0);
   private final Peers peers = fixture.createPeers();
   private final SignatureCollector collector =
       new SignatureCollector(fixture.validators, peers, statement);
@@ -40,7 +40,7 @@ class SignatureCollectorTest {
 
   @Test
   void findsExactlyTheInvalidSharesWhereverTheyArrive() {
-    Bytes wellFormed = cluster.sign(0, new ComplaintStatement(statement.engine(), 1));
+    Bytes wellFormed = cluster.sign(0, new TimeoutStatement(statement.engine(), 1));
     Bytes malformed = AggregateSignature.NONE.signature();
     for (int first = 0; first < SIZE - 1; first++) {
       for (int second = 0; second < SIZE - 1; second++) {

@@ -1,16 +1,16 @@
 package org.zinnia.tierlog.consensus;
 
 import java.util.List;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.RollCallCertificate;
 import org.zinnia.tierlog.consensus.message.RollCallStatement;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -133,9 +133,9 @@ final class ValidatorFixture {
     return new ViewCertificate(statement, signWithoutSelf(statement));
   }
 
-  ComplaintCertificate certifyComplaints(long round) {
-    ComplaintStatement statement = new ComplaintStatement(validators.getEngine(), round);
-    return new ComplaintCertificate(statement, signWithoutSelf(statement));
+  TimeoutCertificate certifyTimeoutVotes(long round) {
+    TimeoutStatement statement = new TimeoutStatement(validators.getEngine(), round);
+    return new TimeoutCertificate(statement, signWithoutSelf(statement));
   }
 
   Vote createVote(int member, Propose message) {
@@ -143,9 +143,9 @@ final class ValidatorFixture {
     return new Vote(statement, cluster.sign(member, statement));
   }
 
-  Complaint createComplaint(int member, long round) {
-    Bytes signature = cluster.sign(member, new ComplaintStatement(validators.getEngine(), round));
-    return new Complaint(round, signature, new Progress(genesis, null, null));
+  TimeoutVote createTimeoutVote(int member, long round) {
+    Bytes signature = cluster.sign(member, new TimeoutStatement(validators.getEngine(), round));
+    return new TimeoutVote(round, signature, new Progress(genesis, null, null));
   }
 
   EngineMessage.RollCallResult createRollCallResult(
@@ -169,7 +169,7 @@ final class ValidatorFixture {
   }
 
   NewView createNewView(View view, QuorumCertificate highest) {
-    return new NewView(view.candidate(), certifyComplaints(view.round() - 1), highest);
+    return new NewView(view.candidate(), certifyTimeoutVotes(view.round() - 1), highest);
   }
 
   AggregateSignature signWithoutSelf(Statement statement) {

@@ -19,7 +19,11 @@ class ViewClaimTest {
       new ValidatorFixture(new SigningCluster(4, 1), Tier.LANE, 0);
   private final ViewClaim claim =
       new ViewClaim(
-          fixture.config, fixture.createPeers(), fixture.clock, VIEW, fixture.certifyComplaints(0));
+          fixture.config,
+          fixture.createPeers(),
+          fixture.clock,
+          VIEW,
+          fixture.certifyTimeoutVotes(0));
 
   /** A corrupted committee can sign any number of ever higher certificates. */
   @Test

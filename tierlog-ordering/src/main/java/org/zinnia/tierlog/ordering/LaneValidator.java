@@ -134,7 +134,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       mempool.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
     }
     engine.poll();
-    flow.setTransferSlackMs(engine.getTransferSlackMs());
+    flow.setTransferTimeoutExtensionMs(engine.getTransferTimeoutExtensionMs());
     lane.followView(engine.getView());
     mempool.announceLoad();
   }

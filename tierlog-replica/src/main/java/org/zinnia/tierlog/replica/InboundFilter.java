@@ -39,7 +39,7 @@ public final class InboundFilter {
 
   /**
    * Only these peers' roles are checked. A reader runs ahead of the protocol thread, so the check
-   * drops the first batch that follows a new roster.
+   * drops the first batch that follows a new relay topology.
    */
   private final BitSet wastefulSenders = new BitSet();
 
@@ -67,7 +67,9 @@ public final class InboundFilter {
     }
   }
 
-  /** Reports a delivery, and whether its sender is the lane's leader or supplier, or was asked. */
+  /**
+   * Reports a delivery, and whether its sender is the lane's leader or relay parent, or was asked.
+   */
   synchronized void onDelivery(
       int sender,
       PeerMessage.BatchDelivery batch,

@@ -836,7 +836,7 @@ public final class Replica {
               epochs.getEpoch(request.engine().epoch()), request, List.of()) ->
           history.serveBatches(sender, request, List.of());
       case PeerMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
-      case PeerMessage.Agreement(EngineMessage.Complaint _),
+      case PeerMessage.Agreement(EngineMessage.TimeoutVote _),
           PeerMessage.Agreement(EngineMessage.RoundStart _),
           PeerMessage.Agreement(EngineMessage.NewView _),
           PeerMessage.Agreement(EngineMessage.RollCall _),

@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
@@ -214,7 +214,7 @@ class FaultyPeerTest {
     int leader = committee.getLeader(View.FIRST);
     List<Integer> relays =
         committee.getMembers().stream()
-            .filter(member -> member != leader && plan.getSupplier(member) != leader)
+            .filter(member -> member != leader && plan.getRelayParent(member) != leader)
             .toList();
     BatchBody body =
         BatchBody.concatenate(List.of(largeKeys.createBundle(new StreamId(1, 1), 5, 1, 8)));
@@ -222,7 +222,7 @@ class FaultyPeerTest {
     Bytes frame = new BatchDelivery(forged, null, false, body.getEncoding()).toBytes();
 
     for (int relay : relays) {
-      large.getReplica(relay).onMessage(plan.getSupplier(relay), largeReader.readMessage(frame));
+      large.getReplica(relay).onMessage(plan.getRelayParent(relay), largeReader.readMessage(frame));
     }
 
     assertThat(relays).isNotEmpty();
@@ -276,8 +276,9 @@ class FaultyPeerTest {
       case Agreement(Vote vote) -> List.of(vote.signature());
       case Agreement(ViewAnswer answer) -> List.of(answer.signature());
       case Agreement(Heartbeat heartbeat) -> List.of(heartbeat);
-      case Agreement(NewView newView) -> List.of(newView.complaints(), newView.highest());
-      case Agreement(Complaint complaint) -> List.of(complaint.signature(), complaint.progress());
+      case Agreement(NewView newView) -> List.of(newView.timeoutVotes(), newView.highest());
+      case Agreement(TimeoutVote timeoutVote) ->
+          List.of(timeoutVote.signature(), timeoutVote.progress());
       case Agreement(RoundStart start) -> List.of(start);
       case Agreement(Report report) -> List.of(report);
       case Agreement(RecoveryAnswer answer) -> List.of(answer.progress());

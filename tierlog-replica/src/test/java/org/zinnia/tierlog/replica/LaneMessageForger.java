@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
@@ -55,13 +55,13 @@ final class LaneMessageForger {
     QuorumCertificate certificate =
         new QuorumCertificate(
             new VoteStatement(engine, view, chooseRef(recent), chooseRef(recent)), signature);
-    ComplaintCertificate complaints =
-        new ComplaintCertificate(
-            new ComplaintStatement(engine, Math.max(0, view.round() - 1)), signature);
+    TimeoutCertificate timeoutVotes =
+        new TimeoutCertificate(
+            new TimeoutStatement(engine, Math.max(0, view.round() - 1)), signature);
     return switch (random.nextInt(6)) {
       case 0 -> new Agreement(new Heartbeat(certificate));
-      case 1 -> new Agreement(new Report(new Progress(observed.getJustify(), null, complaints)));
-      case 2 -> new Agreement(new NewView(view.candidate(), complaints, certificate));
+      case 1 -> new Agreement(new Report(new Progress(observed.getJustify(), null, timeoutVotes)));
+      case 2 -> new Agreement(new NewView(view.candidate(), timeoutVotes, certificate));
       case 3 -> new LaneCommit(certificate);
       default -> {
         ProposalRef parent = certificate.getProposal();

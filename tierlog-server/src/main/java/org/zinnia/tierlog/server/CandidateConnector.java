@@ -10,11 +10,12 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * Keeps connections to the candidates that would receive this replica's next complaint in tier 2.
- * Without a full mesh, each would otherwise begin a view change with a handshake for every member.
+ * Keeps connections to the candidates that would receive this replica's next timeout vote in tier
+ * 2. Without a full mesh, each would otherwise begin a view change with a handshake for every
+ * member.
  */
 final class CandidateConnector {
-  /** A complaint goes to further candidates only if these do not all answer. */
+  /** A timeout vote goes to further candidates only if these do not all answer. */
   private static final int CANDIDATE_COUNT = 4;
 
   /** Members dial in turn, so that a candidate gets 100 handshakes a second. */

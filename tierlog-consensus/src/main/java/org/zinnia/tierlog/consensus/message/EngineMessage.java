@@ -60,8 +60,8 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /** To candidates of the round after {@code round}. It is answered with a {@link Report}. */
-  record Complaint(long round, Bytes signature, Progress progress) implements EngineMessage {
-    public Complaint {
+  record TimeoutVote(long round, Bytes signature, Progress progress) implements EngineMessage {
+    public TimeoutVote {
       Checks.checkRange("round", round, 0, Limits.MAX_COUNTER - 1);
     }
 
@@ -87,15 +87,15 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
-  /** From a candidate to all: claims the round that {@code complaints} authorises. */
-  record NewView(int candidate, ComplaintCertificate complaints, QuorumCertificate highest)
+  /** From a candidate to all: claims the round that {@code timeoutVotes} authorises. */
+  record NewView(int candidate, TimeoutCertificate timeoutVotes, QuorumCertificate highest)
       implements EngineMessage {
     public NewView {
       Checks.checkRange("candidate", candidate, 0, Limits.MAX_MEMBERS - 1);
     }
 
     public View getView() {
-      return new View(complaints.getNextRound(), candidate);
+      return new View(timeoutVotes.getNextRound(), candidate);
     }
 
     @Override
@@ -136,7 +136,7 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
-  /** From the leader of {@code view} to all: asks them to complain now. */
+  /** From the leader of {@code view} to all: asks them to send timeout votes now. */
   record Resignation(EngineId engine, View view) implements EngineMessage {
     @Override
     public EngineId getEngine() {

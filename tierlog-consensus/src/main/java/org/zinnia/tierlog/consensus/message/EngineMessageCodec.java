@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.consensus.message;
 
-import org.zinnia.tierlog.consensus.message.EngineMessage.Complaint;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
@@ -14,6 +13,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.RollCall;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallResult;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
+import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewConflict;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
@@ -35,7 +35,7 @@ final class EngineMessageCodec {
   private static final int PROPOSE = 1;
   private static final int VOTE = 2;
   private static final int HEARTBEAT = 3;
-  private static final int COMPLAINT = 4;
+  private static final int TIMEOUT_VOTE = 4;
   private static final int ROUND_START = 5;
   private static final int REPORT = 6;
   private static final int NEW_VIEW = 7;
@@ -60,15 +60,18 @@ final class EngineMessageCodec {
       case Heartbeat m -> out.writeByte(HEARTBEAT).write(m.highest());
       case Keepalive m ->
           out.writeByte(KEEPALIVE).write(m.engine()).write(m.view()).writeInt(m.byteCount());
-      case Complaint m ->
-          out.writeByte(COMPLAINT)
+      case TimeoutVote m ->
+          out.writeByte(TIMEOUT_VOTE)
               .writeLong(m.round())
               .writeFixedBytes(m.signature())
               .write(m.progress());
       case RoundStart m -> out.writeByte(ROUND_START).write(m.progress());
       case Report m -> out.writeByte(REPORT).write(m.progress());
       case NewView m ->
-          out.writeByte(NEW_VIEW).writeInt(m.candidate()).write(m.complaints()).write(m.highest());
+          out.writeByte(NEW_VIEW)
+              .writeInt(m.candidate())
+              .write(m.timeoutVotes())
+              .write(m.highest());
       case ViewAnswer m ->
           out.writeByte(VIEW_ANSWER).write(m.statement()).writeFixedBytes(m.signature());
       case ViewConflict m -> out.writeByte(VIEW_CONFLICT).write(m.engine()).write(m.view());
@@ -106,11 +109,11 @@ final class EngineMessageCodec {
       case VOTE -> Vote.decodeFields(in);
       case HEARTBEAT -> new Heartbeat(QuorumCertificate.decode(in));
       case KEEPALIVE -> new Keepalive(EngineId.decode(in), View.decode(in), in.readInt());
-      case COMPLAINT -> new Complaint(in.readLong(), readSignature(in), Progress.decode(in));
+      case TIMEOUT_VOTE -> new TimeoutVote(in.readLong(), readSignature(in), Progress.decode(in));
       case ROUND_START -> new RoundStart(Progress.decode(in));
       case REPORT -> new Report(Progress.decode(in));
       case NEW_VIEW ->
-          new NewView(in.readInt(), ComplaintCertificate.decode(in), QuorumCertificate.decode(in));
+          new NewView(in.readInt(), TimeoutCertificate.decode(in), QuorumCertificate.decode(in));
       case VIEW_ANSWER -> new ViewAnswer(ViewStatement.decode(in), readSignature(in));
       case VIEW_CONFLICT -> new ViewConflict(EngineId.decode(in), View.decode(in));
       case RESIGNATION -> new Resignation(EngineId.decode(in), View.decode(in));

@@ -12,18 +12,18 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param highest the sender's highest quorum certificate
  * @param commit its highest commit certificate
- * @param complaints its highest complaint certificate
+ * @param timeoutVotes its highest timeout certificate
  */
 public record Progress(
     QuorumCertificate highest,
     @Nullable QuorumCertificate commit,
-    @Nullable ComplaintCertificate complaints)
+    @Nullable TimeoutCertificate timeoutVotes)
     implements Encodable {
   public static Progress decode(Decoder decoder) {
     return new Progress(
         QuorumCertificate.decode(decoder),
         decoder.readOptional(QuorumCertificate::decode),
-        decoder.readOptional(ComplaintCertificate::decode));
+        decoder.readOptional(TimeoutCertificate::decode));
   }
 
   public EngineId getEngine() {
@@ -32,6 +32,6 @@ public record Progress(
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.write(highest).writeOptional(commit).writeOptional(complaints);
+    encoder.write(highest).writeOptional(commit).writeOptional(timeoutVotes);
   }
 }

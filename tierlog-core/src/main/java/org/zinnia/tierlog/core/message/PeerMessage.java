@@ -64,7 +64,7 @@ public sealed interface PeerMessage extends Encodable {
   }
 
   /**
-   * A batch: proposed by the lane leader, pushed by a supplier, or pulled.
+   * A batch: proposed by the lane leader, pushed by a relay parent, or pulled.
    *
    * @param viewCertificate what {@link EngineMessage.Propose} carries, from the leader only
    * @param pulled whether it answers a {@link BatchRequest}
@@ -90,19 +90,19 @@ public sealed interface PeerMessage extends Encodable {
    * @param viewCertificate proves who leads; absent in the first view
    * @param signature of {@link #createMessage}, with the leader's reply key
    */
-  record RelayRoster(
+  record RelayTopology(
       EngineId engine,
       @Nullable ViewCertificate viewCertificate,
       long firstHeight,
       RelayRoles roles,
       Bytes signature)
       implements Scoped {
-    public RelayRoster {
+    public RelayTopology {
       Checks.checkRange("firstHeight", firstHeight, 0, Limits.MAX_COUNTER);
     }
 
-    static RelayRoster decodeFields(Decoder in) {
-      return new RelayRoster(
+    static RelayTopology decodeFields(Decoder in) {
+      return new RelayTopology(
           EngineId.decode(in),
           in.readOptional(ViewCertificate::decode),
           in.readLong(),
@@ -115,11 +115,11 @@ public sealed interface PeerMessage extends Encodable {
       out.write(roles).writeFixedBytes(signature);
     }
 
-    public RelayRoster withSignature(Bytes leaderSignature) {
-      return new RelayRoster(engine, viewCertificate, firstHeight, roles, leaderSignature);
+    public RelayTopology withSignature(Bytes leaderSignature) {
+      return new RelayTopology(engine, viewCertificate, firstHeight, roles, leaderSignature);
     }
 
-    /** Returns the rank of the first batch that the roster applies to. */
+    /** Returns the rank of the first batch that the relay topology applies to. */
     public Rank getRank(Epoch epoch) {
       return new Rank(
           viewCertificate == null
@@ -130,7 +130,7 @@ public sealed interface PeerMessage extends Encodable {
 
     /** Returns the bytes that the leader signs. */
     public Bytes createMessage(Epoch epoch) {
-      return Domain.RELAY_ROSTER.createMessage(
+      return Domain.RELAY_TOPOLOGY.createMessage(
           epoch.getClusterId(),
           out ->
               out.write(engine).write(getRank(epoch).view()).writeLong(firstHeight).write(roles));
@@ -218,7 +218,7 @@ public sealed interface PeerMessage extends Encodable {
     }
   }
 
-  /** Asks a supplier to push nothing for a lease, or to resume. */
+  /** Asks a relay parent to push nothing for a lease, or to resume. */
   record RelayPause(EngineId engine, boolean isPaused) implements Scoped {}
 
   /** Precedes a pushed batch. Its receiver answers with a {@link RelayEcho}. */
@@ -235,7 +235,7 @@ public sealed interface PeerMessage extends Encodable {
    * Tells a lane's leader how much a member can relay.
    *
    * @param queueDelayMs how long its pushes wait behind earlier ones
-   * @param isExempt whether it asks to be left off the {@link RelayRoster} for a lease
+   * @param isExempt whether it asks to be left off the {@link RelayTopology} for a lease
    */
   record RelayReport(EngineId engine, int queueDelayMs, boolean isExempt) implements Scoped {
     public RelayReport {
@@ -339,7 +339,7 @@ public sealed interface PeerMessage extends Encodable {
     public enum Route {
       /** From the entry replica: pass it to the leader. */
       ENTRY,
-      /** From the entry replica: pass it to the leader, and complain if it stays out. */
+      /** From the entry replica: pass it to the leader, and send timeout votes if it stays out. */
       ESCALATED,
       /** From a committee member: do not pass it on again. */
       MEMBER,

@@ -60,7 +60,7 @@ public final class PeerMessageCodec {
   private static final int GROUP_BROADCAST = 18;
   private static final int GROUP_REPORT = 19;
   private static final int DIRECT_ROUTE_REQUEST = 20;
-  private static final int RELAY_ROSTER = 21;
+  private static final int RELAY_TOPOLOGY = 21;
   private static final int LANE_TIPS = 22;
   private static final int RELAY_REPORT = 23;
   private static final int PROMOTION_REQUEST = 40;
@@ -111,7 +111,7 @@ public final class PeerMessageCodec {
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case PeerMessage.RelayPause m ->
           out.writeByte(RELAY_PAUSE).write(m.engine()).writeBoolean(m.isPaused());
-      case PeerMessage.RelayRoster m -> m.encodeFields(out.writeByte(RELAY_ROSTER));
+      case PeerMessage.RelayTopology m -> m.encodeFields(out.writeByte(RELAY_TOPOLOGY));
       case PeerMessage.LaneTips m ->
           out.writeByte(LANE_TIPS).write(m.engine()).writeList(m.commits());
       case PeerMessage.RelayProbe m ->
@@ -201,7 +201,7 @@ public final class PeerMessageCodec {
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case RELAY_PAUSE -> new PeerMessage.RelayPause(EngineId.decode(in), in.readBoolean());
-      case RELAY_ROSTER -> PeerMessage.RelayRoster.decodeFields(in);
+      case RELAY_TOPOLOGY -> PeerMessage.RelayTopology.decodeFields(in);
       case LANE_TIPS ->
           new PeerMessage.LaneTips(
               EngineId.decode(in), in.readList(Limits.MAX_COMMITTEES, QuorumCertificate::decode));

@@ -15,7 +15,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param relaySlots the members that forward batches, by position in the committee
  * @param weights by position in the committee; relays send copies in proportion to them
  * @param absentMembers by id, the members of any committee that are probably down. They are still
- *     supplied, but are no load on their suppliers.
+ *     supplied, but are no load on their relay parents.
  * @param idleLanes the lanes whose members have no batches of their own to forward
  */
 public record RelayRoles(

@@ -112,7 +112,7 @@ class MessageReaderTest {
           new EvidenceReport(evidence),
           new PeerMessage.RelayPause(LANE, true),
           new BatchRequest(LANE, 4, batch.getParent(), ref),
-          new PeerMessage.RelayRoster(
+          new PeerMessage.RelayTopology(
               LANE,
               null,
               4,

@@ -30,5 +30,5 @@ public interface CongestionControl {
   boolean isCpuSaturated();
 
   /** Returns how much longer than a timeout the own lane's large batches have recently needed. */
-  long getTransferSlackMs();
+  long getTransferTimeoutExtensionMs();
 }

@@ -222,7 +222,7 @@ public final class Fetcher {
   private long getTimeoutMs() {
     long longTimeoutMs = 2L * timing.targetDelayMs();
     return (flow.hasRepairCredit() ? timing.requestTimeoutMs() : longTimeoutMs)
-        + (fetchesBatches ? Math.min(flow.getTransferSlackMs(), 2 * longTimeoutMs) : 0);
+        + (fetchesBatches ? Math.min(flow.getTransferTimeoutExtensionMs(), 2 * longTimeoutMs) : 0);
   }
 
   private void avoidSource() {

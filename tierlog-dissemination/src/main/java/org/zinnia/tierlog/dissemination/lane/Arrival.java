@@ -8,8 +8,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 /**
  * A verified batch on its way into a {@link LaneChain}.
  *
- * @param isRelayed whether a supplier has pushed it, so that it was neither requested nor sent by
- *     its proposer
+ * @param isRelayed whether a relay parent has pushed it, so that it was neither requested nor sent
+ *     by its proposer
  */
 record Arrival(
     int sender, Proposal proposal, Bytes body, List<VerifiedBundle> bundles, boolean isRelayed) {}

@@ -10,7 +10,7 @@ import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
-import org.zinnia.tierlog.dissemination.relay.RosterHistory;
+import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -21,7 +21,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 public final class Dissemination {
   private final int ownLane;
-  private final List<RosterHistory> rosters;
+  private final List<RelayTopologyHistory> topologies;
   private final List<LaneRuntime> runtimes;
   private final TipGossip gossip;
 
@@ -35,9 +35,11 @@ public final class Dissemination {
     Epoch epoch = environment.epoch();
     this.ownLane = epoch.getLane(outbox.getSelf());
     this.gossip = new TipGossip(clock, outbox, epoch, environment.lanes());
-    this.rosters =
+    this.topologies =
         epoch.getCommittees().stream()
-            .map(committee -> new RosterHistory(outbox.getSelf(), misbehavior, epoch, committee))
+            .map(
+                committee ->
+                    new RelayTopologyHistory(outbox.getSelf(), misbehavior, epoch, committee))
             .toList();
     this.runtimes =
         environment.lanes().stream()
@@ -51,14 +53,14 @@ public final class Dissemination {
                         misbehavior,
                         environment,
                         lane,
-                        rosters.get(lane.getIndex())))
+                        topologies.get(lane.getIndex())))
             .toList();
   }
 
   /** Creates the voter of this replica's own lane, and routes the committee's messages to it. */
   public <T extends LaneVoter> T attachVoter(Keyring keys, Function<BatchPublisher, T> factory) {
     LaneRuntime runtime = runtimes.get(ownLane);
-    T voter = factory.apply(runtime.createPublisher(keys, rosters));
+    T voter = factory.apply(runtime.createPublisher(keys, topologies));
     runtime.setVoter(voter);
     return voter;
   }

@@ -26,8 +26,8 @@ public final class LaneCertificates {
   private final Deque<QuorumCertificate> verified = new ArrayDeque<>();
 
   /**
-   * A correct supplier relays headers unchecked, so their certificates do not count against its own
-   * word.
+   * A correct relay parent relays headers unchecked, so their certificates do not count against its
+   * own word.
    */
   record Source(int member, boolean isFromHeader) {}
 

@@ -28,11 +28,12 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  */
 final class LaneRepair {
   /**
-   * A supplier that keeps delivering may lag by this multiple of the silence that it is allowed.
+   * A relay parent that keeps delivering may lag by this multiple of the silence that it is
+   * allowed.
    */
   private static final int MAX_LAG_FACTOR = 3;
 
-  /** Without repair credit, and while catching up, a supplier is given this much more time. */
+  /** Without repair credit, and while catching up, a relay parent is given this much more time. */
   private static final int BACKOFF_FACTOR = 4;
 
   private final StepClock clock;
@@ -99,7 +100,7 @@ final class LaneRepair {
   void onDelivery(int sender, BatchDelivery delivery) {
     ProposalRef batch = delivery.proposal().getRef();
     boolean isDuplicate = chain.hasReached(batch);
-    // A late push is the supplier's waste, unless it waited for this machine.
+    // A late push is the relay parent's waste, unless it waited for this machine.
     if (isDuplicate && (delivery.pulled() || flow.isCpuSaturated())) {
       flow.onDuplicateBatch(delivery.proposal().getBatch().byteCount());
     }
@@ -108,7 +109,7 @@ final class LaneRepair {
       onFetched(sender, delivery.proposal(), isDuplicate);
     } else {
       pushedHeight = batch.height();
-      // A supplier that is behind the log is not worth waiting for, unless this machine is the
+      // A relay parent that is behind the log is not worth waiting for, unless this machine is the
       // cause.
       if (batch.height() > chain.getRoot().height() || flow.isCpuSaturated()) {
         pushedMs = clock.getNowMs();
@@ -169,8 +170,8 @@ final class LaneRepair {
   }
 
   /**
-   * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a
-   * supplier that is still delivering the batches below the missing one gets more time.
+   * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a relay
+   * parent that is still delivering the batches below the missing one gets more time.
    */
   private boolean isFetchDue(boolean isCatchingUp) {
     if (!isRelayBehind && !clock.isDue(missingSinceMs + timing.repairDelayMs())) {

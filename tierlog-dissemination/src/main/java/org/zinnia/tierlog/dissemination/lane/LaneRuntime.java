@@ -14,9 +14,9 @@ import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
 import org.zinnia.tierlog.dissemination.relay.Relay;
+import org.zinnia.tierlog.dissemination.relay.RelayParentPauses;
 import org.zinnia.tierlog.dissemination.relay.RelayReporter;
-import org.zinnia.tierlog.dissemination.relay.RosterHistory;
-import org.zinnia.tierlog.dissemination.relay.SupplierPauses;
+import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -35,9 +35,9 @@ final class LaneRuntime {
   private final MisbehaviorRecord misbehavior;
   private final LaneEnvironment environment;
   private final Lane lane;
-  private final RosterHistory rosters;
+  private final RelayTopologyHistory topologies;
   private final Relay relay;
-  private final SupplierPauses pauses;
+  private final RelayParentPauses pauses;
   private final OrphanBuffer orphans;
   private final BatchReceiver receiver;
   private final LaneRepair repair;
@@ -53,7 +53,7 @@ final class LaneRuntime {
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment,
       Lane lane,
-      RosterHistory rosters) {
+      RelayTopologyHistory topologies) {
     Epoch epoch = environment.epoch();
     ValidatorSet committee = lane.getCommittee();
     this.clock = clock;
@@ -61,9 +61,10 @@ final class LaneRuntime {
     this.misbehavior = misbehavior;
     this.environment = environment;
     this.lane = lane;
-    this.rosters = rosters;
-    this.relay = new Relay(clock, outbox, epoch, committee, rosters);
-    this.pauses = new SupplierPauses(clock, outbox, epoch.getParameters(), committee.getEngine());
+    this.topologies = topologies;
+    this.relay = new Relay(clock, outbox, epoch, committee, topologies);
+    this.pauses =
+        new RelayParentPauses(clock, outbox, epoch.getParameters(), committee.getEngine());
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
     this.repair =
@@ -71,7 +72,7 @@ final class LaneRuntime {
     lane.addOrderListener(this::onOrdered);
   }
 
-  BatchPublisher createPublisher(Keyring keys, List<RosterHistory> rostersByLane) {
+  BatchPublisher createPublisher(Keyring keys, List<RelayTopologyHistory> topologiesByLane) {
     Epoch epoch = environment.epoch();
     ValidatorSet committee = lane.getCommittee();
     RelayReporter reporter =
@@ -85,7 +86,7 @@ final class LaneRuntime {
             epoch,
             committee,
             relay,
-            rostersByLane,
+            topologiesByLane,
             index -> environment.lanes().get(index).isSuspended());
     return new BatchPublisher(
         outbox.getSelf(),
@@ -121,9 +122,9 @@ final class LaneRuntime {
       case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
       case PeerMessage.LaneCommit commit ->
           lane.offerCertificate(sender, false, commit.certificate());
-      case PeerMessage.RelayRoster roster -> {
-        rosters.addRoster(sender, roster);
-        lane.followView(rosters.getLatestView());
+      case PeerMessage.RelayTopology topology -> {
+        topologies.addTopology(sender, topology);
+        lane.followView(topologies.getLatestView());
       }
       case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
       case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
@@ -168,7 +169,7 @@ final class LaneRuntime {
   boolean isExpected(int sender, BatchDelivery delivery) {
     return delivery.pulled()
         ? repair.isExpected(sender)
-        : (sender == lane.getLeader() || rosters.isSupplier(sender))
+        : (sender == lane.getLeader() || topologies.isRelayParent(sender))
             && lane.getChain().getQuotas().mayPush(sender);
   }
 
@@ -211,16 +212,16 @@ final class LaneRuntime {
     }
   }
 
-  /** A voter takes a batch from its leader, and every replica takes one from its supplier. */
+  /** A voter takes a batch from its leader, and every replica takes one from its relay parent. */
   private boolean acceptPush(int sender, BatchDelivery delivery) {
     Proposal proposal = delivery.proposal();
     boolean isAuthorized =
         (voter != null && sender == lane.getCommittee().getLeader(proposal.getView()))
             ? voter.acceptProposal(
                 sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
-            : rosters.isSupplier(sender);
+            : topologies.isRelayParent(sender);
     if (voter == null && environment.isCatchingUp().getAsBoolean()) {
-      pauses.pauseSupplier(sender);
+      pauses.pauseRelayParent(sender);
     }
     return isAuthorized && lane.getChain().getQuotas().mayPush(sender);
   }
@@ -229,7 +230,7 @@ final class LaneRuntime {
 
     QuorumCertificate certificate = tip.certificate();
     if (certificate != null) {
-      rosters.removeBelow(new Rank(certificate.getView(), tip.batch().height()));
+      topologies.removeBelow(new Rank(certificate.getView(), tip.batch().height()));
       if (voter != null) {
         voter.onOrdered(certificate);
       }

@@ -14,8 +14,8 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /**
- * Tells a few neighbours which committed batches this replica holds. A replica whose supplier is
- * dead or lying learns from them what it lacks, and who nearby has it.
+ * Tells a few neighbours which committed batches this replica holds. A replica whose relay parent
+ * is dead or lying learns from them what it lacks, and who nearby has it.
  */
 public final class TipGossip {
   /** The distances to the neighbours, each way, on a ring that keeps each region together. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.message.RelayRoles;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -20,8 +20,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * The root of a lane's relay tree. The leader publishes the roster, and sends a large batch only to
- * its hubs and the header to the rest of the committee.
+ * The root of a lane's relay tree. The leader publishes the relay topology, and sends a large batch
+ * only to its hubs and the header to the rest of the committee.
  */
 public final class ProposalSender {
 
@@ -30,13 +30,13 @@ public final class ProposalSender {
   private final Keyring keys;
   private final Epoch epoch;
   private final ValidatorSet committee;
-  private final List<RosterHistory> allRosters;
+  private final List<RelayTopologyHistory> allTopologies;
   private final IntPredicate isLaneSuspended;
-  private final RosterHistory rosters;
+  private final RelayTopologyHistory topologies;
   private final Relay relay;
 
   /** Of the last view that this replica has led. */
-  private @Nullable RosterSelector selector;
+  private @Nullable RelayTopologySelector selector;
 
   private @Nullable RelayRoles publishedRoles;
   private boolean hasLargeBatches;
@@ -49,16 +49,16 @@ public final class ProposalSender {
       Epoch epoch,
       ValidatorSet committee,
       Relay relay,
-      List<RosterHistory> allRosters,
+      List<RelayTopologyHistory> allTopologies,
       IntPredicate isLaneSuspended) {
     this.clock = clock;
     this.outbox = outbox;
     this.keys = keys;
     this.epoch = epoch;
     this.committee = committee;
-    this.allRosters = allRosters;
+    this.allTopologies = allTopologies;
     this.isLaneSuspended = isLaneSuspended;
-    this.rosters = allRosters.get(committee.getEngine().lane());
+    this.topologies = allTopologies.get(committee.getEngine().lane());
     this.relay = relay;
   }
 
@@ -70,10 +70,10 @@ public final class ProposalSender {
     boolean isFirstCopy = !proposal.getRef().equals(lastSent);
     lastSent = proposal.getRef();
     if (isFirstCopy) {
-      updateRoster(message);
+      updateTopology(message);
     }
-    RosterHistory.Route route = rosters.getRoute(proposal);
-    relay.announceRoster(route, members);
+    RelayTopologyHistory.Route route = topologies.getRoute(proposal);
+    relay.announceTopology(route, members);
     List<Integer> bodyReceivers = new ArrayList<>();
     List<Integer> headerReceivers = new ArrayList<>();
     for (int member : members) {
@@ -112,17 +112,17 @@ public final class ProposalSender {
     }
   }
 
-  private void updateRoster(EngineMessage.Propose message) {
+  private void updateTopology(EngineMessage.Propose message) {
     Proposal proposal = message.proposal();
     if (selector == null || !selector.getView().equals(proposal.getView())) {
       selector =
-          new RosterSelector(
+          new RelayTopologySelector(
               outbox.getSelf(),
               clock,
               epoch,
               committee,
               message.viewCertificate(),
-              rosters.getLatest().plan().getWeights());
+              topologies.getLatest().plan().getWeights());
       publishedRoles = null;
     }
     hasLargeBatches |= relay.isLarge(proposal);
@@ -131,8 +131,8 @@ public final class ProposalSender {
     if (isWorthPublishing(roles)) {
       boolean isFirstOfView = publishedRoles == null;
       publishedRoles = roles;
-      RelayRoster unsigned =
-          new RelayRoster(
+      RelayTopology unsigned =
+          new RelayTopology(
               committee.getEngine(),
               selector.getViewCertificate(),
               proposal.getHeight(),
@@ -142,16 +142,19 @@ public final class ProposalSender {
           keys.selectKeys(epoch.getConfiguration())
               .replySigner()
               .sign(unsigned.createMessage(epoch));
-      RelayRoster roster = unsigned.withSignature(signature);
-      rosters.addRoster(outbox.getSelf(), roster);
-      if (isFirstOfView && roster.viewCertificate() != null) {
-        // It tells the entry replicas who leads now, whatever their suppliers do.
-        outbox.multicast(epoch.getValidators().getMembers(), roster);
+      RelayTopology topology = unsigned.withSignature(signature);
+      topologies.addTopology(outbox.getSelf(), topology);
+      if (isFirstOfView && topology.viewCertificate() != null) {
+        // It tells the entry replicas who leads now, whatever their relay parents do.
+        outbox.multicast(epoch.getValidators().getMembers(), topology);
       }
     }
   }
 
-  /** Every replica verifies each roster, so a few changes among the absent wait for the next. */
+  /**
+   * Every replica verifies each relay topology, so a few changes among the absent wait for the
+   * next.
+   */
   private boolean isWorthPublishing(RelayRoles roles) {
     if (publishedRoles == null) {
       return true;
@@ -165,18 +168,18 @@ public final class ProposalSender {
   }
 
   /**
-   * Who is absent in another committee is in that lane's roster. A suspended committee has many
-   * liars, so it supplies itself only where that saves much.
+   * Who is absent in another committee is in that lane's relay topology. A suspended committee has
+   * many liars, so it supplies itself only where that saves much.
    */
-  private RelayRoles collectRoles(RosterSelector ownMembers) {
+  private RelayRoles collectRoles(RelayTopologySelector ownMembers) {
     BitSet absentMembers = new BitSet();
     BitSet idleLanes = new BitSet();
     ownMembers.streamAbsentMembers().forEach(absentMembers::set);
-    for (int lane = 0; lane < allRosters.size(); lane++) {
+    for (int lane = 0; lane < allTopologies.size(); lane++) {
       if (isLaneSuspended.test(lane)) {
         idleLanes.set(lane, hasLargeBatches);
       } else if (lane != committee.getEngine().lane()) {
-        allRosters.get(lane).streamAbsentMembers().forEach(absentMembers::set);
+        allTopologies.get(lane).streamAbsentMembers().forEach(absentMembers::set);
       }
     }
     return new RelayRoles(

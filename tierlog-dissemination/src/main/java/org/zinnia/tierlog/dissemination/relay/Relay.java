@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
@@ -30,7 +30,7 @@ public final class Relay {
   private final Outbox outbox;
   private final Parameters parameters;
   private final ValidatorSet committee;
-  private final RosterHistory rosters;
+  private final RelayTopologyHistory topologies;
   private final UploadMonitor upload;
 
   /** When each pause expires, by member. */
@@ -39,17 +39,21 @@ public final class Relay {
   private final List<Push> deferred = new ArrayList<>();
   private final Deadline deferralEnd;
   private final Deadline nextAnnouncement;
-  private @Nullable RelayRoster announced;
+  private @Nullable RelayTopology announced;
 
   private record Push(Collection<Integer> receivers, PeerMessage message) {}
 
   public Relay(
-      StepClock clock, Outbox outbox, Epoch epoch, ValidatorSet committee, RosterHistory rosters) {
+      StepClock clock,
+      Outbox outbox,
+      Epoch epoch,
+      ValidatorSet committee,
+      RelayTopologyHistory topologies) {
     this.clock = clock;
     this.outbox = outbox;
     this.parameters = epoch.getParameters();
     this.committee = committee;
-    this.rosters = rosters;
+    this.topologies = topologies;
     this.upload = new UploadMonitor(clock, outbox, epoch.getTiming(), committee.getEngine());
 
     this.deferralEnd = new Deadline(clock);
@@ -69,7 +73,7 @@ public final class Relay {
   /** Passes on a batch that has just been stored. */
   public void pushBatch(PeerMessage.BatchDelivery delivery) {
     Proposal batch = delivery.proposal();
-    RosterHistory.Route route = rosters.getRoute(batch);
+    RelayTopologyHistory.Route route = topologies.getRoute(batch);
     int proposer = committee.getLeader(batch.getView());
     Set<Integer> receivers = listReceivers(route);
     receivers.remove(proposer);
@@ -77,15 +81,15 @@ public final class Relay {
       receivers.removeIf(committee::contains);
     }
     if (proposer != outbox.getSelf()) {
-      announceRoster(route, route.receivers());
+      announceTopology(route, route.receivers());
     }
-    RelayRoster roster = route.roster();
-    if (roster != null && roster.viewCertificate() != null && isLarge(batch)) {
+    RelayTopology topology = route.topology();
+    if (topology != null && topology.viewCertificate() != null && isLarge(batch)) {
       // A view change leaves a backlog, and no upload to spare for the dead.
       // A lying leader can call anyone absent, so the receiver's echoes overrule it.
       receivers.removeIf(
           member ->
-              roster.roles().absentMembers().get(member)
+              topology.roles().absentMembers().get(member)
                   && !committee.contains(member)
                   && !upload.pollAlive(member));
     }
@@ -98,26 +102,26 @@ public final class Relay {
 
   /** Passes on a commit that no later batch will carry. */
   public void pushCommit(PeerMessage.LaneCommit commit) {
-    Set<Integer> receivers = listReceivers(rosters.getLatest());
+    Set<Integer> receivers = listReceivers(topologies.getLatest());
     receivers.removeIf(committee::contains);
     defer(receivers, commit);
   }
 
   /**
-   * Sends the route's roster ahead of its first batch, and again each timeout for receivers that
-   * have lost it.
+   * Sends the route's relay topology ahead of its first batch, and again each timeout for receivers
+   * that have lost it.
    */
-  void announceRoster(RosterHistory.Route route, Collection<Integer> receivers) {
-    RelayRoster roster = route.roster();
-    if (roster != null && (!roster.equals(announced) || nextAnnouncement.hasExpired())) {
-      announced = roster;
+  void announceTopology(RelayTopologyHistory.Route route, Collection<Integer> receivers) {
+    RelayTopology topology = route.topology();
+    if (topology != null && (!topology.equals(announced) || nextAnnouncement.hasExpired())) {
+      announced = topology;
       nextAnnouncement.restart(parameters.laneTimeoutMs());
-      outbox.multicast(receivers, roster);
+      outbox.multicast(receivers, topology);
     }
   }
 
   public void onProbe(int sender, PeerMessage.RelayProbe probe) {
-    if (rosters.isSupplier(sender)) {
+    if (topologies.isRelayParent(sender)) {
       outbox.send(sender, new PeerMessage.RelayEcho(probe.engine(), probe.sentMs()));
     }
   }
@@ -140,7 +144,7 @@ public final class Relay {
     }
   }
 
-  private Set<Integer> listReceivers(RosterHistory.Route route) {
+  private Set<Integer> listReceivers(RelayTopologyHistory.Route route) {
     Set<Integer> receivers = new LinkedHashSet<>(route.receivers());
     receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > clock.getNowMs());
 

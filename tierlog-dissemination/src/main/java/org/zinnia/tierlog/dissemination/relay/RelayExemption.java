@@ -5,8 +5,8 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredRun;
 
 /**
- * Whether this replica asks to be left off its lane's roster, because it has other work of that
- * size. That includes being the entry replica of a large share of the log.
+ * Whether this replica asks to be left off its lane's relay topology, because it has other work of
+ * that size. That includes being the entry replica of a large share of the log.
  */
 public final class RelayExemption {
   private static final int PERIOD_MS = 1000;

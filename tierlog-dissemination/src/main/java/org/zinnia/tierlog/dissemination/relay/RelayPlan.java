@@ -19,8 +19,9 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
  * Who sends a lane's batch to whom: a tree over all replicas, which each computes alone from the
- * leader's roster. The leader supplies a few relays of each region, its hubs. They supply the rest
- * of the committee, and all relays share the other replicas in proportion to their weights.
+ * leader's relay topology. The leader supplies a few relays of each region, its hubs. They supply
+ * the rest of the committee, and all relays share the other replicas in proportion to their
+ * weights.
  */
 public final class RelayPlan {
   /** Up to this size, the leader supplies its whole committee. */
@@ -43,11 +44,11 @@ public final class RelayPlan {
   private final Map<String, List<Integer>> relaysByRegion;
 
   // Indexed by member id.
-  private final int[] suppliers;
+  private final int[] relayParents;
   private final int[] copyCounts;
   private final int[] shares;
 
-  /** Computes the plan of a roster that has at least one relay, and not the leader. */
+  /** Computes the plan of a relay topology that has at least one relay, and not the leader. */
   RelayPlan(Epoch epoch, ValidatorSet committee, int leader, RelayRoles roles) {
     this.epoch = epoch;
     this.committee = committee;
@@ -55,10 +56,10 @@ public final class RelayPlan {
     this.relays = roles.relaySlots().stream().mapToObj(committee.getMembers()::get).toList();
     this.weights = roles.weights();
     this.relaysByRegion = groupByRegion(relays);
-    this.suppliers = new int[epoch.getConfiguration().memberships().size()];
-    this.copyCounts = new int[suppliers.length];
-    this.shares = new int[suppliers.length];
-    Arrays.fill(suppliers, NONE);
+    this.relayParents = new int[epoch.getConfiguration().memberships().size()];
+    this.copyCounts = new int[relayParents.length];
+    this.shares = new int[relayParents.length];
+    Arrays.fill(relayParents, NONE);
     List<Integer> outsiders = new ArrayList<>();
     for (ValidatorSet other : epoch.getCommitteesFrom(leader).subList(1, epoch.getLaneCount())) {
       boolean isIdle = roles.idleLanes().get(other.getEngine().lane());
@@ -76,7 +77,7 @@ public final class RelayPlan {
     }
   }
 
-  /** Returns the plan that holds in an epoch until its first roster. */
+  /** Returns the plan that holds in an epoch until its first relay topology. */
   public static RelayPlan createFirst(Epoch epoch, ValidatorSet committee) {
     int leader = committee.getLeader(View.FIRST);
     BitSet relaySlots = new BitSet();
@@ -87,7 +88,10 @@ public final class RelayPlan {
         epoch, committee, leader, new RelayRoles(relaySlots, weights, new BitSet(), new BitSet()));
   }
 
-  /** Returns how many relays a roster needs. A quorum always has that many besides the leader. */
+  /**
+   * Returns how many relays a relay topology needs. A quorum always has that many besides the
+   * leader.
+   */
   static int getMinRelayCount(ValidatorSet committee) {
     return committee.getSize() / 2;
   }
@@ -95,8 +99,8 @@ public final class RelayPlan {
   /**
    * Returns who supplies {@code member}, or -1 for the leader and for a replica of other epochs.
    */
-  public int getSupplier(int member) {
-    return member < suppliers.length ? suppliers[member] : NONE;
+  public int getRelayParent(int member) {
+    return member < relayParents.length ? relayParents[member] : NONE;
   }
 
   List<Integer> getRelays() {
@@ -107,9 +111,9 @@ public final class RelayPlan {
     return weights;
   }
 
-  List<Integer> listReceivers(int supplier) {
-    return IntStream.range(0, suppliers.length)
-        .filter(member -> suppliers[member] == supplier)
+  List<Integer> listReceivers(int relayParent) {
+    return IntStream.range(0, relayParents.length)
+        .filter(member -> relayParents[member] == relayParent)
         .boxed()
         .toList();
   }
@@ -132,7 +136,7 @@ public final class RelayPlan {
     for (int member : members) {
       if (member != leader && isIncluded.test(member)) {
         boolean isDirect = maxGroupSize == 1 || hubs.isEmpty() || hubs.contains(member);
-        assignSupplier(member, isDirect ? leader : findLeastLoaded(hubs));
+        assignRelayParent(member, isDirect ? leader : findLeastLoaded(hubs));
       }
     }
   }
@@ -144,14 +148,16 @@ public final class RelayPlan {
         RegionGroups.splitMembers(epoch, idle.getMembers(), IDLE_GROUP_SIZE)) {
       int head = group.get(committee.getEngine().lane() % group.size());
       heads.add(head);
-      group.stream().filter(member -> member != head).forEach(member -> suppliers[member] = head);
+      group.stream()
+          .filter(member -> member != head)
+          .forEach(member -> relayParents[member] = head);
     }
     return heads;
   }
 
   /**
-   * Slot j supplies slot j of each other committee while it has room, so that a new roster moves
-   * few receivers.
+   * Slot j supplies slot j of each other committee while it has room, so that a new relay topology
+   * moves few receivers.
    */
   private void assignOutsiders(List<Integer> outsiders) {
     int copyCount = outsiders.size() + relays.stream().mapToInt(relay -> copyCounts[relay]).sum();
@@ -161,7 +167,7 @@ public final class RelayPlan {
       int slot = epoch.getCommittees().get(epoch.getLane(member)).getIndex(member);
       int home = committee.getMembers().get(slot % committee.getSize());
       if (getRoom(home) > 0 && listNearRelays(member).contains(home)) {
-        assignSupplier(member, home);
+        assignRelayParent(member, home);
       } else {
         unassigned.add(member);
       }
@@ -170,15 +176,15 @@ public final class RelayPlan {
     for (int member : unassigned) {
       int near = findNearRelay(member);
       if (near != NONE && getRoom(near) + shares[near] / REGIONAL_SLACK_DIVISOR > 0) {
-        assignSupplier(member, near);
+        assignRelayParent(member, near);
       } else {
         remote.add(member);
       }
     }
-    remote.forEach(member -> assignSupplier(member, findLeastLoaded(relays)));
+    remote.forEach(member -> assignRelayParent(member, findLeastLoaded(relays)));
   }
 
-  /** No weights give a relay more copies than the smallest roster would. */
+  /** No weights give a relay more copies than the smallest relay topology would. */
   private void divideCopies(int copyCount) {
     int maxShare = Math.ceilDiv(copyCount, getMinRelayCount(committee));
     for (int fullShare = 1, total = 0; total < copyCount; fullShare++) {
@@ -190,7 +196,9 @@ public final class RelayPlan {
     }
   }
 
-  /** Each member ranks the relays by a fixed hash, so it keeps its supplier while that has room. */
+  /**
+   * Each member ranks the relays by a fixed hash, so it keeps its relay parent while that has room.
+   */
   private int findNearRelay(int member) {
     List<Integer> near = listNearRelays(member);
     return near.stream()
@@ -211,9 +219,9 @@ public final class RelayPlan {
     return relaysByRegion.getOrDefault(getRegion(member), List.of());
   }
 
-  private void assignSupplier(int member, int supplier) {
-    suppliers[member] = supplier;
-    copyCounts[supplier]++;
+  private void assignRelayParent(int member, int relayParent) {
+    relayParents[member] = relayParent;
+    copyCounts[relayParent]++;
   }
 
   private int findLeastLoaded(List<Integer> candidates) {

@@ -47,7 +47,7 @@ final class RelayWeights {
     }
   }
 
-  /** Starts from the weights of the last roster, which may be another leader's. */
+  /** Starts from the weights of the last relay topology, which may be another leader's. */
   RelayWeights(List<Integer> inherited, int roundTripMs, long nowMs) {
     this.roundTripMs = roundTripMs;
     this.periodMs = PERIOD_ROUND_TRIPS * roundTripMs;
@@ -112,7 +112,7 @@ final class RelayWeights {
 
   /**
    * Takes the share of its copies that would remove its excess in two periods, at its trend. An
-   * excess of less than half a round trip is not worth a roster.
+   * excess of less than half a round trip is not worth a relay topology.
    */
   private void reduceWeight(Slot slot, int excessMs) {
     double expectedExcessMs = 2.0 * excessMs - slot.previousExcessMs;

@@ -44,7 +44,7 @@ final class IdleLinks implements CongestionControl {
   }
 
   @Override
-  public long getTransferSlackMs() {
+  public long getTransferTimeoutExtensionMs() {
     return 0;
   }
 }

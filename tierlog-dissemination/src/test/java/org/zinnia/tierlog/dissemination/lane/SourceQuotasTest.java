@@ -46,29 +46,29 @@ class SourceQuotasTest {
 
   @Test
   void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {
-    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    int relayParent = RelayPlan.createFirst(epoch, lane.getCommittee()).getRelayParent(0);
     for (int byteCount : List.of(Limits.MAX_BATCH_BYTES, 0)) {
       Batch junk = new Batch(SigningCluster.createHash(1), byteCount);
       for (ProposalRef parent = null; !lane.getChain().getNewest().equals(parent); ) {
         parent = lane.getChain().getNewest();
-        pushBatch(supplier, parent, junk);
+        pushBatch(relayParent, parent, junk);
       }
     }
     ProposalRef root = lane.getChain().getRoot();
-    assertThat(pushBatch(supplier, root, BatchBody.EMPTY.getBatch())).isFalse();
+    assertThat(pushBatch(relayParent, root, BatchBody.EMPTY.getBatch())).isFalse();
 
-    lane.followView(new View(1, lane.getCommittee().getCandidates(1).indexOf(supplier)));
+    lane.followView(new View(1, lane.getCommittee().getCandidates(1).indexOf(relayParent)));
 
-    assertThat(pushBatch(supplier, root, BatchBody.EMPTY.getBatch())).isTrue();
+    assertThat(pushBatch(relayParent, root, BatchBody.EMPTY.getBatch())).isTrue();
   }
 
-  /** Each block discards the supplier's branch, which frees its quota of unordered batches. */
+  /** Each block discards the relay parent's branch, which frees its quota of unordered batches. */
   @Test
-  void aSupplierOfBatchesThatAreNeverOrderedCannotFillTheDisk() {
-    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+  void aRelayParentOfBatchesThatAreNeverOrderedCannotFillTheDisk() {
+    int relayParent = RelayPlan.createFirst(epoch, lane.getCommittee()).getRelayParent(0);
     BatchBody junk =
         BatchBody.concatenate(
-            List.of(fixture.cluster.createBundle(new StreamId(supplier, 0), 5, 1, JUNK_BYTES)));
+            List.of(fixture.cluster.createBundle(new StreamId(relayParent, 0), 5, 1, JUNK_BYTES)));
 
     long storedBytes = 0;
     for (int nowMs = 0; nowMs < DURATION_MS; nowMs += 500) {
@@ -81,7 +81,7 @@ class SourceQuotasTest {
             fixture.cluster.createBatch(
                 lane.getIndex(), lane.getChain().getNewest(), junk.getBatch());
         dissemination.onMessage(
-            supplier,
+            relayParent,
             new PeerMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
             junk.getBundles());
       }
@@ -95,16 +95,16 @@ class SourceQuotasTest {
 
   @Test
   void aRelayIsNotChargedForTheBatchesOfAReplacedLeader() {
-    int supplier = RelayPlan.createFirst(epoch, lane.getCommittee()).getSupplier(0);
+    int relayParent = RelayPlan.createFirst(epoch, lane.getCommittee()).getRelayParent(0);
     lane.onCommitted(fixture.addBatch(lane.getIndex()));
     Batch junk = new Batch(SigningCluster.createHash(1), JUNK_BYTES);
     while (lane.getBacklogSize() < 2L * epoch.getParameters().laneWindowBytes()) {
-      assertThat(pushBatch(supplier, lane.getChain().getNewest(), junk)).isTrue();
+      assertThat(pushBatch(relayParent, lane.getChain().getNewest(), junk)).isTrue();
     }
     lane.onCommitted(fixture.addBatch(lane.getIndex(), lane.getChain().getRoot()));
     ProposalRef root = lane.getChain().getRoot();
     Batch empty = BatchBody.EMPTY.getBatch();
-    assertThat(pushBatch(supplier, root, empty)).isFalse();
+    assertThat(pushBatch(relayParent, root, empty)).isFalse();
 
     Proposal successor =
         new Proposal(
@@ -112,7 +112,7 @@ class SourceQuotasTest {
     lane.addBatch(0, successor, 0, List.of());
     lane.onCommitted(new LaneTip(successor.getRef(), fixture.cluster.certifyCommit(successor)));
 
-    assertThat(pushBatch(supplier, successor.getRef(), empty)).isTrue();
+    assertThat(pushBatch(relayParent, successor.getRef(), empty)).isTrue();
   }
 
   /** Returns whether the lane then holds the batch. */

@@ -38,7 +38,7 @@ class RelayPlanTest {
     assertThat(countMaxCopies(plan, _ -> true)).isLessThanOrEqualTo(14);
     assertThat(plan.listReceivers(leader)).hasSizeLessThanOrEqualTo(8);
     assertThat(plan.getRelays().stream().flatMap(relay -> plan.listReceivers(relay).stream()))
-        .filteredOn(member -> !getRegion(member).equals(getRegion(plan.getSupplier(member))))
+        .filteredOn(member -> !getRegion(member).equals(getRegion(plan.getRelayParent(member))))
         .hasSizeLessThanOrEqualTo(5);
   }
 
@@ -80,12 +80,12 @@ class RelayPlanTest {
 
     assertThat(after.listReceivers(hub)).hasSizeBetween(2, 4).noneMatch(committee::contains);
     assertThat(IntStream.range(0, MEMBER_COUNT))
-        .filteredOn(member -> before.getSupplier(member) != after.getSupplier(member))
+        .filteredOn(member -> before.getRelayParent(member) != after.getRelayParent(member))
         .hasSizeLessThan(30);
   }
 
   @Test
-  void noWeightsGiveARelayMoreThanTheSmallestRosterDoes() {
+  void noWeightsGiveARelayMoreThanTheSmallestTopologyDoes() {
     for (int victim : createPlan().getRelays()) {
       Collections.fill(weights, RelayRoles.MIN_WEIGHT);
       weights.set(committee.getIndex(victim), RelayRoles.MAX_WEIGHT);
@@ -109,7 +109,8 @@ class RelayPlanTest {
     for (int member = 0; member < MEMBER_COUNT; member++) {
       int maxHopCount = idleLanes.get(EPOCH.getLane(member)) ? 4 : 3;
       assertThat(
-              IntStream.iterate(member, hop -> hop >= 0, plan::getSupplier).limit(1 + maxHopCount))
+              IntStream.iterate(member, hop -> hop >= 0, plan::getRelayParent)
+                  .limit(1 + maxHopCount))
           .contains(leader);
     }
     return plan;

@@ -33,7 +33,7 @@ class RelayWeightsTest {
   }
 
   @Test
-  void settledWeightsRarelyNeedANewRoster() {
+  void settledWeightsRarelyNeedANewTopology() {
     runProposals(4000, this::advanceQueue);
     int changeCount = 0;
     for (int elapsedMs = 0; elapsedMs < 60_000; elapsedMs += INTERVAL_MS) {

@@ -24,7 +24,7 @@ final class RoundSource implements AutoCloseable {
   /** Without {@code --rate}, blocks have the size that this rate would give them. */
   private static final int UNPACED_RATE_PER_S = 1_000_000;
 
-  /** Five rounds are in flight, and a replica takes three windows from one supplier. */
+  /** Five rounds are in flight, and a replica takes three windows from one relay parent. */
   private static final int ROUNDS_PER_LANE_WINDOW = 2;
 
   private static final int PREPARED_ROUNDS = 3;

@@ -33,8 +33,8 @@ import org.zinnia.tierlog.server.transport.TransportSettings;
 
 /**
  * The members that the measured replica exchanges batches and votes with: both of its leaders, its
- * supplier in each other lane, the receivers of its relay, and a quorum of its committee. Each has
- * a production transport. They answer no request but the check of its disk.
+ * relay parent in each other lane, the receivers of its relay, and a quorum of its committee. Each
+ * has a production transport. They answer no request but the check of its disk.
  */
 final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(60);
@@ -68,7 +68,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
           openTransport(
               committee.contains(measuredMember)
                   ? committee.getLeader(View.FIRST)
-                  : RelayPlan.createFirst(epoch, committee).getSupplier(measuredMember)));
+                  : RelayPlan.createFirst(epoch, committee).getRelayParent(measuredMember)));
     }
     for (int receiver : listReceivers(epoch, measuredMember)) {
       openTransport(receiver);
@@ -90,7 +90,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   private static List<Integer> listReceivers(Epoch epoch, int relay) {
     RelayPlan plan = RelayPlan.createFirst(epoch, epoch.getCommittees().get(epoch.getLane(relay)));
     return epoch.getValidators().getMembers().stream()
-        .filter(member -> plan.getSupplier(member) == relay)
+        .filter(member -> plan.getRelayParent(member) == relay)
         .toList();
   }
 

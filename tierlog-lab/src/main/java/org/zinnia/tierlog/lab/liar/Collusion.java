@@ -8,8 +8,8 @@ import org.zinnia.tierlog.core.port.Network;
 
 /**
  * What every liar does for the others. It neither reports nor records evidence or governance, and
- * it keeps a lying leader in office: it never complains about one, and as a candidate it answers a
- * complaint, which ends the sender's sweep, but does not count it.
+ * it keeps a lying leader in office: it never votes to replace one, and as a candidate it answers a
+ * timeout vote, which ends the sender's sweep, but does not count it.
  */
 final class Collusion extends Behavior {
   private final boolean protectsLeaders;
@@ -31,8 +31,10 @@ final class Collusion extends Behavior {
     if (!isSuppressed(message.getMessage())) {
       return true;
     }
-    if (message.getMessage() instanceof PeerMessage.Agreement(EngineMessage.Complaint complaint)) {
-      next.send(sender, new PeerMessage.Agreement(new EngineMessage.Report(complaint.progress())));
+    if (message.getMessage()
+        instanceof PeerMessage.Agreement(EngineMessage.TimeoutVote timeoutVote)) {
+      next.send(
+          sender, new PeerMessage.Agreement(new EngineMessage.Report(timeoutVote.progress())));
     }
     return false;
   }
@@ -49,9 +51,9 @@ final class Collusion extends Behavior {
       return protectsLeaders;
     }
     if (protectsLeaders
-        && message instanceof PeerMessage.Agreement(EngineMessage.Complaint complaint)
-        && !context.isHonest(context.getLeader(complaint.getEngine()))) {
-      context.reportDeviation(Deviation.SUPPRESSED_COMPLAINT);
+        && message instanceof PeerMessage.Agreement(EngineMessage.TimeoutVote timeoutVote)
+        && !context.isHonest(context.getLeader(timeoutVote.getEngine()))) {
+      context.reportDeviation(Deviation.SUPPRESSED_TIMEOUT_VOTE);
       return true;
     }
     return false;

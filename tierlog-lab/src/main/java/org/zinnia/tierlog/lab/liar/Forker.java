@@ -17,8 +17,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Shows some honest members a {@link ShadowBranch} instead of an engine's real chain. A leader can
- * do so in any engine. Where the coalition holds a committee's quorum, each of its suppliers can
- * too, with certificates.
+ * do so in any engine. Where the coalition holds a committee's quorum, each of its relay parents
+ * can too, with certificates.
  */
 abstract class Forker extends Behavior {
   private final Map<EngineId, ShadowBranch> branches = new HashMap<>();

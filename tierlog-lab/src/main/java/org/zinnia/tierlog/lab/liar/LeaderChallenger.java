@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.consensus.message.ComplaintCertificate;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
@@ -20,15 +20,15 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Complains about every leader each round trip, claims every round for which it has seen a
- * complaint certificate, and proposes nothing in the views that it wins. A claim deposes any leader
- * with a higher candidate number in the same round.
+ * Votes to replace every leader each round trip, claims every round for which it has seen a timeout
+ * certificate, and proposes nothing in the views that it wins. A claim deposes any leader with a
+ * higher candidate number in the same round.
  */
 final class LeaderChallenger extends Behavior {
   private static final int CANDIDATE_COUNT = 8;
 
   private final Deadline nextChallenge;
-  private final Map<EngineId, ComplaintCertificate> complaints = new HashMap<>();
+  private final Map<EngineId, TimeoutCertificate> timeoutVotes = new HashMap<>();
 
   LeaderChallenger(LiarContext context, Network next) {
     super(context, next);
@@ -62,21 +62,22 @@ final class LeaderChallenger extends Behavior {
   void poll() {
     Epoch epoch = context.getEpoch();
     if (nextChallenge.restartIfExpired(epoch.getParameters().roundTripMs())) {
-      complaints.keySet().removeIf(engine -> engine.epoch() != epoch.getNumber());
+      timeoutVotes.keySet().removeIf(engine -> engine.epoch() != epoch.getNumber());
       challengeLeader(epoch.getValidators(), context.getStatus().topLayerView().round());
       challengeLeader(epoch.getCommittees().get(context.getStatus().lane()), 0);
     }
   }
 
   private void observeMessage(PeerMessage message) {
-    ComplaintCertificate certificate =
+    TimeoutCertificate certificate =
         switch (message) {
-          case PeerMessage.Agreement(EngineMessage.NewView newView) -> newView.complaints();
-          case PeerMessage.Agreement(EngineMessage.Report report) -> report.progress().complaints();
+          case PeerMessage.Agreement(EngineMessage.NewView newView) -> newView.timeoutVotes();
+          case PeerMessage.Agreement(EngineMessage.Report report) ->
+              report.progress().timeoutVotes();
           default -> null;
         };
     if (certificate != null) {
-      complaints.merge(
+      timeoutVotes.merge(
           certificate.statement().engine(),
           certificate,
           (known, seen) -> seen.getNextRound() > known.getNextRound() ? seen : known);
@@ -86,16 +87,16 @@ final class LeaderChallenger extends Behavior {
   /** Both messages carry the genesis certificate, which asks validators to give up their locks. */
   private void challengeLeader(ValidatorSet validators, long knownRound) {
     int self = context.getSelf();
-    ComplaintCertificate certificate = complaints.get(validators.getEngine());
+    TimeoutCertificate certificate = timeoutVotes.get(validators.getEngine());
     long round = Math.max(knownRound, certificate == null ? 0 : certificate.getNextRound());
     QuorumCertificate genesis = validators.getGenesisCertificate();
     Bytes signature =
         context.signStatement(
-            self, validators, new ComplaintStatement(validators.getEngine(), round));
+            self, validators, new TimeoutStatement(validators.getEngine(), round));
     sendToOthers(
         validators.getCandidates(round + 1).stream().limit(CANDIDATE_COUNT).toList(),
-        new EngineMessage.Complaint(round, signature, new Progress(genesis, null, null)));
-    context.reportDeviation(Deviation.FALSE_COMPLAINT);
+        new EngineMessage.TimeoutVote(round, signature, new Progress(genesis, null, null)));
+    context.reportDeviation(Deviation.FALSE_TIMEOUT_VOTE);
     if (round > 0) {
       sendToOthers(
           List.of(context.getLeader(validators.getEngine())),

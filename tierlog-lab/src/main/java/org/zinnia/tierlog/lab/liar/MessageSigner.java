@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ComplaintStatement;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.ordering.block.BroadcastSignatures;
@@ -52,11 +52,11 @@ final class MessageSigner {
     return switch (value) {
       case EngineMessage.Vote vote -> signStatement(vote, vote.statement());
       case EngineMessage.ViewAnswer answer -> signStatement(answer, answer.statement());
-      case EngineMessage.Complaint complaint ->
+      case EngineMessage.TimeoutVote timeoutVote ->
           signStatement(
-              complaint, new ComplaintStatement(complaint.getEngine(), complaint.round()));
-      case PeerMessage.RelayRoster roster ->
-          replaceField(roster, replySigner.sign(roster.createMessage(context.getEpoch())));
+              timeoutVote, new TimeoutStatement(timeoutVote.getEngine(), timeoutVote.round()));
+      case PeerMessage.RelayTopology topology ->
+          replaceField(topology, replySigner.sign(topology.createMessage(context.getEpoch())));
       case PeerMessage.GroupBroadcast broadcast ->
           new PeerMessage.GroupBroadcast(
               context.getSelf(),

@@ -47,7 +47,7 @@ final class LeaderChangeLog implements Observer {
     }
   }
 
-  /** A proposal opens no round, since a lying supplier can forge a batch of any view. */
+  /** A proposal opens no round, since a lying relay parent can forge a batch of any view. */
   @Override
   public void onProposalAppended(Machine machine, Proposal proposal) {
     Map<Long, Round> rounds = roundsByEngine.get(proposal.getEngine());

@@ -31,7 +31,8 @@ import org.zinnia.tierlog.replica.ReplicaStatus;
 /** Does what docs/recovery.md asks of the members after a loss of disks, and only that. */
 final class SimulatedOperators {
   /**
-   * Covers several rounds of the longest timeout, which grows while untrusted replicas complain.
+   * Covers several rounds of the longest timeout, which grows while untrusted replicas send timeout
+   * votes.
    */
   private static final int TIMEOUT_IN_BASE_TIMEOUTS = 80;
 

@@ -114,7 +114,7 @@ final class TracePrinter implements Observer {
       case EngineMessage.Propose m -> formatProposal(m.proposal());
       case EngineMessage.Vote m -> " " + m.statement().view() + " " + m.statement().proposal();
       case EngineMessage.Heartbeat m -> formatCertificate(m.highest());
-      case EngineMessage.Complaint m ->
+      case EngineMessage.TimeoutVote m ->
           " round " + m.round() + formatCertificate(m.progress().highest());
       case EngineMessage.RoundStart m -> formatProgress(m.progress());
       case EngineMessage.Report m -> formatProgress(m.progress());
@@ -140,7 +140,9 @@ final class TracePrinter implements Observer {
 
   private static String formatProgress(Progress progress) {
     return formatCertificate(progress.highest())
-        + (progress.complaints() == null ? "" : " round " + progress.complaints().getNextRound());
+        + (progress.timeoutVotes() == null
+            ? ""
+            : " round " + progress.timeoutVotes().getNextRound());
   }
 
   private static String formatCertificate(@Nullable QuorumCertificate certificate) {

@@ -37,7 +37,7 @@ class DisseminationTest {
   private static final class TrafficCounter implements Observer {
     final Map<Integer, Long> batchBytesBySender = new HashMap<>();
     final Map<ProposalRef, Integer> sizesByBatch = new HashMap<>();
-    final Set<PeerMessage> rosters = new HashSet<>();
+    final Set<PeerMessage> topologies = new HashSet<>();
     long pulledBytes;
 
     @Override
@@ -47,8 +47,8 @@ class DisseminationTest {
         batchBytesBySender.merge(machine.getMember(), byteCount, Long::sum);
         sizesByBatch.put(batch.proposal().getRef(), batch.body().getLength());
         pulledBytes += batch.pulled() ? byteCount : 0;
-      } else if (message instanceof PeerMessage.RelayRoster) {
-        rosters.add(message);
+      } else if (message instanceof PeerMessage.RelayTopology) {
+        topologies.add(message);
       }
     }
 
@@ -61,7 +61,7 @@ class DisseminationTest {
     void reset() {
       batchBytesBySender.clear();
       sizesByBatch.clear();
-      rosters.clear();
+      topologies.clear();
       pulledBytes = 0;
     }
   }
@@ -114,7 +114,7 @@ class DisseminationTest {
   }
 
   @Test
-  void shortPausesOfHubsLeaveTheRosterUnchanged() {
+  void shortPausesOfHubsLeaveTheTopologyUnchanged() {
     addLargeClient();
     measureTraffic();
 
@@ -125,7 +125,7 @@ class DisseminationTest {
       cluster.getScheduler().runFor(800);
     }
 
-    assertThat(counter.rosters).hasSize(1);
+    assertThat(counter.topologies).hasSize(1);
   }
 
   private void addLargeClient() {

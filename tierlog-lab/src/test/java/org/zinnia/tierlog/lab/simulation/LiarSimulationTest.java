@@ -72,9 +72,9 @@ class LiarSimulationTest {
         Arguments.of(
             Lie.DEMAND_LEADER_CHANGE,
             Placement.EVEN,
-            List.of(Deviation.FALSE_COMPLAINT, Deviation.FALSE_VIEW_CLAIM)),
+            List.of(Deviation.FALSE_TIMEOUT_VOTE, Deviation.FALSE_VIEW_CLAIM)),
         Arguments.of(
-            Lie.DEMAND_LEADER_CHANGE, Placement.PACKED, List.of(Deviation.FALSE_COMPLAINT)),
+            Lie.DEMAND_LEADER_CHANGE, Placement.PACKED, List.of(Deviation.FALSE_TIMEOUT_VOTE)),
         Arguments.of(
             Lie.CENSOR,
             Placement.EVEN,

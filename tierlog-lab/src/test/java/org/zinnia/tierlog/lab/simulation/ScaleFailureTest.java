@@ -74,7 +74,7 @@ class ScaleFailureTest {
       if (message instanceof PeerMessage.Agreement(EngineMessage inner)) {
         viewChangeCount +=
             switch (inner) {
-              case EngineMessage.Complaint _,
+              case EngineMessage.TimeoutVote _,
                   EngineMessage.RoundStart _,
                   EngineMessage.Report _,
                   EngineMessage.NewView _,

@@ -224,7 +224,7 @@ final class StreamRouter {
     long doubledMs =
         (long) Math.scalb((double) timing.batchingTimeoutMs(), stream.getMoveCount() - 1);
     return Math.min(
-        doubledMs + TRANSFERS_PER_BUNDLE * flow.getTransferSlackMs(),
+        doubledMs + TRANSFERS_PER_BUNDLE * flow.getTransferTimeoutExtensionMs(),
         Timing.computeMaxTransferMs(byteCount));
   }
 

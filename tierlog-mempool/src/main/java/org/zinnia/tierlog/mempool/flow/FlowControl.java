@@ -69,7 +69,7 @@ public final class FlowControl implements CongestionControl {
 
   private OptionalInt cpuPercent = OptionalInt.empty();
   private long cpuSampledMs;
-  private long transferSlackMs;
+  private long transferTimeoutExtensionMs;
   private long uploadQueueExpiryMs = Long.MIN_VALUE;
 
   /** Until then, a queue on the links has refuted the initial rate. */
@@ -263,12 +263,12 @@ public final class FlowControl implements CongestionControl {
   }
 
   @Override
-  public long getTransferSlackMs() {
-    return transferSlackMs;
+  public long getTransferTimeoutExtensionMs() {
+    return transferTimeoutExtensionMs;
   }
 
-  public void setTransferSlackMs(long slackMs) {
-    transferSlackMs = slackMs;
+  public void setTransferTimeoutExtensionMs(long slackMs) {
+    transferTimeoutExtensionMs = slackMs;
   }
 
   public boolean isCpuBusy() {

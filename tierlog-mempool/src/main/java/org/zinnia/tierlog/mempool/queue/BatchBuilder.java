@@ -104,7 +104,7 @@ final class BatchBuilder {
   /**
    * Only the leader sees its queue. Its notice arrives before any entry replica's timeout. A leader
    * without a quorum sends none, so that its streams leave. One without bundles withdraws the
-   * notice, or its validators would complain that it commits too little.
+   * notice, or its validators would send timeout votes that it commits too little.
    */
   void announceOverload() {
     if (pacer == null || !hasQuorum) {

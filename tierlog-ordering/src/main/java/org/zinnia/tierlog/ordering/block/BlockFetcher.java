@@ -19,7 +19,8 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  * Fetches the blocks that this replica lacks into its inbox.
  *
  * <p>It also keeps the replica current while the leader commits without sending it anything. One
- * replica's complaints cannot replace such a leader, so it polls a peer for as long as that helps.
+ * replica's timeout votes cannot replace such a leader, so it polls a peer for as long as that
+ * helps.
  */
 final class BlockFetcher {
   private final RandomGenerator random;

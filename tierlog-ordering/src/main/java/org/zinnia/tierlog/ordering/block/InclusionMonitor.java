@@ -101,7 +101,7 @@ final class InclusionMonitor {
         chain.getProposedTip(lane.getIndex()).height()
             >= commits.getFirst().certificate().getCommitted().height();
     if (!isProposed && takeReminder(sinceMs, queue.nextReminder())) {
-      // Most certificates are never verified, but a complaint must not rest on a forged one.
+      // Most certificates are never verified, but a timeout vote must not rest on a forged one.
       if (!lane.verifyCertificate(newest)) {
         commits.clear();
         return false;
@@ -113,7 +113,8 @@ final class InclusionMonitor {
 
   /**
    * Returns whether any of {@code reports} is overdue. Only this replica may know of them, so the
-   * leader gets them at once, and with each reminder so do neighbours, until a quorum can complain.
+   * leader gets them at once, and with each reminder so do neighbours, until a quorum can send
+   * timeout votes.
    */
   boolean pollReports(int leader, List<PeerMessage> reports) {
     if (reports.size() != reportCount) {

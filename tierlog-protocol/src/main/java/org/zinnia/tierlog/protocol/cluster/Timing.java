@@ -7,13 +7,13 @@ import org.zinnia.tierlog.protocol.Checks;
  * before a costlier one starts, and the constructor checks that order.
  *
  * @param roundTripMs a bound on a request and its answer
- * @param laneTimeoutMs how long a lane may take to commit before its validators complain
+ * @param laneTimeoutMs how long a lane may take to commit before its validators send timeout votes
  * @param hubTimeoutMs how long tier 2's leader waits for a vote or a status before it asks directly
  * @param idleBlockIntervalMs the time between the empty blocks of an idle log
  * @param proposalTimeoutMs how long a replica waits for a block before it bypasses its hub
- * @param blockTimeoutMs how long tier 2 may go without a commit before replicas complain
+ * @param blockTimeoutMs how long tier 2 may go without a commit before replicas send timeout votes
  * @param orderReminderMs how long a committed batch stays unordered before the leader is told of it
- * @param orderDeadlineMs how long it stays unordered before replicas complain
+ * @param orderDeadlineMs how long it stays unordered before replicas send timeout votes
  * @param laneIntervalMs the time between a lane's batches
  * @param repairDelayMs how long a replica waits for the relay before it fetches a missing batch
  * @param requestTimeoutMs how long it waits for an answer before it asks another peer

@@ -7,7 +7,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 
 /**
  * The frames that take an idle bulk connection through TCP's slow start, once. Without them a new
- * leader's or supplier's first batches need several round trips. See journal/fault-onset.md.
+ * leader's or relay parent's first batches need several round trips. See journal/fault-onset.md.
  */
 final class Padding {
   /** No message has type 0. */

@@ -47,8 +47,9 @@ public final class Transport implements Network {
   private volatile boolean isListening;
 
   /**
-   * The links of one traffic class. A replica has one supplier in each committee, so the links are
-   * spread over the event loops by the peers' lanes in {@code epoch}. They do not move afterwards.
+   * The links of one traffic class. A replica has one relay parent in each committee, so the links
+   * are spread over the event loops by the peers' lanes in {@code epoch}. They do not move
+   * afterwards.
    */
   private record Links(SendQueues queues, List<LinkGroup> groups, Epoch epoch) {
     LinkGroup getGroup(int peer) {

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -17,8 +17,8 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
-/** The verified rosters of one lane whose batches may still be on their way. */
-public final class RosterHistory {
+/** The verified relay topologies of one lane whose batches may still be on their way. */
+public final class RelayTopologyHistory {
   private static final int MAX_ROUTE_COUNT = 32;
 
   private final int self;
@@ -27,18 +27,18 @@ public final class RosterHistory {
   private final ValidatorSet committee;
   private final NavigableMap<Rank, Route> routes = new TreeMap<>();
 
-  /** The members that have sent an invalid roster, and get no further signature check. */
+  /** The members that have sent an invalid relay topology, and get no further signature check. */
   private final BitSet faultySenders = new BitSet();
 
   /**
-   * This replica's part in a roster's plan.
+   * This replica's part in a relay topology's plan.
    *
-   * @param roster absent for the plan that an epoch starts with
+   * @param topology absent for the plan that an epoch starts with
    */
   record Route(
-      @Nullable RelayRoster roster, RelayPlan plan, int supplier, List<Integer> receivers) {}
+      @Nullable RelayTopology topology, RelayPlan plan, int relayParent, List<Integer> receivers) {}
 
-  public RosterHistory(
+  public RelayTopologyHistory(
       int self, MisbehaviorRecord misbehavior, Epoch epoch, ValidatorSet committee) {
     this.self = self;
     this.misbehavior = misbehavior;
@@ -49,7 +49,7 @@ public final class RosterHistory {
         createRoute(null, RelayPlan.createFirst(epoch, committee)));
   }
 
-  /** Returns the highest view that a roster has proved. */
+  /** Returns the highest view that a relay topology has proved. */
   public View getLatestView() {
     return routes.lastKey().view();
   }
@@ -58,44 +58,46 @@ public final class RosterHistory {
     return routes.lastEntry().getValue();
   }
 
-  /** Returns the route of a batch. One that is older than every kept roster gets the oldest. */
+  /**
+   * Returns the route of a batch. One that is older than every kept relay topology gets the oldest.
+   */
   Route getRoute(Proposal batch) {
     Map.Entry<Rank, Route> entry = routes.floorEntry(new Rank(batch.getView(), batch.getHeight()));
     return (entry == null ? routes.firstEntry() : entry).getValue();
   }
 
-  /** Returns the members of this lane's committee that its latest roster calls absent. */
+  /** Returns the members of this lane's committee that its latest relay topology calls absent. */
   IntStream streamAbsentMembers() {
-    RelayRoster roster = getLatest().roster();
-    return roster == null
+    RelayTopology topology = getLatest().topology();
+    return topology == null
         ? IntStream.empty()
-        : roster.roles().absentMembers().stream().filter(committee::contains);
+        : topology.roles().absentMembers().stream().filter(committee::contains);
   }
 
-  public boolean isSupplier(int member) {
-    return routes.values().stream().anyMatch(route -> route.supplier() == member);
+  public boolean isRelayParent(int member) {
+    return routes.values().stream().anyMatch(route -> route.relayParent() == member);
   }
 
-  /** Keeps a roster if it is new and valid. */
-  public void addRoster(int sender, RelayRoster roster) {
-    Rank rank = roster.getRank(epoch);
+  /** Keeps a relay topology if it is new and valid. */
+  public void addTopology(int sender, RelayTopology topology) {
+    Rank rank = topology.getRank(epoch);
     if (!rank.isAbove(routes.firstKey()) || routes.containsKey(rank) || faultySenders.get(sender)) {
       return;
     }
     int leader = committee.getLeader(rank.view());
-    if (sender != self && !isValid(roster, leader)) {
+    if (sender != self && !isValid(topology, leader)) {
       faultySenders.set(sender);
-      misbehavior.reportMisbehavior(sender, "invalid roster for " + committee.getEngine());
+      misbehavior.reportMisbehavior(sender, "invalid relay topology for " + committee.getEngine());
       return;
     }
-    RelayPlan plan = new RelayPlan(epoch, committee, leader, roster.roles());
-    routes.put(rank, createRoute(roster, plan));
+    RelayPlan plan = new RelayPlan(epoch, committee, leader, topology.roles());
+    routes.put(rank, createRoute(topology, plan));
     if (routes.size() > MAX_ROUTE_COUNT) {
       routes.pollFirstEntry();
     }
   }
 
-  /** Drops the rosters that apply only to batches below {@code ordered}. */
+  /** Drops the relay topologies that apply only to batches below {@code ordered}. */
   public void removeBelow(Rank ordered) {
     Rank current = routes.floorKey(ordered);
     if (current != null) {
@@ -103,31 +105,33 @@ public final class RosterHistory {
     }
   }
 
-  private boolean isValid(RelayRoster roster, int leader) {
-    BitSet slots = roster.roles().relaySlots();
+  private boolean isValid(RelayTopology topology, int leader) {
+    BitSet slots = topology.roles().relaySlots();
     return leader >= 0
         && slots.length() <= committee.getSize()
-        && roster.roles().weights().size() == committee.getSize()
+        && topology.roles().weights().size() == committee.getSize()
         && slots.cardinality() >= RelayPlan.getMinRelayCount(committee)
         && !slots.get(committee.getIndex(leader))
         && epoch
             .getCrypto()
             .ed25519()
             .verify(
-                epoch.getMember(leader).replyKey(), roster.createMessage(epoch), roster.signature())
-        && isProven(roster.viewCertificate());
+                epoch.getMember(leader).replyKey(),
+                topology.createMessage(epoch),
+                topology.signature())
+        && isProven(topology.viewCertificate());
   }
 
   private boolean isProven(@Nullable ViewCertificate certificate) {
     return certificate == null
         || routes.values().stream()
-            .map(Route::roster)
+            .map(Route::topology)
             .filter(Objects::nonNull)
             .anyMatch(known -> certificate.equals(known.viewCertificate()))
         || committee.verifyCertificate(certificate);
   }
 
-  private Route createRoute(@Nullable RelayRoster roster, RelayPlan plan) {
-    return new Route(roster, plan, plan.getSupplier(self), plan.listReceivers(self));
+  private Route createRoute(@Nullable RelayTopology topology, RelayPlan plan) {
+    return new Route(topology, plan, plan.getRelayParent(self), plan.listReceivers(self));
   }
 }

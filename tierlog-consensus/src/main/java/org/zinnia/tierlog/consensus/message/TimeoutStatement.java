@@ -9,18 +9,18 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 
 /** States that the signer sees no acceptable progress in {@code round}. It is not binding. */
-public record ComplaintStatement(EngineId engine, long round) implements Statement {
-  public ComplaintStatement {
+public record TimeoutStatement(EngineId engine, long round) implements Statement {
+  public TimeoutStatement {
     Checks.checkRange("round", round, 0, Limits.MAX_COUNTER - 1);
   }
 
-  public static ComplaintStatement decode(Decoder decoder) {
-    return new ComplaintStatement(EngineId.decode(decoder), decoder.readLong());
+  public static TimeoutStatement decode(Decoder decoder) {
+    return new TimeoutStatement(EngineId.decode(decoder), decoder.readLong());
   }
 
   @Override
   public Domain getDomain() {
-    return Domain.COMPLAINT;
+    return Domain.TIMEOUT_VOTE;
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
  * view change discards batches, which adds to the load. Overload alone earns nothing, since liars
  * can claim it. Each view change that has failed to end it earns half a timeout.
  */
-final class OverloadSlack {
+final class OverloadTimeoutExtension {
   private static final int MAX_VIEW_CHANGE_COUNT = 14;
 
   /** The view changes are forgotten after this long without overload or a further one. */
@@ -18,7 +18,7 @@ final class OverloadSlack {
   private final Deadline reset;
   private int viewChangeCount;
 
-  OverloadSlack(int timeoutMs, BooleanSupplier isOverloaded, StepClock clock) {
+  OverloadTimeoutExtension(int timeoutMs, BooleanSupplier isOverloaded, StepClock clock) {
     this.timeoutMs = timeoutMs;
     this.isOverloaded = isOverloaded;
     this.reset = new Deadline(clock);
@@ -29,8 +29,8 @@ final class OverloadSlack {
     postponeReset();
   }
 
-  /** Samples the overload, and returns the current slack. */
-  long pollSlackMs() {
+  /** Samples the overload, and returns the current timeout extension. */
+  long pollExtensionMs() {
     if (reset.hasExpired() || !isOverloaded.getAsBoolean()) {
       return 0;
     }

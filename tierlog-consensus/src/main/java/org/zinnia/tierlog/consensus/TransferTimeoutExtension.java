@@ -6,17 +6,17 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * The extra time that a lane's leader gets while it says that a batch is in transit. A bundle
  * cannot be split, so on a slow link every leader needs longer than a fixed timeout. The claim
  * alone earns nothing, since liars can make it. Each round that ends during a transfer triples the
- * slack.
+ * timeout extension.
  */
-final class TransferSlack {
+final class TransferTimeoutExtension {
   private static final int GROWTH_FACTOR = 3;
-  private static final int MAX_SLACK_TIMEOUTS = 64;
+  private static final int MAX_EXTENSION_TIMEOUTS = 64;
 
   /** A keepalive covers the next one, or else the batch's certificate and commit. */
   private static final int TRANSFER_TIMEOUTS = 2;
 
-  /** The slack outlasts the time in which a bundle reaches the next leader. */
-  private static final int RESET_TIMEOUTS = 2 * MAX_SLACK_TIMEOUTS;
+  /** The timeout extension outlasts the time in which a bundle reaches the next leader. */
+  private static final int RESET_TIMEOUTS = 2 * MAX_EXTENSION_TIMEOUTS;
 
   private final long timeoutMs;
   private final Deadline transferEnd;
@@ -27,9 +27,9 @@ final class TransferSlack {
   private final Deadline reset;
   private int transferBytes;
   private int lostBytes;
-  private long slackMs;
+  private long extensionMs;
 
-  TransferSlack(int timeoutMs, StepClock clock) {
+  TransferTimeoutExtension(int timeoutMs, StepClock clock) {
     this.timeoutMs = timeoutMs;
     this.transferEnd = new Deadline(clock);
     this.relayEnd = new Deadline(clock);
@@ -38,16 +38,17 @@ final class TransferSlack {
 
   /** Reports the leader's claim that a batch of {@code byteCount} still awaits its certificate. */
   void onKeepalive(int byteCount) {
-    slackMs = getEarnedSlackMs();
+    extensionMs = getEarnedExtensionMs();
     transferBytes = byteCount;
     transferEnd.restart(TRANSFER_TIMEOUTS * timeoutMs);
-    relayEnd.restart(TRANSFER_TIMEOUTS * (timeoutMs + slackMs));
+    relayEnd.restart(TRANSFER_TIMEOUTS * (timeoutMs + extensionMs));
     reset.restart(RESET_TIMEOUTS * timeoutMs);
   }
 
   void onNewRound() {
-    if (!transferEnd.hasExpired() && slackMs < getMaxSlackMs()) {
-      slackMs = Math.min(Math.max(GROWTH_FACTOR * slackMs, timeoutMs / 2), getMaxSlackMs());
+    if (!transferEnd.hasExpired() && extensionMs < getMaxExtensionMs()) {
+      extensionMs =
+          Math.min(Math.max(GROWTH_FACTOR * extensionMs, timeoutMs / 2), getMaxExtensionMs());
       lostBytes = transferBytes;
     }
     transferEnd.expire();
@@ -56,20 +57,20 @@ final class TransferSlack {
   /** A batch of a similar size that needed no keepalive shows that the links are fast enough. */
   void onCommitted(int byteCount) {
     if (byteCount > lostBytes / 2 && relayEnd.hasExpired()) {
-      slackMs = 0;
+      extensionMs = 0;
     }
   }
 
-  /** Returns the slack that a leader would get with a keepalive. */
-  long getEarnedSlackMs() {
-    return (slackMs == 0 || reset.hasExpired()) ? 0 : slackMs;
+  /** Returns the timeout extension that a leader would get with a keepalive. */
+  long getEarnedExtensionMs() {
+    return (extensionMs == 0 || reset.hasExpired()) ? 0 : extensionMs;
   }
 
-  long getSlackMs() {
-    return (slackMs == 0 || transferEnd.hasExpired()) ? 0 : slackMs;
+  long getExtensionMs() {
+    return (extensionMs == 0 || transferEnd.hasExpired()) ? 0 : extensionMs;
   }
 
-  private long getMaxSlackMs() {
-    return Math.min(Timing.computeMaxTransferMs(transferBytes), MAX_SLACK_TIMEOUTS * timeoutMs);
+  private long getMaxExtensionMs() {
+    return Math.min(Timing.computeMaxTransferMs(transferBytes), MAX_EXTENSION_TIMEOUTS * timeoutMs);
   }
 }

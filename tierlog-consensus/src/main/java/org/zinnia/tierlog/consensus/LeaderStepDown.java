@@ -5,7 +5,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 
 /**
  * Ends one view without waiting for a timeout. Its leader resigns, and so asks all validators to
- * complain, in three cases:
+ * send timeout votes, in three cases:
  *
  * <ul>
  *   <li>It has restarted, and so cannot propose in the view again.
@@ -15,7 +15,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
  *       against candidate 0.
  * </ul>
  */
-final class Handover {
+final class LeaderStepDown {
   private final EngineConfig config;
   private final Peers peers;
   private final View view;
@@ -30,7 +30,7 @@ final class Handover {
   private boolean isConflictReported;
   private long resignedRound = -1;
 
-  Handover(EngineConfig config, Peers peers, StepClock clock, View view) {
+  LeaderStepDown(EngineConfig config, Peers peers, StepClock clock, View view) {
     this.config = config;
     this.peers = peers;
     this.view = view;

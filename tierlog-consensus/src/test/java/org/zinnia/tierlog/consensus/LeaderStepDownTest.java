@@ -14,7 +14,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
-class HandoverTest {
+class LeaderStepDownTest {
   private static final View HIGHER = new View(1, 0);
   private static final View WORKING = new View(1, 1);
 
@@ -25,12 +25,13 @@ class HandoverTest {
   @Test
   void aStrandedValidatorReportsItsViewOnceItsCandidateHasHadATimeout() {
     ValidatorFixture fixture = createFixture(new View(1, 2));
-    Handover handover = new Handover(fixture.config, fixture.createPeers(), fixture.clock, HIGHER);
+    LeaderStepDown stepDown =
+        new LeaderStepDown(fixture.config, fixture.createPeers(), fixture.clock, HIGHER);
 
-    handover.onLowerLeader(validators.getLeader(WORKING), WORKING);
+    stepDown.onLowerLeader(validators.getLeader(WORKING), WORKING);
     assertThat(fixture.host.takeSent(ViewConflict.class)).isEmpty();
     fixture.clock.setTime(TIMEOUT_MS, 0);
-    handover.onLowerLeader(validators.getLeader(WORKING), WORKING);
+    stepDown.onLowerLeader(validators.getLeader(WORKING), WORKING);
     assertThat(fixture.host.takeSent(ViewConflict.class)).hasSize(1);
   }
 
@@ -47,17 +48,17 @@ class HandoverTest {
   }
 
   @Test
-  void aResumedCandidateWaitsATimeoutBeforeItClaimsOrComplains() {
+  void aResumedCandidateWaitsATimeoutBeforeItClaimsOrSendsTimeoutVote() {
     ValidatorFixture fixture = createFixture(new View(1, 0));
     fixture.startEngine(RecoveryStage.NONCE_COMMITTED);
     fixture.clock.setTime(10L * TIMEOUT_MS, 0);
     fixture.pollUntilIdle();
-    assertThat(fixture.host.takeSent(EngineMessage.Complaint.class)).isEmpty();
+    assertThat(fixture.host.takeSent(EngineMessage.TimeoutVote.class)).isEmpty();
 
     fixture.deliver(
         fixture.others.getFirst(),
         new EngineMessage.RoundStart(
-            new Progress(fixture.genesis, null, fixture.certifyComplaints(0))));
+            new Progress(fixture.genesis, null, fixture.certifyTimeoutVotes(0))));
     assertThat(fixture.engine.getView()).isEqualTo(View.FIRST);
 
     fixture.runFor(TIMEOUT_MS);
@@ -67,17 +68,18 @@ class HandoverTest {
   @Test
   void aLeaderResignsOnlyForAHigherViewOfItsOwnRound() {
     ValidatorFixture fixture = createFixture(WORKING);
-    Handover handover = new Handover(fixture.config, fixture.createPeers(), fixture.clock, WORKING);
+    LeaderStepDown stepDown =
+        new LeaderStepDown(fixture.config, fixture.createPeers(), fixture.clock, WORKING);
 
-    handover.onConflict(new ViewConflict(engine, HIGHER));
+    stepDown.onConflict(new ViewConflict(engine, HIGHER));
     fixture.clock.setTime(TIMEOUT_MS, 0);
     for (View view : List.of(WORKING, new View(1, 2), new View(2, 0))) {
-      handover.onConflict(new ViewConflict(engine, view));
+      stepDown.onConflict(new ViewConflict(engine, view));
     }
-    handover.poll(1, true);
+    stepDown.poll(1, true);
     assertThat(fixture.host.takeSent(Resignation.class)).isEmpty();
-    handover.onConflict(new ViewConflict(engine, HIGHER));
-    handover.poll(1, true);
+    stepDown.onConflict(new ViewConflict(engine, HIGHER));
+    stepDown.poll(1, true);
     assertThat(fixture.host.takeSent(Resignation.class)).isNotEmpty();
   }
 
@@ -85,14 +87,15 @@ class HandoverTest {
   void aResignationCountsOnlyFromTheLeaderOfThisViewOrAHigherOne() {
     View lower = new View(1, 2);
     ValidatorFixture fixture = createFixture(new View(1, 3));
-    Handover handover = new Handover(fixture.config, fixture.createPeers(), fixture.clock, WORKING);
+    LeaderStepDown stepDown =
+        new LeaderStepDown(fixture.config, fixture.createPeers(), fixture.clock, WORKING);
 
-    handover.onResignation(validators.getLeader(lower), new Resignation(engine, lower), 1);
-    handover.onResignation(validators.getLeader(lower), new Resignation(engine, WORKING), 1);
-    assertThat(handover.hasLeaderResigned(1)).isFalse();
-    handover.onResignation(validators.getLeader(HIGHER), new Resignation(engine, HIGHER), 1);
-    assertThat(handover.hasLeaderResigned(1)).isTrue();
-    assertThat(handover.hasLeaderResigned(2)).isFalse();
+    stepDown.onResignation(validators.getLeader(lower), new Resignation(engine, lower), 1);
+    stepDown.onResignation(validators.getLeader(lower), new Resignation(engine, WORKING), 1);
+    assertThat(stepDown.hasLeaderResigned(1)).isFalse();
+    stepDown.onResignation(validators.getLeader(HIGHER), new Resignation(engine, HIGHER), 1);
+    assertThat(stepDown.hasLeaderResigned(1)).isTrue();
+    assertThat(stepDown.hasLeaderResigned(2)).isFalse();
   }
 
   /** Returns the validator that leads {@code view}. */

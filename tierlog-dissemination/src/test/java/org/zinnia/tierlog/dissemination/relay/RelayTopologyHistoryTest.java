@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayRoster;
+import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.message.RelayRoles;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
@@ -20,7 +20,7 @@ import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
-class RosterHistoryTest {
+class RelayTopologyHistoryTest {
   private static final View VIEW = new View(1, 0);
 
   private final SigningCluster cluster = new SigningCluster(14, 2);
@@ -28,48 +28,48 @@ class RosterHistoryTest {
   private final ValidatorSet committee = epoch.getCommittees().get(1 - epoch.getLane(0));
   private final List<Integer> members = committee.getMembers();
   private final int leader = committee.getLeader(VIEW);
-  private final RosterHistory history =
-      new RosterHistory(
+  private final RelayTopologyHistory history =
+      new RelayTopologyHistory(
           0, new LaneFixture(cluster, RecoveryMarker.NONE).misbehavior, epoch, committee);
 
   @Test
-  void onlyTheProvenLeaderCanChangeTheSupplier() {
-    int supplier = history.getLatest().supplier();
+  void onlyTheProvenLeaderCanChangeTheRelayParent() {
+    int relayParent = history.getLatest().relayParent();
     int follower = members.stream().filter(member -> member != leader).findFirst().orElseThrow();
-    BitSet relays = listSlotsExcept(leader, supplier);
+    BitSet relays = listSlotsExcept(leader, relayParent);
     BitSet oneRelay = relays.get(0, relays.nextSetBit(0) + 1);
     BitSet unknownRelay = listSlotsExcept(leader);
     unknownRelay.set(members.size());
     int quorum = committee.getQuorum();
-    List<RelayRoster> invalidRosters =
+    List<RelayTopology> invalidTopologies =
         List.of(
-            createRoster(follower, quorum, relays),
-            createRoster(leader, quorum - 1, relays),
-            createRoster(leader, quorum, oneRelay),
-            createRoster(leader, quorum, relays, members.size() - 1),
-            createRoster(leader, quorum, unknownRelay),
-            createRoster(leader, quorum, listSlotsExcept(supplier)));
+            createTopology(follower, quorum, relays),
+            createTopology(leader, quorum - 1, relays),
+            createTopology(leader, quorum, oneRelay),
+            createTopology(leader, quorum, relays, members.size() - 1),
+            createTopology(leader, quorum, unknownRelay),
+            createTopology(leader, quorum, listSlotsExcept(relayParent)));
 
-    for (int index = 0; index < invalidRosters.size(); index++) {
-      history.addRoster(members.get(index), invalidRosters.get(index));
-      assertThat(history.getLatest().roster()).as("roster %d", index).isNull();
+    for (int index = 0; index < invalidTopologies.size(); index++) {
+      history.addTopology(members.get(index), invalidTopologies.get(index));
+      assertThat(history.getLatest().topology()).as("relay topology %d", index).isNull();
     }
-    history.addRoster(members.getLast(), createRoster(leader, quorum, relays));
+    history.addTopology(members.getLast(), createTopology(leader, quorum, relays));
 
-    assertThat(history.getLatest().supplier()).isIn(members).isNotIn(supplier, leader);
+    assertThat(history.getLatest().relayParent()).isIn(members).isNotIn(relayParent, leader);
   }
 
   @Test
-  void aReplacedSupplierIsAcceptedUntilItsBatchesAreOrdered() {
-    int supplier = history.getLatest().supplier();
-    RelayRoster roster =
-        createRoster(leader, committee.getQuorum(), listSlotsExcept(leader, supplier));
-    history.addRoster(leader, roster);
+  void aReplacedRelayParentIsAcceptedUntilItsBatchesAreOrdered() {
+    int relayParent = history.getLatest().relayParent();
+    RelayTopology topology =
+        createTopology(leader, committee.getQuorum(), listSlotsExcept(leader, relayParent));
+    history.addTopology(leader, topology);
 
-    history.removeBelow(new Rank(View.FIRST, roster.firstHeight() + 1));
-    assertThat(history.isSupplier(supplier)).isTrue();
-    history.removeBelow(roster.getRank(epoch));
-    assertThat(history.isSupplier(supplier)).isFalse();
+    history.removeBelow(new Rank(View.FIRST, topology.firstHeight() + 1));
+    assertThat(history.isRelayParent(relayParent)).isTrue();
+    history.removeBelow(topology.getRank(epoch));
+    assertThat(history.isRelayParent(relayParent)).isFalse();
   }
 
   private BitSet listSlotsExcept(int... excludedMembers) {
@@ -81,11 +81,11 @@ class RosterHistoryTest {
     return slots;
   }
 
-  private RelayRoster createRoster(int signer, int viewSignerCount, BitSet relays) {
-    return createRoster(signer, viewSignerCount, relays, members.size());
+  private RelayTopology createTopology(int signer, int viewSignerCount, BitSet relays) {
+    return createTopology(signer, viewSignerCount, relays, members.size());
   }
 
-  private RelayRoster createRoster(
+  private RelayTopology createTopology(
       int signer, int viewSignerCount, BitSet relays, int weightCount) {
     QuorumCertificate base = committee.getGenesisCertificate();
     ViewStatement statement = new ViewStatement(VIEW, base.statement());
@@ -98,7 +98,9 @@ class RosterHistoryTest {
             Collections.nCopies(weightCount, RelayRoles.MAX_WEIGHT),
             new BitSet(),
             new BitSet());
-    RelayRoster roster = new RelayRoster(committee.getEngine(), certificate, 5, roles, Bytes.EMPTY);
-    return roster.withSignature(cluster.getEd25519Signer(signer).sign(roster.createMessage(epoch)));
+    RelayTopology topology =
+        new RelayTopology(committee.getEngine(), certificate, 5, roles, Bytes.EMPTY);
+    return topology.withSignature(
+        cluster.getEd25519Signer(signer).sign(topology.createMessage(epoch)));
   }
 }

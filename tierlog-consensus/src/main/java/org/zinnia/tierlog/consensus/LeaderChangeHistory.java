@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
 /** Remembers that a quorum has replaced this validator as its leader while it was committing. */
-final class DepositionRecord {
+final class LeaderChangeHistory {
   /** If a leader is replaced later than this after its last commit, the cause is an outage. */
   private static final int MAX_DELAY_TIMEOUTS = 3;
 
@@ -11,7 +11,7 @@ final class DepositionRecord {
   private final Deadline ledCommitExpiry;
   private final Deadline depositionExpiry;
 
-  DepositionRecord(int timeoutMs, StepClock clock) {
+  LeaderChangeHistory(int timeoutMs, StepClock clock) {
     this.timeoutMs = timeoutMs;
     this.ledCommitExpiry = new Deadline(clock);
     this.depositionExpiry = new Deadline(clock);

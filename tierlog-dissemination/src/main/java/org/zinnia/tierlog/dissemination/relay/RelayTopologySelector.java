@@ -19,9 +19,10 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * The leader of one view judges its members by their votes. Lag is measured from the certificates,
- * so a dead or paused member stops relaying, and a lane that is slow as a whole keeps its roster.
+ * so a dead or paused member stops relaying, and a lane that is slow as a whole keeps its relay
+ * topology.
  */
-final class RosterSelector {
+final class RelayTopologySelector {
   private static final long NO_VOTE = -1;
 
   private final int self;
@@ -43,7 +44,7 @@ final class RosterSelector {
   private long requiredHeight;
 
   /** Starts with the signers of {@code viewCertificate}, or with everyone in the first view. */
-  RosterSelector(
+  RelayTopologySelector(
       int self,
       StepClock clock,
       Epoch epoch,
@@ -74,7 +75,7 @@ final class RosterSelector {
     return view;
   }
 
-  /** Takes a vote without verifying it: a member can only put itself on the roster. */
+  /** Takes a vote without verifying it: a member can only put itself on the relay topology. */
   void onVote(int member, VoteStatement statement) {
     int slot = committee.getIndex(member);
     if (statement.view().equals(view)) {

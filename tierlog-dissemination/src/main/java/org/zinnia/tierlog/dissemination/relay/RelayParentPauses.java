@@ -9,16 +9,16 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /** Stops one lane's pushes to a replica that is catching up, and so cannot connect them. */
-public final class SupplierPauses {
+public final class RelayParentPauses {
   private final StepClock clock;
   private final Outbox outbox;
   private final long leaseMs;
   private final EngineId engine;
 
-  /** When each supplier was last asked to pause. */
+  /** When each relay parent was last asked to pause. */
   private final Map<Integer, Long> requestTimesMs = new LinkedHashMap<>();
 
-  public SupplierPauses(StepClock clock, Outbox outbox, Parameters parameters, EngineId engine) {
+  public RelayParentPauses(StepClock clock, Outbox outbox, Parameters parameters, EngineId engine) {
     this.clock = clock;
     this.outbox = outbox;
     this.leaseMs = Relay.getLeaseMs(parameters);
@@ -26,7 +26,7 @@ public final class SupplierPauses {
   }
 
   /** Answers a push. The first push after the lease renews it. */
-  public void pauseSupplier(int member) {
+  public void pauseRelayParent(int member) {
     Long requestedMs = requestTimesMs.get(member);
     if (requestedMs == null || clock.getNowMs() - requestedMs >= leaseMs) {
       requestTimesMs.put(member, clock.getNowMs());
