@@ -16,7 +16,7 @@ its measurements, and [settlement-rules.md](settlement-rules.md) the ledger's ru
 | `tierlog-application` | The interface | Nothing but the nullness annotations |
 | `tierlog-protocol`, package `state` | Pages, proofs, the schema table and feed batches: what a client verifies | The interface, for `Table`, `Query` and `Row` |
 | `tierlog-runtime` | The trie, transactions, feeds and the test kit | The protocol. Not the core, so an author's tests need no replica |
-| `tierlog-ledger` | The settlement application, the legacy ledger, and the adapter to `StateMachine` | The runtime and the core |
+| `tierlog-ledger` | The settlement application, the legacy ledger, and the adapter to `StateMachine` | The runtime, and the replica's executor |
 
 ## Decisions
 

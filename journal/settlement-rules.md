@@ -48,3 +48,9 @@ counter and keeps pages dense. The end-of-block hook releases at most 16,384 leg
 `SettlementPropertyTest` runs 20 seeds of 200 blocks against `ReferenceLedger`, which stores whole balances and derives what is held. After each block it compares every outcome,
 and every account through its proof. Independently of the model, it checks that each currency's total equals what was issued, that each balance equals the sum of the settled legs, and
 that each reservation ends once. The same author wrote the rules and the model, so they can share a misunderstanding.
+
+Four bugs were planted, one at a time. All 20 seeds caught each of three: no rollback after a rejection, a reservation that is not deleted, and a post without the other
+payer's signature. Five seeds caught a credit that ignores the reserved amount when it checks for overflow.
+
+Restricting plain transfers to the default currency was not enough for the gateway. With a participants file in euros and a default currency of dollars, it still answered a pacs.008
+with status 200. It now refuses the file, and `IsoCurrencyTest` covers that.
