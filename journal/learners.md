@@ -14,6 +14,8 @@ until the new replica had caught up (bug 61). A check before the record guarded 
 | How it follows | It pulls from a random voter each round trip | A position in the relay trees would put an unproven replica on the voters' path. The last helpful peer could keep it behind by short answers |
 | Its first vote | The process that signed the promotion votes at once | The usual recovery needs its nonce to commit, which three of five cannot do. With one member down, the promotion itself would then stop the log |
 
+The promotion's nonce is an ordinary start nonce, so a second formatted directory of the member sees that it is not the first, and does not resume from its disk.
+
 A lying learner could depose correct leaders with promotions that expire on their way. Voters therefore judge the leader only by a promotion that had half its lifetime left.
 
 **What stays of the check.** We first meant to delete it. It has two other jobs: an upgrade needs a quorum of staged builds, and removing two of seven members while two others

@@ -1,12 +1,13 @@
 package org.zinnia.tierlog.replica;
 
-import java.util.random.RandomGenerator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -21,15 +22,17 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 final class PromotionRequester {
   private final Keyring keys;
   private final Outbox outbox;
-  private final RandomGenerator random;
+  private final Function<EngineId, Nonce> nonceSource;
   private final Deadline nextRequest;
   private @Nullable Nonce nonce;
+  private long nonceEpoch;
   private long requestedHeight;
 
-  PromotionRequester(StepClock clock, Keyring keys, Outbox outbox, RandomGenerator random) {
+  PromotionRequester(
+      StepClock clock, Keyring keys, Outbox outbox, Function<EngineId, Nonce> nonceSource) {
     this.keys = keys;
     this.outbox = outbox;
-    this.random = random;
+    this.nonceSource = nonceSource;
     this.nextRequest = new Deadline(clock);
   }
 
@@ -41,8 +44,9 @@ final class PromotionRequester {
     if (committed.height() > requestedHeight
         && nextRequest.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
       requestedHeight = committed.height();
-      if (nonce == null) {
-        nonce = Nonce.draw(random);
+      if (nonce == null || nonceEpoch != epoch.getNumber()) {
+        nonceEpoch = epoch.getNumber();
+        nonce = nonceSource.apply(epoch.getValidators().getEngine());
       }
       Signer signer = keys.selectKeys(epoch.getConfiguration()).replySigner();
       Promotion promotion =

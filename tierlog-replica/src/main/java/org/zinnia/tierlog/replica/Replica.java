@@ -201,7 +201,7 @@ public final class Replica {
     this.termExchange = new TermExchange(clock, outbox, epochs, misbehavior, discardedLogFilter);
     this.termLease = new TermLease(keys.member(), epochs, clock, outbox);
     this.governance = new GovernanceAdmission(clock, outbox);
-    this.promotionRequester = new PromotionRequester(clock, keys, outbox, random);
+    this.promotionRequester = new PromotionRequester(clock, keys, outbox, diskTrust::drawNonce);
     this.startRegistry =
         new StartRegistry(keys, epochs, store, syncQueue, outbox, clock, diskTrust);
     this.nextEpochProbe = new Deadline(clock);

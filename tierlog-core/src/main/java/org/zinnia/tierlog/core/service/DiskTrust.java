@@ -75,7 +75,9 @@ public final class DiskTrust {
    * base is below this directory's last nonce does not count: its process must draw another.
    */
   public void inspectBlock(Proposal block) {
-    block.getNonces().forEach(nonce -> onRival(block, nonces.findRival(block, nonce)));
+    block
+        .listNoncesWithPromotion()
+        .forEach(nonce -> onRival(block, nonces.findRival(block, nonce)));
   }
 
   /** Does the same before {@code batch} is appended. */

@@ -184,6 +184,27 @@ class LearnerTest {
     new ProgressResumes(cluster).waitUntilSaved();
   }
 
+  /**
+   * The disk is as it was formatted, so only the promotion's nonce shows that it is not the first.
+   */
+  @Test
+  void aSecondFormattedDiskOfAPromotedMemberIsNotTrusted() {
+    spec = spec.withMachine(5, new ClusterSpec.MachineSpec(NEW_MEMBER, ServerHooks.NONE, true));
+    startCluster();
+    addLearner();
+    getMachine(3).killProcess();
+    getMachine(NEW_MEMBER).startProcess();
+    waitForPromotion();
+    getMachine(NEW_MEMBER).killProcess();
+    Machine second = cluster.getMachines().getLast();
+
+    second.startProcess();
+    cluster.getScheduler().runFor(TIMEOUT_MS);
+
+    assertThat(second.getStatus().lifecycle()).isEqualTo(ReplicaLifecycle.SYNCING);
+    assertThat(second.createRecoveryReport().isDiskTrusted()).isFalse();
+  }
+
   private void startCluster() {
     cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants, 0);
     cluster.getScheduler().runFor(4000);
