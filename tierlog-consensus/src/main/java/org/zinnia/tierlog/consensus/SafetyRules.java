@@ -185,6 +185,13 @@ final class SafetyRules {
   }
 
   private void update(EngineState next, Runnable onDurable) {
+    Checks.checkState(
+        !state.view().isAbove(next.view()), "view %s is below %s", next.view(), state.view());
+    Checks.checkState(
+        !next.lastVoted().view().isAbove(next.view()),
+        "the last vote %s is above view %s",
+        next.lastVoted(),
+        next.view());
     state = next;
     host.persist(next, onDurable);
   }

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -110,6 +111,7 @@ public final class LaneChain implements Chain {
 
   /** Adds a stored batch whose parent is held. */
   void add(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
+    Checks.checkState(holds(proposal.getParent()), "the parent of %s is not held", proposal);
     long size = HeldBatch.computeSize(proposal);
 
     StoredBatch stored = new StoredBatch(proposal.getEngine().lane(), proposal.getRef(), position);
@@ -123,6 +125,7 @@ public final class LaneChain implements Chain {
 
   /** Makes a held batch the root, and drops everything that does not descend from it. */
   void advanceRoot(ProposalRef tip) {
+    Checks.checkState(holds(tip), "the ordered batch %s is not held above %s", tip, root);
     rootSize += getSize(tip);
     for (HeldBatch batch : getPath(0, tip)) {
       batches.remove(batch.getRef().hash());

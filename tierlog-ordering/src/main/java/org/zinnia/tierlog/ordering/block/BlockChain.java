@@ -119,6 +119,7 @@ final class BlockChain implements Chain {
   }
 
   void add(Proposal proposal, LogState log) {
+    Checks.checkState(holds(proposal.getParent()), "the parent of %s is not held", proposal);
     nodes.put(
         proposal.getRef(),
         new Node(
@@ -129,6 +130,12 @@ final class BlockChain implements Chain {
 
   /** Commits a held child of the root, and drops every block that does not descend from it. */
   void advanceRoot(ProposalRef ref) {
+    Proposal proposal = getProposal(ref);
+    Checks.checkState(
+        proposal != null && proposal.getParent().equals(root.ref()),
+        "block %s is no held child of the committed block %s",
+        ref,
+        root.ref());
     root = getBlock(ref);
     counters.advance(root.log().nextSequences());
     for (Iterator<Node> iterator = nodes.values().iterator(); iterator.hasNext(); ) {
