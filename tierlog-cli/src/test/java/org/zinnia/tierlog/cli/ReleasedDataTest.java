@@ -132,7 +132,7 @@ class ReleasedDataTest {
         .hasMessageContaining("tierlog migrate");
 
     assertThat(cluster.migrateDirectory(2, "")).isTrue();
-    assertThat(cluster.migrateDirectory(2, " --restored")).isFalse();
+    assertThat(cluster.migrateDirectory(2, "")).isFalse();
 
     assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.NONE);
   }
@@ -141,6 +141,18 @@ class ReleasedDataTest {
   @Test
   void distrustsARestoredDirectory() throws IOException {
     assertThat(cluster.migrateDirectory(2, " --restored")).isTrue();
+    assertThat(cluster.migrateDirectory(2, "")).isFalse();
+
+    assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  /** Bug 453. */
+  @Test
+  void distrustsARestoredDirectoryThatMatchesItsMark() throws IOException {
+    assertThat(cluster.migrateDirectory(2, "")).isTrue();
+
+    assertThat(cluster.migrateDirectory(2, " --restored")).isTrue();
+    assertThat(cluster.migrateDirectory(2, " --restored")).isFalse();
     assertThat(cluster.migrateDirectory(2, "")).isFalse();
 
     assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.BOTH);

@@ -217,6 +217,22 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     return migrated.getMismatch();
   }
 
+  /**
+   * Sets the recovery marker and detaches the log from its mark, on the caller's word that it may be an
+   * old copy. Returns whether that changed anything.
+   */
+  public boolean markRestored() {
+    SafetyState safety = state.getSafetyState();
+    if (safety.markId() == 0 && safety.marker().equals(RecoveryMarker.BOTH)) {
+      return false;
+    }
+    appendRecoveryMarker(RecoveryMarker.BOTH);
+    appendRecord(new SafetyEntry(state.getSafetyState().withMarkId(0)));
+    recoveredState = state.readRecoveredState(log);
+    sync();
+    return true;
+  }
+
   private void followMark(HighWaterMark attached) {
     mark = attached;
     SafetyState safety = state.getSafetyState();

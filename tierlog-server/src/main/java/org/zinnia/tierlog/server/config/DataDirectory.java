@@ -57,7 +57,7 @@ public final class DataDirectory {
    * Gives a stopped replica's directory of release 0.1.0 or 0.2.0 a high-water mark, and returns
    * whether it needed one.
    *
-   * @param isRestored whether it may be an old copy, whose replica must catch up before it votes
+   * @param isRestored whether it may be an old copy, whose replica must catch up before it votes. This applies to a directory of any release
    * @throws IllegalArgumentException if {@code isRestored} is false, and a mark shows otherwise
    */
   public static boolean migrate(ReplicaConfig config, Genesis genesis, boolean isRestored)
@@ -69,15 +69,13 @@ public final class DataDirectory {
     Hash clusterId = genesis.computeClusterId();
     try (SegmentStore store =
         SegmentStore.open(config.openDisk(), clusterId, config.member(), StoreOptions.DEFAULT)) {
+      if (isRestored) {
+        return store.markRestored();
+      }
       if (!store.needsMigration()) {
         return false;
       }
-      MarkFile mark = new MarkFile(config, clusterId);
-      if (isRestored) {
-        store.attachMark(mark);
-        return true;
-      }
-      Optional<String> mismatch = store.migrateMark(mark);
+      Optional<String> mismatch = store.migrateMark(new MarkFile(config, clusterId));
       Checks.checkArgument(
           mismatch.isEmpty(),
           "%s is not the member's latest data directory: %s. Migrate it with --restored",
