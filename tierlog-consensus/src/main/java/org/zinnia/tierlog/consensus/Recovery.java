@@ -135,7 +135,7 @@ final class Recovery {
   }
 
   void onRollCall(int aggregator) {
-    if (getStage() == RecoveryStage.WAITING) {
+    if (getStage() == RecoveryStage.WAITING && !host.hasUncheckedBlocks()) {
       rollCall.onRollCall(aggregator);
     }
   }
@@ -219,7 +219,8 @@ final class Recovery {
 
   /** Advances the recovery. {@code isCaughtUp} is whether the highest known commit is held. */
   void poll(int leader, Supplier<Progress> progress, boolean isCaughtUp) {
-    if (!isAwaitingNonce()) {
+    // The nonce would fence a later process whose start is in the unchecked blocks.
+    if (!isAwaitingNonce() || host.hasUncheckedBlocks()) {
       return;
     }
     if (isNonceEarly && !isAwaitingTopLayer()) {
@@ -234,10 +235,7 @@ final class Recovery {
 
     QuorumCertificate highest = progress.get().highest();
     rollCall.poll(getRound());
-    if (stage == RecoveryStage.WAITING
-        && rollCall.isComplete(highest)
-        && isCaughtUp
-        && !host.hasUncheckedBlocks()) {
+    if (stage == RecoveryStage.WAITING && rollCall.isComplete(highest) && isCaughtUp) {
       safety.raiseTo(highest);
       resumedMs = clock.getNowMs();
       changeStage(RecoveryStage.RESUMED_FROM_DISK);

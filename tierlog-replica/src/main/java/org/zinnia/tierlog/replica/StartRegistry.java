@@ -153,11 +153,7 @@ final class StartRegistry {
     }
   }
 
-  /** A start above the committed height shows in the blocks that are still to come. */
   private boolean isAuthentic(StartProof proof) {
-    if (proof.height() > store.getCommittedHeight()) {
-      return false;
-    }
     Epoch epoch = epochs.getEpochAfter(proof.height());
     return epoch.getConfiguration().isActive(keys.member())
         && epoch

@@ -29,7 +29,7 @@ public final class DiskTrust {
   private RecoveryStage topLayerStage = RecoveryStage.WAITING;
   private Nonce processNonce;
 
-  /** Whether tier 2 has ever committed a nonce of this process. */
+  /** Whether tier 2 has committed the last nonce that this process has sent to it. */
   private boolean hasCommittedNonce;
 
   /** The highest base height of a nonce of another process of this member. */
@@ -92,6 +92,10 @@ public final class DiskTrust {
    */
   public void setSkippedBlocksUnchecked(boolean isUnchecked) {
     hasUncheckedBlocks = isUnchecked;
+    if (!isUnchecked && topLayerStage != RecoveryStage.NONCE_COMMITTED) {
+      // It now sends a nonce that fences any other process, so evidence of one must not fence both.
+      hasCommittedNonce = false;
+    }
   }
 
   /** Reports proof that a nonce of this member has committed at {@code height}. */

@@ -1,0 +1,164 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.server.ServerHooks;
+
+/** Evidence of another process must not stop the only process that a member has left. */
+class FencingTest {
+  private static final int STALL_MS = 10_000;
+
+  /** What {@link #liar} sends to member 3, besides the messages of a correct replica. */
+  private final Queue<PeerMessage> injectedMessages = new ArrayDeque<>();
+
+  private Cluster cluster;
+  private int liar;
+
+  /** The messages that the first host of member 3 does not receive. */
+  private Predicate<PeerMessage> isDropped = _ -> false;
+
+  /** Bug 450. */
+  @ParameterizedTest(name = "endsEpoch={0}")
+  @ValueSource(booleans = {false, true})
+  void aReplacedProcessThatInstallsASnapshotDoesNotFenceItsReplacement(boolean endsEpoch) {
+    wakeReplacedProcessBySnapshot(endsEpoch, ServerHooks.NONE);
+
+    isDropped = _ -> false;
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(Fixtures.getMachines(cluster, 3, 4))
+        .map(Machine::getFenceCount)
+        .containsExactly(1, 0);
+  }
+
+  /** Bug 450. */
+  @Test
+  void oneProcessRemainsIfNoPeerHasTheStartProofOfTheReplacement() {
+    wakeReplacedProcessBySnapshot(
+        /* endsEpoch= */ true,
+        dropSentMessages(message -> message instanceof PeerMessage.StartNotice));
+    isDropped =
+        message ->
+            message instanceof PeerMessage.Scoped || message instanceof PeerMessage.StartAnswer;
+    // Every certificate now has a signature of the replacement.
+    getMachine(1).killProcess();
+    commitBlocks(8);
+
+    isDropped = message -> message instanceof PeerMessage.Scoped;
+    cluster.getScheduler().runFor(1000);
+    getMachine(1).startProcess();
+    isDropped = _ -> false;
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(Fixtures.getMachines(cluster, 3, 4))
+        .map(Machine::getFenceCount)
+        .containsExactlyInAnyOrder(0, 1);
+    getMachine(1).killProcess();
+    commitBlocks(8);
+  }
+
+  /** Leaves machine 3 with a snapshot above the nonce of machine 4, and no evidence of that. */
+  private void wakeReplacedProcessBySnapshot(boolean endsEpoch, ServerHooks replacementHooks) {
+    startCluster(
+        SnapshotCluster.createSpec(4, 1, 1 << 20)
+            .withMachine(4, new ClusterSpec.MachineSpec(3, replacementHooks, true)));
+    Runnable heal = Fixtures.partition(cluster, List.of(getMachine(3)));
+    getMachine(4).wipeDisk();
+    getMachine(4).startProcess();
+    waitUntilActive(getMachine(4));
+    // Its votes are too late for the certificate of the snapshot.
+    getMachine(4).setExtraSyncMs(100);
+    if (endsEpoch) {
+      new SimulatedOperators(cluster).changeMembers(List.of());
+      waitUntil(() -> cluster.getLatestEpoch().getNumber() == 1);
+    }
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+
+    isDropped =
+        message ->
+            message instanceof PeerMessage.StartAnswer
+                || (getMachine(3).getLog().getSpans().size() == 1
+                    ? message instanceof PeerMessage.BlockResponse
+                    : message instanceof PeerMessage.Sync);
+    heal.run();
+    waitUntil(() -> getMachine(3).getLog().getSpans().size() == 2);
+    cluster.getScheduler().runFor(2000);
+  }
+
+  private static ServerHooks dropSentMessages(Predicate<PeerMessage> filter) {
+    return new ServerHooks() {
+      @Override
+      public Network decorateNetwork(Network network) {
+        return (members, message) -> {
+          if (!filter.test(message)) {
+            network.multicast(members, message);
+          }
+        };
+      }
+    };
+  }
+
+  private void startCluster(ClusterSpec spec) {
+    ClusterSpec hookedSpec = spec;
+    for (int member = 0; member < 4; member++) {
+      hookedSpec =
+          hookedSpec.withMachine(
+              member, new ClusterSpec.MachineSpec(member, createHooks(member), true));
+    }
+    cluster = new Cluster(hookedSpec, Fixtures.SEED);
+    cluster.getMachines().subList(0, 4).forEach(Machine::startProcess);
+    cluster.addClient(new StreamId(0, 0), 100, 0);
+    commitBlocks(8);
+  }
+
+  private ServerHooks createHooks(int member) {
+    return new ServerHooks() {
+      @Override
+      public boolean acceptMessage(int sender, InboundMessage message) {
+        return member != 3 || !isDropped.test(message.getMessage());
+      }
+
+      @Override
+      public Network decorateNetwork(Network network) {
+        return (members, message) -> {
+          if (member == liar && !injectedMessages.isEmpty()) {
+            network.multicast(List.of(3), injectedMessages.remove());
+          }
+          network.multicast(members, message);
+        };
+      }
+    };
+  }
+
+  private Machine getMachine(int index) {
+    return cluster.getMachines().get(index);
+  }
+
+  private void commitBlocks(int blockCount) {
+    long height = cluster.getCommittedHeight() + blockCount;
+    waitUntil(() -> cluster.getCommittedHeight() >= height);
+  }
+
+  private void waitUntilActive(Machine machine) {
+    waitUntil(() -> machine.getStatus().isActive() && machine.getStatus().isLaneActive());
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(cluster.getScheduler().runUntil(condition, SnapshotCluster.TIMEOUT_MS)).isTrue();
+  }
+}
