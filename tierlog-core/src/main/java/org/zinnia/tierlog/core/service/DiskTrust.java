@@ -32,8 +32,10 @@ public final class DiskTrust {
   /** Whether tier 2 has committed the last nonce that this process has sent to it. */
   private boolean hasCommittedNonce;
 
-  /** The highest base height of a nonce of another process of this member. */
+  /** The highest base height of a nonce of another process of this member in {@link #rivalEpoch}. */
   private long rivalBaseHeight = -1;
+
+  private long rivalEpoch = -1;
 
   private boolean hasUncheckedBlocks;
   private boolean isFenced;
@@ -173,7 +175,9 @@ public final class DiskTrust {
 
   private void onRival(Proposal proposal, StartNonces.@Nullable Rival rival) {
     if (rival != null && rival.baseHeight() >= store.getNonceHeight() && !ignoresRivals) {
-      rivalBaseHeight = Math.max(rivalBaseHeight, rival.baseHeight());
+      long epoch = proposal.getEngine().epoch();
+      rivalBaseHeight = Math.max(epoch == rivalEpoch ? rivalBaseHeight : -1, rival.baseHeight());
+      rivalEpoch = epoch;
       onLaterStart(
           "proposal %d of %s has the nonce of a later start"
               .formatted(proposal.getHeight(), proposal.getEngine()),
@@ -194,7 +198,9 @@ public final class DiskTrust {
 
   private void onTopLayerNonceCommitted() {
     hasCommittedNonce = true;
-    if (rivalBaseHeight >= store.getCommittedHeight()) {
+    // A base height beyond the end of its epoch is from a log that a recovery plan has discarded.
+    if (rivalBaseHeight >= store.getCommittedHeight()
+        && rivalEpoch == store.getBoundaries().size()) {
       fenceProcess("a block above " + rivalBaseHeight + " has the nonce of a later start");
     } else {
       store.appendNonceHeight(store.getCommittedHeight());

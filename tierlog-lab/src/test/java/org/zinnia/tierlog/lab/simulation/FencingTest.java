@@ -3,6 +3,8 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -10,12 +12,20 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -70,6 +80,56 @@ class FencingTest {
         .containsExactlyInAnyOrder(0, 1);
     getMachine(1).killProcess();
     commitBlocks(8);
+  }
+
+  /** Bug 451. */
+  @Test
+  void aNonceOfADiscardedLogInABatchFencesNobody() {
+    startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL));
+    List<Machine> machines = cluster.getMachines();
+    commitBlocks(100);
+    List<Nonce> requestedNonces = new ArrayList<>();
+    List<Proposal> appendedProposals = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (machine.getMember() == 3
+                && message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)) {
+              requestedNonces.add(request.nonce());
+            }
+          }
+
+          @Override
+          public void onProposalAppended(Machine machine, Proposal proposal) {
+            appendedProposals.add(proposal);
+          }
+        });
+    getMachine(3).killProcess();
+    getMachine(3).startProcess();
+    waitUntilActive(getMachine(3));
+    machines.forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(STALL_MS);
+
+    ValidatorSet committee = cluster.getEpoch(0).getCommittees().getFirst();
+    QuorumCertificate genesis = committee.getGenesisCertificate();
+    Proposal batch =
+        new Proposal(
+            genesis.getView(),
+            genesis.getProposal(),
+            genesis,
+            List.of(requestedNonces.getFirst()),
+            BatchBody.EMPTY.getBatch());
+    liar = committee.getLeader(genesis.getView());
+    machines.forEach(Machine::startProcess);
+    injectedMessages.add(
+        new PeerMessage.BatchDelivery(batch, null, false, BatchBody.EMPTY.getEncoding()));
+    cluster.getScheduler().runFor(STALL_MS);
+    assertThat(appendedProposals).contains(batch);
+
+    assertThat(new SimulatedOperators(cluster).recoverTopLayer()).as("needs a plan").isTrue();
+    waitUntilActive(getMachine(3));
   }
 
   /** Leaves machine 3 with a snapshot above the nonce of machine 4, and no evidence of that. */
