@@ -30,8 +30,8 @@ public interface RecoveryHost {
   boolean recordRivalNonce(Proposal proposal, Nonce nonce);
 
   /**
-   * Reports a signature of this member that the disk does not show. If the disk was trusted for
-   * this tier, the host durably marks it as old for both.
+   * Reports a signature of this member that the disk does not show. The host durably marks the disk
+   * as old for the lane, and for tier 2 too if the signature is of that tier.
    */
   void onUnknownSignature();
 

@@ -134,7 +134,7 @@ public final class DiskTrust {
   /**
    * In tier 2, no earlier process signs above a committed nonce, so the signer is a later one. In a
    * lane it may be an earlier one that has yet to see the nonce. A corrupted committee could also
-   * show such a signature at a time of its choice, so it then affects only the lane.
+   * show such a signature at a time of its choice, so it affects only the lane.
    */
   public void onUnknownSignature(EngineId engine) {
     if (ignoresRivals) {
@@ -144,10 +144,10 @@ public final class DiskTrust {
         "a certificate of "
             + engine
             + " has a signature of this member that the data directory lacks";
-    if (engine.isTopLayer() && hasCommittedNonce) {
-      fenceProcess(evidence);
-    } else if (hasCommittedNonce) {
+    if (!engine.isTopLayer()) {
       setTrusted(engine, false);
+    } else if (hasCommittedNonce) {
+      fenceProcess(evidence);
     } else if (isTrusted(engine)) {
       markStale(evidence);
     }

@@ -6,9 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,9 +24,16 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -132,6 +142,25 @@ class FencingTest {
     waitUntilActive(getMachine(3));
   }
 
+  /**
+   * Bug 452: the certificate stands for one that a corrupted committee has withheld since the
+   * member's earlier disk voted for it.
+   */
+  @Test
+  void anUnknownSignatureInALaneDoesNotStopTierTwoAfterAPowerCut() {
+    startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL));
+    cluster.getMachines().forEach(Machine::cutPower);
+    Fixtures.getMachines(cluster, 0, 3).forEach(Machine::startProcess);
+    injectedMessages.add(new PeerMessage.Agreement(new EngineMessage.Heartbeat(signLaneCertificate(new View(50, 0)))));
+    cluster.getScheduler().runFor(STALL_MS);
+    assertThat(injectedMessages).isEmpty();
+
+    getMachine(0).killProcess();
+    Fixtures.getMachines(cluster, 1, 2).forEach(Machine::startProcess);
+
+    commitBlocks(8);
+  }
+
   /** Leaves machine 3 with a snapshot above the nonce of machine 4, and no evidence of that. */
   private void wakeReplacedProcessBySnapshot(boolean endsEpoch, ServerHooks replacementHooks) {
     startCluster(
@@ -158,6 +187,22 @@ class FencingTest {
     heal.run();
     waitUntil(() -> getMachine(3).getLog().getSpans().size() == 2);
     cluster.getScheduler().runFor(2000);
+  }
+
+  private QuorumCertificate signLaneCertificate(View view) {
+    Epoch epoch = cluster.getEpoch(0);
+    ValidatorSet committee = epoch.getCommittees().getFirst();
+    VoteStatement statement =
+        new VoteStatement(committee.getEngine(), view, new ProposalRef(1, Hash.ZERO), null);
+    Map<Integer, Bytes> signatures =
+        Stream.of(0, 1, 3)
+            .collect(
+                Collectors.toMap(
+                    member -> member,
+                    member ->
+                        SimulatedKeys.findVoteSigner(member, epoch.getConfiguration())
+                            .sign(committee.createMessage(statement))));
+    return new QuorumCertificate(statement, committee.aggregate(signatures));
   }
 
   private static ServerHooks dropSentMessages(Predicate<PeerMessage> filter) {
