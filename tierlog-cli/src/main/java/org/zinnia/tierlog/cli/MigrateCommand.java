@@ -21,7 +21,8 @@ final class MigrateCommand implements Callable<Integer> {
 
   @Option(
       names = "--restored",
-      description = "The directory, of any release, may be an old copy, so the replica catches up before it votes.")
+      description =
+          "The directory, of any release, may be an old copy, so the replica catches up before it votes.")
   boolean isRestored;
 
   @Override

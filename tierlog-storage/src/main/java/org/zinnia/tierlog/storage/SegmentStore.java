@@ -218,8 +218,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   /**
-   * Sets the recovery marker and detaches the log from its mark, on the caller's word that it may be an
-   * old copy. Returns whether that changed anything.
+   * Sets the recovery marker and detaches the log from its mark, on the caller's word that it may
+   * be an old copy. Returns whether that changed anything.
    */
   public boolean markRestored() {
     SafetyState safety = state.getSafetyState();

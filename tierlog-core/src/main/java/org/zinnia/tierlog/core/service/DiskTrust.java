@@ -32,7 +32,9 @@ public final class DiskTrust {
   /** Whether tier 2 has committed the last nonce that this process has sent to it. */
   private boolean hasCommittedNonce;
 
-  /** The highest base height of a nonce of another process of this member in {@link #rivalEpoch}. */
+  /**
+   * The highest base height of a nonce of another process of this member in {@link #rivalEpoch}.
+   */
   private long rivalBaseHeight = -1;
 
   private long rivalEpoch = -1;

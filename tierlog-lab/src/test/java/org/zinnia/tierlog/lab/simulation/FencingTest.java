@@ -151,7 +151,9 @@ class FencingTest {
     startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL));
     cluster.getMachines().forEach(Machine::cutPower);
     Fixtures.getMachines(cluster, 0, 3).forEach(Machine::startProcess);
-    injectedMessages.add(new PeerMessage.Agreement(new EngineMessage.Heartbeat(signLaneCertificate(new View(50, 0)))));
+    injectedMessages.add(
+        new PeerMessage.Agreement(
+            new EngineMessage.Heartbeat(signLaneCertificate(new View(50, 0)))));
     cluster.getScheduler().runFor(STALL_MS);
     assertThat(injectedMessages).isEmpty();
 

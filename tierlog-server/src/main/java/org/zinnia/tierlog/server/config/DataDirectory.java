@@ -57,7 +57,8 @@ public final class DataDirectory {
    * Gives a stopped replica's directory of release 0.1.0 or 0.2.0 a high-water mark, and returns
    * whether it needed one.
    *
-   * @param isRestored whether it may be an old copy, whose replica must catch up before it votes. This applies to a directory of any release
+   * @param isRestored whether it may be an old copy, whose replica must catch up before it votes.
+   *     This applies to a directory of any release
    * @throws IllegalArgumentException if {@code isRestored} is false, and a mark shows otherwise
    */
   public static boolean migrate(ReplicaConfig config, Genesis genesis, boolean isRestored)
