@@ -9,7 +9,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -17,6 +19,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.server.ServerHooks;
 
 /**
  * Too few replicas vote to commit a nonce. Each test prints its figures, and {@code
@@ -30,9 +33,23 @@ class ColdStartTest {
   /** The first candidates of two rounds. */
   private static final int MAX_AGGREGATORS = 32;
 
+  private boolean areNonceRequestsDropped;
+
+  private final ServerHooks hooks =
+      new ServerHooks() {
+        @Override
+        public boolean acceptMessage(int sender, InboundMessage message) {
+          return !(areNonceRequestsDropped
+              && message.getMessage()
+                  instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _));
+        }
+      };
+
   private final Cluster cluster =
       Fixtures.startCluster(
-          ClusterSpec.create(MEMBER_COUNT, COMMITTEE_COUNT, Fixtures.readContinentalNetwork()),
+          Fixtures.addHooks(
+              ClusterSpec.create(MEMBER_COUNT, COMMITTEE_COUNT, Fixtures.readContinentalNetwork()),
+              hooks),
           Invariant::createSafetyInvariants,
           0,
           1,
@@ -83,6 +100,34 @@ class ColdStartTest {
 
     System.out.printf(
         "restart in a bare quorum: %d ms%n", new ProgressResumes(cluster).measureRecoveryMs());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 454: each replica whose nonce the leader omits sends it to all others",
+      withExceptions = AssertionError.class)
+  void aLeaderThatOmitsAllNoncesAfterAPowerCutCausesNoAllToAllTraffic() {
+    new ProgressResumes(cluster).waitUntilSaved();
+    cluster.getMachines().forEach(Machine::cutPower);
+    Set<Machine> broadcasters = new HashSet<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _)
+                && members.size() > MEMBER_COUNT / 2) {
+              broadcasters.add(machine);
+            }
+          }
+        });
+
+    areNonceRequestsDropped = true;
+    cluster.getMachines().forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+
+    System.out.printf("omitted nonces: %d replicas broadcast theirs%n", broadcasters.size());
+    assertThat(broadcasters).hasSizeLessThanOrEqualTo(MAX_AGGREGATORS);
   }
 
   /** Returns as many machines as each committee can spare. */

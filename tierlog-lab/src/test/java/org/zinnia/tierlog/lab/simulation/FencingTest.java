@@ -28,6 +28,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -140,6 +141,49 @@ class FencingTest {
 
     assertThat(new SimulatedOperators(cluster).recoverTopLayer()).as("needs a plan").isTrue();
     waitUntilActive(getMachine(3));
+  }
+
+  /** Bug 130. */
+  @Test
+  void aStartProofOfADiscardedLogDoesNotKeepANewDiskFromVoting() {
+    startCluster(SnapshotCluster.createSpec(4, 1, 1 << 20));
+    commitBlocks(100);
+    List<StartProof> proofs = new ArrayList<>();
+    List<Nonce> queryNonces = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (machine.getMember() == 3 && message instanceof PeerMessage.StartNotice notice) {
+              proofs.add(notice.proof());
+            } else if (machine.getMember() == 3
+                && message instanceof PeerMessage.StartQuery query) {
+              queryNonces.add(query.nonce());
+              injectedMessages.add(new PeerMessage.StartAnswer(query.nonce(), proofs.getFirst()));
+            }
+          }
+        });
+    getMachine(3).wipeDisk();
+    getMachine(3).startProcess();
+    waitUntilActive(getMachine(3));
+    cluster.getMachines().forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(STALL_MS);
+    cluster.getMachines().forEach(Machine::startProcess);
+    assertThat(new SimulatedOperators(cluster).recoverTopLayer()).as("needs a plan").isTrue();
+    waitUntilActive(getMachine(3));
+    getMachine(3).killProcess();
+    waitUntil(() -> getMachine(0).getLog().getCommittedHeight() > 2 * proofs.getFirst().height());
+    getMachine(1).killProcess();
+
+    isDropped =
+        message ->
+            message instanceof PeerMessage.BlockResponse
+                && getMachine(3).getLog().getSpans().size() == 1;
+    getMachine(3).startProcess();
+
+    waitUntilActive(getMachine(3));
+    assertThat(queryNonces).isNotEmpty();
   }
 
   /**
