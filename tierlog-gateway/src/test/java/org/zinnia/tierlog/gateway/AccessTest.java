@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.gateway;
 
+import java.util.HexFormat;
+import org.bouncycastle.asn1.DERUTF8String;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -126,7 +128,52 @@ class AccessTest {
 
       assertThat(withUri.postPayment("a").statusCode()).isEqualTo(201);
       assertThat(withBoth.postPayment("b").body())
-          .contains("needs the role pay", "CN=b", "the role read");
+          .contains("needs the role pay", "URI:spiffe://bank/core; DNS:reports.test", "the role read");
+    }
+  }
+
+  /** Bug 441: an authority such as SPIRE gives all of its workloads one subject. */
+  @Test
+  void identifiesCallersWithOneSubjectByTheirAlternativeNames() throws Exception {
+    tls.writeRoles(Map.of("URI:spiffe://bank/core", "pay", "URI:spiffe://bank/treasury", "pay"));
+    try (GatewayFixture fixture = tls.startGateway();
+        CapturedLog log = new CapturedLog()) {
+      for (String workload : List.of("core", "treasury", "unlisted")) {
+        String uri = "spiffe://bank/" + workload;
+        TestCertificate certificate =
+            tls.authority.issueCaller(
+                "C=US,O=SPIRE", new GeneralName(GeneralName.uniformResourceIdentifier, uri));
+        String key = "workload-" + workload;
+
+        String response =
+            tls.createCaller(fixture.gateway, Optional.of(certificate)).postPayment(key).body();
+
+        if (workload.equals("unlisted")) {
+          assertThat(response).contains("\"status\":403", "URI:" + uri);
+        } else {
+          assertThat(log.getLines())
+              .filteredOn(line -> line.contains(key))
+              .hasSize(2)
+              .allMatch(line -> line.contains("\"caller\":\"URI:" + uri + "\""));
+        }
+      }
+    }
+  }
+
+  /** Bug 443: parsing a subject removed the leading backslash of a value. */
+  @Test
+  void distinguishesSubjectsThatDifferInOneCharacter() throws Exception {
+    tls.writeRoles(Map.of("CN=payer", "pay", "CN=\\\\other", "pay"));
+    try (GatewayFixture fixture = tls.startGateway()) {
+      for (String commonName :
+          List.of("\\payer", "\"payer\"", "payer\u2003", "payer\r", "other", "\\other")) {
+        String subject =
+            "CN=#" + HexFormat.of().formatHex(new DERUTF8String(commonName).getEncoded());
+
+        assertThat(tls.createCaller(fixture.gateway, subject).postPayment("key").statusCode())
+            .as(commonName)
+            .isEqualTo(commonName.equals("\\other") ? 201 : 403);
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.gateway.access;
 
+import java.util.Map;
+import com.google.common.collect.Lists;
+import org.zinnia.tierlog.gateway.access.CallerNames.Name;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -97,7 +100,7 @@ public final class AccessControl implements AutoCloseable {
     } else {
       identity = () -> serverTls.identifyCaller(Objects.requireNonNull(session));
     }
-    String name = checkRole(identity.get(), operation, remote).name();
+    String name = checkRole(identity.get(), operation, remote);
     return new Caller(name, remote, () -> checkRole(identity.get(), operation, remote));
   }
 
@@ -114,12 +117,16 @@ public final class AccessControl implements AutoCloseable {
       return new Identity.Unknown("no process on this host owns the connection, so it needs TLS");
     }
     long userId = owner.getAsLong();
-    String name = CallerNames.formatUser(userId);
+    Name name = Name.parse(CallerNames.formatUser(userId));
     boolean canReadKey = userId == ROOT_USER_ID || userId == KernelSockets.getOwnUserId();
-    return new Identity.Known(name, List.of(name), canReadKey ? Role.PAY : null);
+    return new Identity.Known(List.of(name), canReadKey ? Role.PAY : null);
   }
 
-  private Identity.Known checkRole(Identity identity, String operation, InetSocketAddress remote) {
+  /**
+   * Returns the caller's names that the roles file lists. Its subject may be that of other callers
+   * too.
+   */
+  private String checkRole(Identity identity, String operation, InetSocketAddress remote) {
     Identity.Known caller =
         switch (identity) {
           case Identity.Known known -> known;
@@ -128,21 +135,21 @@ public final class AccessControl implements AutoCloseable {
     Role required =
         Role.findRequiredRole(operation)
             .orElseThrow(() -> denyRequest("no role allows " + operation, remote));
-    Role role =
-        getRoles()
-            .flatMap(listed -> listed.findRole(caller.normalizedNames()))
-            .orElse(caller.defaultRole());
+    CallerRoles currentRoles = getRoles();
+    List<Name> listedNames = caller.names().stream().filter(currentRoles::listsName).toList();
+    String callerName = String.join("; ", Lists.transform(listedNames.isEmpty() ? caller.names() : listedNames, Name::text));
+    Role role = currentRoles.findRole(Lists.transform(listedNames, Name::normalized)).orElse(caller.defaultRole());
     if (role == null || role.compareTo(required) < 0) {
       throw denyRequest(
           "%s needs the role %s, but --roles gives the caller \"%s\" %s"
               .formatted(
                   operation,
                   required,
-                  caller.name(),
+                  callerName,
                   role == null ? "no role" : "the role " + role),
           remote);
     }
-    return caller;
+    return callerName;
   }
 
   private ForbiddenException denyRequest(String reason, InetSocketAddress remote) {
@@ -153,12 +160,12 @@ public final class AccessControl implements AutoCloseable {
     return new ForbiddenException(reason);
   }
 
-  private Optional<CallerRoles> getRoles() {
-    return Optional.ofNullable(roles).map(ReloadedFiles::getValue);
+  private CallerRoles getRoles() {
+    return roles == null ? new CallerRoles(Map.of()) : roles.getValue();
   }
 
   private boolean listsCertificate() {
-    return getRoles().filter(CallerRoles::listsCertificate).isPresent();
+    return getRoles().listsCertificate();
   }
 
   private void reloadFiles() {

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.access;
 
+import org.bouncycastle.asn1.ASN1Encodable;
 import com.google.common.collect.ImmutableMap;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -43,7 +44,22 @@ final class CallerNames {
           return super.attrNameToOID(
               OPENSSL_ALIASES.getOrDefault(name.toLowerCase(Locale.ROOT), name));
         }
+
+        // The parser has decoded every escape but that of a leading number sign.
+        @Override
+        public ASN1Encodable stringToValue(ASN1ObjectIdentifier type, String value) {
+          return value.startsWith("\\") && !value.startsWith("\\#")
+              ? encodeStringValue(type, value)
+              : super.stringToValue(type, value);
+        }
       };
+
+  /** A name as logs show it, and the result of {@link #normalizeName} that matches it. */
+  record Name(String text, String normalized) {
+    static Name parse(String text) {
+      return new Name(text, normalizeName(text));
+    }
+  }
 
   private CallerNames() {}
 
@@ -52,18 +68,19 @@ final class CallerNames {
   }
 
   /** Returns the subject, unless it is empty, and then the alternative names. */
-  static List<String> listNames(X509Certificate certificate) throws CertificateParsingException {
-    List<String> names = new ArrayList<>();
+  static List<Name> listNames(X509Certificate certificate) throws CertificateParsingException {
+    List<Name> names = new ArrayList<>();
     X500Name subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
     if (subject.size() > 0) {
-      names.add(subject.toString());
+      // Parsing the subject's text could drop characters, and so yield another caller's name.
+      names.add(new Name(subject.toString(), normalizeSubject(subject)));
     }
     Collection<List<?>> alternativeNames =
         Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
     for (List<?> name : alternativeNames) {
       switch ((Integer) name.getFirst()) {
-        case GeneralName.dNSName -> names.add("DNS:" + name.get(1));
-        case GeneralName.uniformResourceIdentifier -> names.add("URI:" + name.get(1));
+        case GeneralName.dNSName -> names.add(Name.parse("DNS:" + name.get(1)));
+        case GeneralName.uniformResourceIdentifier -> names.add(Name.parse("URI:" + name.get(1)));
         default -> {}
       }
     }
@@ -78,7 +95,7 @@ final class CallerNames {
         case "UID" -> formatUser(Integer.toUnsignedLong(Integer.parseUnsignedInt(parts[1])));
         case "DNS" -> "DNS:" + parts[1].toLowerCase(Locale.ROOT);
         case "URI" -> "URI:" + parts[1];
-        default -> normalizeSubject(name.replaceFirst("(?i)^\\s*subject\\s*[=:]", ""));
+        default -> normalizeSubject(parseSubject(name.replaceFirst("(?i)^\\s*subject\\s*[=:]", "")));
       };
     } catch (IllegalArgumentException | IllegalStateException | InvalidNameException e) {
       throw new IllegalArgumentException(
@@ -88,12 +105,16 @@ final class CallerNames {
     }
   }
 
-  /** Sorts the attributes, because tools print them in either order. */
-  private static String normalizeSubject(String subject) throws InvalidNameException {
+  private static X500Name parseSubject(String subject) throws InvalidNameException {
     Checks.checkArgument(!subject.isBlank(), "it is empty");
     // LdapName decodes OpenSSL's escapes within quotes, and X500Name knows the attributes' aliases.
     String unquoted = new LdapName(new LdapName(subject.strip()).getRdns()).toString();
-    return Arrays.stream(new X500Name(SUBJECT_STYLE, unquoted).getRDNs())
+    return new X500Name(SUBJECT_STYLE, unquoted);
+  }
+
+  /** Sorts the attributes, because tools print them in either order. */
+  private static String normalizeSubject(X500Name subject) {
+    return Arrays.stream(subject.getRDNs())
         .flatMap(component -> Arrays.stream(component.getTypesAndValues()))
         .map(
             attribute ->

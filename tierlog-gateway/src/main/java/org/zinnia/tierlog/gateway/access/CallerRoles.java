@@ -49,6 +49,10 @@ record CallerRoles(Map<String, Role> rolesByNormalizedName) {
         .min(Comparator.naturalOrder());
   }
 
+  boolean listsName(CallerNames.Name name) {
+    return rolesByNormalizedName.containsKey(name.normalized());
+  }
+
   boolean listsCertificate() {
     return rolesByNormalizedName.keySet().stream().anyMatch(name -> !name.startsWith("UID:"));
   }

@@ -8,10 +8,9 @@ sealed interface Identity {
   /**
    * An authenticated caller.
    *
-   * @param name how logs and errors name it
-   * @param defaultRole its role if the roles file lists none of {@code normalizedNames}
+   * @param defaultRole its role if the roles file lists none of {@code names}
    */
-  record Known(String name, List<String> normalizedNames, @Nullable Role defaultRole)
+  record Known(List<CallerNames.Name> names, @Nullable Role defaultRole)
       implements Identity {}
 
   /** A caller that has no role, whatever the roles file lists. */

@@ -97,10 +97,10 @@ public final class ServerTls {
   private Identity verifyChain(List<X509Certificate> chain) {
     try {
       loaded.authorities().verifyChain(chain);
-      List<String> names = CallerNames.listNames(chain.getFirst());
+      List<CallerNames.Name> names = CallerNames.listNames(chain.getFirst());
       Checks.checkArgument(!names.isEmpty(), "it has no subject, DNS name or URI");
       return new Identity.Known(
-          names.getFirst(), names.stream().map(CallerNames::normalizeName).toList(), null);
+          names, null);
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       return new Identity.Unknown(
           "the certificate \"%s\" is not accepted: %s"
