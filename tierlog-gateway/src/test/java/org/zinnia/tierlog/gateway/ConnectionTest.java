@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.gateway.GatewayFixture.waitUntil;
@@ -135,6 +136,20 @@ class ConnectionTest {
   void doesNotCallACompressedFileInvalid() throws Exception {
     assertThat(sendRequest("POST /v1/iso20022", "Content-Type: text/xml", "Content-Encoding: gzip"))
         .contains(" 415 ", "expected an uncompressed body");
+  }
+
+  /** Bug 442: HTTP/1.0 has no last chunk, so an orderly close marks a response as complete. */
+  @Test
+  void resetsTheConnectionOfATruncatedHttp10Feed() throws Exception {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), fixture.gateway.getHttpPort())) {
+      socket.getOutputStream().write("GET /v1/log?end_index=999 HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith(" 200");
+
+      fixture.gateway.close();
+
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessage("Connection reset");
+    }
   }
 
   /** Bug 343. */

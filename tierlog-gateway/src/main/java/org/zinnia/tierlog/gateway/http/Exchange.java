@@ -1,5 +1,9 @@
 package org.zinnia.tierlog.gateway.http;
 
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -190,6 +194,7 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     if (!response.isCommitted()) {
       // nginx would otherwise hold lines back until its buffer is full.
       response.getHeaders().put("X-Accel-Buffering", "no");
+      setResetOnClose(true);
     }
     // Writes to a vanished reader succeed until the socket's buffer is full, and Java cannot set
     // TCP_USER_TIMEOUT.
@@ -198,6 +203,26 @@ record Exchange(Request request, Response response, InputStream requestBody) {
       throw new UncheckedIOException(new IOException("the caller acknowledges no data"));
     }
     writeContent("application/x-ndjson", ApiJson.encodeLine(value), false);
+  }
+
+  /**
+   * HTTP/1.0, which nginx uses by default, has no last chunk. Only a reset then tells the caller
+   * that a response is incomplete, and the kernel sends it even if this process is killed.
+   */
+  void setResetOnClose(boolean isEnabled) {
+    ConnectionMetaData connection = request.getConnectionMetaData();
+    if (connection.getHttpVersion() != HttpVersion.HTTP_1_0) {
+      return;
+    }
+    Object transport = connection.getConnection().getEndPoint();
+    while (transport instanceof EndPoint endPoint) {
+      transport = endPoint.getTransport();
+    }
+    try {
+      ((SocketChannel) transport).setOption(StandardSocketOptions.SO_LINGER, isEnabled ? 0 : -1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void writeContent(String contentType, byte[] content, boolean isLast) {

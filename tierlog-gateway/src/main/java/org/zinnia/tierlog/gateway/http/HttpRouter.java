@@ -39,7 +39,9 @@ final class HttpRouter extends Handler.Abstract {
     // A proxy may cache a 200 or a 404 by default, and both change.
     response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store");
     try {
-      answerRequest(new Exchange(request, response));
+      Exchange exchange = new Exchange(request, response);
+      answerRequest(exchange);
+      exchange.setResetOnClose(false);
       callback.succeeded();
     } catch (UncheckedIOException | Problem e) {
       // The response ends without its last chunk, which tells the caller that it is incomplete.
