@@ -31,7 +31,7 @@ The kernel reports user 0 for a socket that its process has closed, so a caller 
 
 The gateway that authenticated the caller logs it, so the peer protocol carries no names. A line after the result alone would miss payments whose request timed out and which were saved later,
 so there is one before the submission too. One line for each payment would overflow the log's queue of 4,096 lines with one large file; a line has up to 200.
-A name in the ordered record would survive anything, but every competitor could read it. The cost of the choice is that a blocked standard error loses lines.
+A name in the ordered record would survive anything, but every competitor could read it. At first a blocked standard error lost lines, which became [bug 440](bug-440-payment-without-logged-caller.md).
 
 **Cost.** 1,050,000 payments over HTTP in batches of 100 wrote 202 MB of log, and no line was dropped. The gateway, four replicas and the load shared four saturated cores of a busy machine,
 and each build ran once, so only the CPU times mean much. The builds also differ in other changes.

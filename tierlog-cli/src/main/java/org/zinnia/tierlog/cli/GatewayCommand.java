@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import org.zinnia.tierlog.server.runtime.BlockingLog;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.net.InetSocketAddress;
@@ -128,9 +131,10 @@ final class GatewayCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     GatewaySettings settings = createSettings();
     Logging.startServerLog(logFormat, client.member);
+BlockingLog auditLog = new BlockingLog(new FileOutputStream(FileDescriptor.err), logFormat, client.member);
     try (ClientContext context = client.createContext();
         Gateway gateway =
-            new Gateway(settings, context, client.newClient(context), readClientSecrets())) {
+            new Gateway(settings, context, client.newClient(context), readClientSecrets(), auditLog::writeLine)) {
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway;
 
+import org.zinnia.tierlog.gateway.api.AuditLog;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -38,17 +39,19 @@ public final class Gateway implements AutoCloseable {
    * requests meanwhile.
    *
    * @param clientSecrets first that of {@code clientBuilder}, then any that only decrypt
+   * @param auditSink takes the lines that name each payment's caller
    */
   public Gateway(
       GatewaySettings settings,
       ClientContext context,
       ClientBuilder clientBuilder,
-      List<Bytes> clientSecrets)
-      throws IOException {
+      List<Bytes> clientSecrets, AuditLog.Sink auditSink) throws IOException {
     try {
       AccessControl access = new AccessControl(settings.tls(), settings.rolesFile());
       closeSteps.push(access::close);
       admission.getMetrics().registerAccess(access);
+AuditLog auditLog = new AuditLog(auditSink);
+closeSteps.push(auditLog::close);
       RocksKeyTable table =
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
@@ -109,8 +112,7 @@ public final class Gateway implements AutoCloseable {
               identity,
               client,
               log::getLogTerm,
-              election,
-              admission.getMetrics(),
+              election, admission.getMetrics(), auditLog,
               cipher,
               settings.participants(),
               settings.requestTimeout()));

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.HexFormat;
 import org.bouncycastle.asn1.DERUTF8String;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -269,6 +272,36 @@ class AccessTest {
           .extracting(event -> event.at("/payments/0/status").asString())
           .containsExactly("saved", "saved", "saved");
       assertThat(answers.getFirst().at("/payments/0/index").asLong()).isEqualTo(index);
+    }
+  }
+
+  /** Bug 440: payments were saved although the log lost their callers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"its log is blocked", "No space left on device"})
+  void submitsNoPaymentUntilItsCallerIsLogged(String cause) throws Exception {
+    CompletableFuture<Void> repair = new CompletableFuture<>();
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
+      fixture.auditSink =
+          _ -> {
+            if (!repair.isDone() && cause.startsWith("No space")) {
+              throw new IOException(cause);
+            }
+            repair.join();
+          };
+      var waiting = new FutureTask<>(() -> payer.postPayment("waiting"));
+      Thread.startVirtualThread(waiting);
+
+      waitUntil(() -> waiting.isDone() || payer.sendGet("/v1/status").body().contains(cause));
+      assertThat(payer.sendGet("/v1/payments/waiting").statusCode()).isEqualTo(404);
+      assertThat(payer.postPayment("refused").body()).contains("\"status\":503", cause);
+      assertThat(payer.sendPost("/v1/iso20022", "unused", FILE).body()).contains("\"status\":503", cause);
+
+      repair.complete(null);
+      assertThat(waiting.get().statusCode()).isEqualTo(201);
+      waitUntil(() -> payer.sendGet("/v1/status").statusCode() == 200);
+      assertThat(payer.sendGet("/v1/payments/refused").statusCode()).isEqualTo(404);
+      assertThat(payer.sendGet("/v1/payments/audited-file").statusCode()).isEqualTo(404);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.gateway;
 
+import java.util.logging.Logger;
+import org.zinnia.tierlog.gateway.api.AuditLog;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,6 +47,9 @@ final class GatewayFixture implements AutoCloseable {
 
   /** Of the next gateway, or 0 for a free one. */
   int peerPort;
+
+  /** Of every gateway, including those that run. */
+  volatile AuditLog.Sink auditSink = Logger.getLogger(Gateway.class.getPackageName())::info;
 
   GatewayFixture(Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException, GeneralSecurityException {
@@ -107,8 +112,7 @@ final class GatewayFixture implements AutoCloseable {
             Files.exists(rolesFile) ? rolesFile : null,
             participants),
         context,
-        context.newClient(member, CRYPTO.ed25519().createSigner(secret)),
-        secrets);
+        context.newClient(member, CRYPTO.ed25519().createSigner(secret)), secrets, message -> auditSink.writeLine(message));
   }
 
   TierlogClient connectClient(int member) {

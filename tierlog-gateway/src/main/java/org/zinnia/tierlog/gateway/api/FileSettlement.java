@@ -48,6 +48,7 @@ public final class FileSettlement {
   private final int member;
   private final MessageCipher cipher;
   private final WriterRouter router;
+  private final PaymentAudit audit;
   private final TierlogClient client;
   private final LogTermGuard termGuard;
   private final FreshCheckpoints checkpoints;
@@ -58,8 +59,7 @@ public final class FileSettlement {
       Supplier<Configuration> configurationSupplier,
       int member,
       MessageCipher cipher,
-      WriterRouter router,
-      TierlogClient client,
+      WriterRouter router, PaymentAudit audit, TierlogClient client,
       LogTermGuard termGuard,
       FreshCheckpoints checkpoints,
       Duration timeout) {
@@ -68,6 +68,7 @@ public final class FileSettlement {
     this.member = member;
     this.cipher = cipher;
     this.router = router;
+this.audit = audit;
     this.client = client;
     this.termGuard = termGuard;
     this.checkpoints = checkpoints;
@@ -150,9 +151,7 @@ public final class FileSettlement {
             Gatherers.mapConcurrent(
                 MAX_BATCHES_IN_FLIGHT,
                 batch ->
-                    PaymentAudit.runSubmission(
-                        caller,
-                        batch,
+                    audit.runSubmission(caller, batch, deadlineNs,
                         () ->
                             router.submitUntilAccepted(
                                 batch.size(),

@@ -64,6 +64,8 @@ public final class GatewayService {
   private final LogTermGuard termGuard;
   private final WriterElection election;
   private final WriterRouter router;
+  private final AuditLog auditLog;
+  private final PaymentAudit audit;
 
   private final @Nullable FileSettlement files;
   private final Duration timeout;
@@ -75,7 +77,7 @@ public final class GatewayService {
       TierlogClient client,
       LongSupplier logTerm,
       WriterElection election,
-      GatewayMetrics metrics,
+      GatewayMetrics metrics, AuditLog auditLog,
       MessageCipher cipher,
       @Nullable Participants participants,
       Duration timeout) {
@@ -87,7 +89,9 @@ public final class GatewayService {
     this.election = election;
     this.router = new WriterRouter(election, client::getFloor, metrics, WRITER_RETRY_DELAY);
 
-    this.files =
+    this.auditLog = auditLog;
+this.audit = new PaymentAudit(auditLog);
+this.files =
         participants == null
             ? null
             : new FileSettlement(
@@ -95,8 +99,7 @@ public final class GatewayService {
                 identity::getConfiguration,
                 member,
                 cipher,
-                router,
-                client,
+                router, audit, client,
                 termGuard,
                 new FreshCheckpoints(floorRefreshes),
                 timeout);
@@ -107,8 +110,7 @@ public final class GatewayService {
   /** Returns why a payment could not be saved now, or empty if it could. */
   public Optional<String> findUnreadyReason() {
     return election.getWriter().isDone()
-        ? election.findFailure()
-        : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
+        ? election.findFailure().or(auditLog::findStall) : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
   }
 
   boolean isWriter() {
@@ -144,10 +146,9 @@ public final class GatewayService {
     }
     try (Quota.Lease _ = requestKeys.acquireLease(payments.size())) {
       caller.checkRole();
-      return PaymentAudit.runSubmission(
-          caller,
-          payments,
-          () -> termGuard.runInOneTerm(() -> router.submitPayments(payments, createDeadlineNs())));
+      long deadlineNs = createDeadlineNs();
+return audit.runSubmission(caller, payments, deadlineNs,
+          () -> termGuard.runInOneTerm(() -> router.submitPayments(payments, deadlineNs)));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.api;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import io.netty.util.NetUtil;
 import java.lang.System.Logger;
@@ -28,19 +29,21 @@ final class PaymentAudit {
 
   private static final AtomicLong SUBMISSION_COUNT = new AtomicLong();
 
-  private PaymentAudit() {}
+  private final AuditLog log;
+
+  PaymentAudit(AuditLog log) {
+    this.log = log;
+  }
 
   /** Runs {@code submission}, which submits {@code payments}, and returns its results. */
-  static List<SubmitResult> runSubmission(
-      Caller caller, List<Payment> payments, Supplier<List<SubmitResult>> submission) {
+  List<SubmitResult> runSubmission(Caller caller, List<Payment> payments, long deadlineNs, Supplier<List<SubmitResult>> submission) {
     ObjectNode header =
         JsonMapper.shared()
             .createObjectNode()
             .put("caller", caller.getName())
             .put("address", NetUtil.toSocketAddressString(caller.getAddress()))
             .put("submission", SUBMISSION_COUNT.incrementAndGet());
-    logEvent(
-        "payments requested",
+    List<String> requestLines = formatEvent("payments requested",
         header,
         payments,
         (fields, payment) ->
@@ -49,8 +52,10 @@ final class PaymentAudit {
                 .put("from", payment.transfer().payer().toString())
                 .put("to", payment.transfer().payee().toString())
                 .put("amount", payment.transfer().amount()));
+    log.writeLines(requestLines, deadlineNs);
     List<SubmitResult> results = submission.get();
-    logEvent(
+    // The ordered log has the results too, so a response does not wait for these lines.
+    formatEvent(
         "payments answered",
         header,
         results,
@@ -58,17 +63,19 @@ final class PaymentAudit {
             fields
                 .put("key", result.idempotencyKey())
                 .put("status", result.status().name().toLowerCase(Locale.ROOT))
-                .put("index", result.status().isRefusal() ? null : result.index()));
+                .put("index", result.status().isRefusal() ? null : result.index())).forEach(line -> LOGGER.log(Logger.Level.INFO, line));
     return results;
   }
 
-  private static <T> void logEvent(
+  private static <T> List<String> formatEvent(
       String event, ObjectNode header, List<T> payments, BiConsumer<ObjectNode, T> addFields) {
-    for (List<T> part : Lists.partition(payments, MAX_PAYMENTS_PER_LINE)) {
+    List<String> lines = new ArrayList<>();
+ for (List<T> part : Lists.partition(payments, MAX_PAYMENTS_PER_LINE)) {
       ObjectNode line = header.deepCopy();
       ArrayNode elements = line.putArray("payments");
       part.forEach(payment -> addFields.accept(elements.addObject(), payment));
-      LOGGER.log(Logger.Level.INFO, event + " " + line);
-    }
+      lines.add(event + " " + line);
+}
+return lines;
   }
 }

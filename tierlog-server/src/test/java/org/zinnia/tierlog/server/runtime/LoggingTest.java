@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.server.runtime;
 
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
@@ -138,6 +140,27 @@ class LoggingTest {
     long writtenCount = log.lines().filter(line -> line.endsWith("early")).count();
     assertThat(writtenCount).isLessThan(lineCount);
     assertThat(writtenCount + droppedCount).isGreaterThanOrEqualTo(lineCount);
+  }
+
+  @Test
+  void aBlockingLogReportsAFailedWriteAndThenStartsANewLine() throws IOException {
+    OutputStream fullDisk =
+        new OutputStream() {
+          @Override
+          public void write(int value) throws IOException {
+            output.write(value);
+            if (output.size() == 10) {
+              throw new IOException("No space left on device");
+            }
+          }
+        };
+    BlockingLog log = new BlockingLog(fullDisk, LogFormat.JSON, 7);
+
+    assertThatThrownBy(() -> log.writeLine(MESSAGE)).hasMessage("No space left on device");
+    log.writeLine(MESSAGE);
+
+    String line = output.toString(StandardCharsets.UTF_8).lines().toList().get(1);
+    assertThat(JsonMapper.shared().readTree(line).get("message").asString()).isEqualTo(MESSAGE);
   }
 
   private String flushLog() {
