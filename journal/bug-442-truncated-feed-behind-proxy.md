@@ -7,9 +7,9 @@ The gateway signalled a failure by omitting the last chunk. But nginx speaks HTT
 
 | Option | Verdict |
 |---|---|
-| Refuse feeds over HTTP/1.0 | A default nginx could not serve them |
+| Refuse a feed with an `end_index` over HTTP/1.0 | Chosen. The 505 names the nginx setting. A feed without an end is never complete, so it is still served |
 | End a failed feed with an error line | A killed process sends none |
-| Set `SO_LINGER` to 0 until the feed is complete | Chosen. Any earlier close is a TCP reset, also the kernel's after SIGKILL |
+| Set `SO_LINGER` to 0 until the feed is complete | Built first, so that any earlier close would be a TCP reset. With TLS to the gateway, nginx logged no error and `curl` still exited with 0 in all three cases |
 
 A truncated JSON document or pacs.002 does not parse, so only feeds need this. The test is in `ConnectionTest`.
 

@@ -349,7 +349,7 @@ components:
     EndIndex:
       name: end_index
       in: query
-      description: The response ends before this index. Without it, the response does not end.
+      description: The response ends before this index. Without it, the response does not end. With it, HTTP/1.0 gets 505.
       schema: { $ref: "#/components/schemas/Index" }
   responses:
     PaymentPages:

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.gateway.GatewayFixture.waitUntil;
@@ -138,17 +139,21 @@ class ConnectionTest {
         .contains(" 415 ", "expected an uncompressed body");
   }
 
-  /** Bug 442: HTTP/1.0 has no last chunk, so an orderly close marks a response as complete. */
-  @Test
-  void resetsTheConnectionOfATruncatedHttp10Feed() throws Exception {
+  /** Bug 442: HTTP/1.0 has no last chunk, so nginx passed a truncated feed on as complete. */
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/log?end_index=999, 505",
+    "/v1/members/0/payments?end_index=999, 505",
+    "/v1/members/0/incoming-payments?end_index=999, 505",
+    "/v1/log, 200",
+    "/v1/status, 200"
+  })
+  void refusesOnlyAFeedWithAnEndOverHttp10(String path, String expectedStatus) throws Exception {
     try (Socket socket =
         new Socket(InetAddress.getLoopbackAddress(), fixture.gateway.getHttpPort())) {
-      socket.getOutputStream().write("GET /v1/log?end_index=999 HTTP/1.0\r\n\r\n".getBytes(UTF_8));
-      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith(" 200");
+      socket.getOutputStream().write(("GET " + path + " HTTP/1.0\r\n\r\n").getBytes(UTF_8));
 
-      fixture.gateway.close();
-
-      assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessage("Connection reset");
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith(expectedStatus);
     }
   }
 
@@ -192,7 +197,7 @@ class ConnectionTest {
           Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining());
       socket
           .getOutputStream()
-          .write((methodAndPath + " HTTP/1.0\r\n" + fields + "\r\n").getBytes(UTF_8));
+          .write((methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" + fields + "\r\n").getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }

@@ -1,9 +1,6 @@
 package org.zinnia.tierlog.gateway.http;
 
-import java.net.StandardSocketOptions;
-import java.nio.channels.SocketChannel;
 import org.eclipse.jetty.http.HttpVersion;
-import org.eclipse.jetty.server.ConnectionMetaData;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -189,12 +186,20 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     writeContent(JSON_TYPE, ApiJson.encodeLine(value), true);
   }
 
+  /** Without a last chunk, a proxy passes a truncated response on as a complete one. */
+  void checkChunkedEncoding() {
+    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
+      throw new Problem(
+          HttpStatus.HTTP_VERSION_NOT_SUPPORTED_505,
+          "a feed with end_index needs HTTP/1.1, because HTTP/1.0 cannot show that it was truncated; in nginx, set proxy_http_version 1.1");
+    }
+  }
+
   /** Sends one line of a streamed response at once. */
   void sendJsonLine(Object value) {
     if (!response.isCommitted()) {
       // nginx would otherwise hold lines back until its buffer is full.
       response.getHeaders().put("X-Accel-Buffering", "no");
-      setResetOnClose(true);
     }
     // Writes to a vanished reader succeed until the socket's buffer is full, and Java cannot set
     // TCP_USER_TIMEOUT.
@@ -203,26 +208,6 @@ record Exchange(Request request, Response response, InputStream requestBody) {
       throw new UncheckedIOException(new IOException("the caller acknowledges no data"));
     }
     writeContent("application/x-ndjson", ApiJson.encodeLine(value), false);
-  }
-
-  /**
-   * HTTP/1.0, which nginx uses by default, has no last chunk. Only a reset then tells the caller
-   * that a response is incomplete, and the kernel sends it even if this process is killed.
-   */
-  void setResetOnClose(boolean isEnabled) {
-    ConnectionMetaData connection = request.getConnectionMetaData();
-    if (connection.getHttpVersion() != HttpVersion.HTTP_1_0) {
-      return;
-    }
-    Object transport = connection.getConnection().getEndPoint();
-    while (transport instanceof EndPoint endPoint) {
-      transport = endPoint.getTransport();
-    }
-    try {
-      ((SocketChannel) transport).setOption(StandardSocketOptions.SO_LINGER, isEnabled ? 0 : -1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   void writeContent(String contentType, byte[] content, boolean isLast) {

@@ -267,6 +267,9 @@ record HttpApi(
   }
 
   private long getEndIndex() {
+    if (exchange.getQueryText(END_INDEX) != null) {
+      exchange.checkChunkedEncoding();
+    }
     return exchange.getQueryNumber(END_INDEX, LogFeeds.NO_END_INDEX);
   }
 }

@@ -39,9 +39,7 @@ final class HttpRouter extends Handler.Abstract {
     // A proxy may cache a 200 or a 404 by default, and both change.
     response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store");
     try {
-      Exchange exchange = new Exchange(request, response);
-      answerRequest(exchange);
-      exchange.setResetOnClose(false);
+      answerRequest(new Exchange(request, response));
       callback.succeeded();
     } catch (UncheckedIOException | Problem e) {
       // The response ends without its last chunk, which tells the caller that it is incomplete.
