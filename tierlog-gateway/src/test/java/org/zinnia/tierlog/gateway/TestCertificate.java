@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway;
 
+import org.bouncycastle.asn1.x509.KeyUsage;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ record TestCertificate(X509Certificate certificate, KeyPair keys) {
             name,
             keys.getPublic());
     builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(true));
+ builder.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new TestCertificate(signCertificate(builder, keys), keys);
   }
 

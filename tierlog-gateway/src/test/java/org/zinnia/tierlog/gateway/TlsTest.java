@@ -59,7 +59,7 @@ class TlsTest {
     }
   }
 
-  /** Bug 339. */
+  /** Bugs 339 and 444. */
   @ParameterizedTest
   @CsvSource({
     "expired, expired at",
@@ -68,6 +68,8 @@ class TlsTest {
     "no key, no unencrypted private key",
     "truncated, is malformed",
     "expired authority, ca.pem: the certificate",
+    "key usage, its key usage lacks digitalSignature",
+    "own certificate as authority, no certificate of an authority",
     "empty authority, has no certificate",
     "no roles file, needs a --roles file",
     "no caller, needs a --roles file"
@@ -86,6 +88,8 @@ class TlsTest {
       case "expired authority" ->
           TestCertificate.createAuthority("CN=ca", yesterday)
               .writeCertificate(tls.files.clientAuthority());
+      case "key usage" -> tls.writeServer(tls.authority);
+      case "own certificate as authority" -> Files.writeString(tls.files.clientAuthority(), Files.readString(chainFile));
       case "empty authority" -> Files.writeString(tls.files.clientAuthority(), "");
       case "no roles file" -> Files.delete(tls.rolesFile);
       default -> tls.writeRoles(Map.of("UID:0", "pay"));

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.gateway.access;
 
+import java.security.cert.CertificateParsingException;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +22,9 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
   /** Throws {@link IllegalArgumentException} unless one of the certificates is valid. */
   static ClientAuthorities readFile(Path path) throws IOException {
     PemFile file = new PemFile("--tls-client-ca", path);
-    ClientAuthorities authorities = new ClientAuthorities(file, file.readCertificates());
+    List<X509Certificate> usable = file.readCertificates().stream().filter(ClientAuthorities::canAdmitCaller).toList();
+    Checks.checkArgument(!usable.isEmpty(), "%s has no certificate of an authority or of a caller", file);
+    ClientAuthorities authorities = new ClientAuthorities(file, usable);
     Optional<String> failure = authorities.findFailure();
     Checks.checkArgument(failure.isEmpty(), "%s", failure.orElse(""));
     return authorities;
@@ -52,6 +56,15 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
     ((X509TrustManager) factory.getTrustManagers()[0])
         .checkClientTrusted(
             chain.toArray(X509Certificate[]::new), chain.getFirst().getPublicKey().getAlgorithm());
+  }
+
+  /** A caller's own certificate may be listed instead of its authority. */
+  private static boolean canAdmitCaller(X509Certificate certificate) {
+    try {
+      return certificate.getBasicConstraints() >= 0 || ServerCertificate.allowsPurpose(certificate, KeyPurposeId.id_kp_clientAuth);
+    } catch (CertificateParsingException _) {
+      return false;
+    }
   }
 
   private List<X509Certificate> listValidCertificates() {

@@ -26,6 +26,9 @@ record ServerCertificate(PemFile file, List<X509Certificate> chain, PrivateKey k
   /** A handshake takes two round trips, or three if the server asks for another key share. */
   private static final int MAX_HANDSHAKE_ROUND_TRIPS = 4;
 
+  /** OpenSSL accepts any of digitalSignature, keyEncipherment and keyAgreement. */
+  private static final List<Integer> SERVER_KEY_USAGE_BITS = List.of(0, 2, 4);
+
   /** Throws {@link IllegalArgumentException} if no caller could complete a handshake. */
   static ServerCertificate readFiles(TlsFiles files) throws IOException {
     PemFile file = new PemFile("--tls-cert", files.certificateChain());
@@ -44,6 +47,11 @@ record ServerCertificate(PemFile file, List<X509Certificate> chain, PrivateKey k
           e);
     }
     return certificate;
+  }
+
+  static boolean allowsPurpose(X509Certificate certificate, KeyPurposeId purpose) throws CertificateParsingException {
+    List<String> usages = certificate.getExtendedKeyUsage();
+    return usages == null || usages.contains(purpose.getId()) || usages.contains(KeyPurposeId.anyExtendedKeyUsage.getId());
   }
 
   Optional<String> findFailure() {
@@ -67,12 +75,9 @@ record ServerCertificate(PemFile file, List<X509Certificate> chain, PrivateKey k
   }
 
   private void checkUsage() throws CertificateParsingException {
-    List<String> usages = chain.getFirst().getExtendedKeyUsage();
-    Checks.checkArgument(
-        usages == null
-            || usages.contains(KeyPurposeId.id_kp_serverAuth.getId())
-            || usages.contains(KeyPurposeId.anyExtendedKeyUsage.getId()),
-        "its extended key usage lacks serverAuth");
+    Checks.checkArgument(allowsPurpose(chain.getFirst(), KeyPurposeId.id_kp_serverAuth), "its extended key usage lacks serverAuth");
+    boolean[] keyUsage = chain.getFirst().getKeyUsage();
+    Checks.checkArgument(keyUsage == null || SERVER_KEY_USAGE_BITS.stream().anyMatch(bit -> keyUsage[bit]), "its key usage lacks digitalSignature");
   }
 
   /** Connects a client that trusts the certificate, in memory, which checks any kind of key. */
