@@ -2,7 +2,6 @@ package org.zinnia.tierlog.cli;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
-import org.zinnia.tierlog.server.runtime.BlockingLog;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.net.InetSocketAddress;
@@ -21,6 +20,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.server.runtime.BlockingLog;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.runtime.Logging;
 import picocli.CommandLine.ArgGroup;
@@ -131,10 +131,16 @@ final class GatewayCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     GatewaySettings settings = createSettings();
     Logging.startServerLog(logFormat, client.member);
-BlockingLog auditLog = new BlockingLog(new FileOutputStream(FileDescriptor.err), logFormat, client.member);
+    BlockingLog auditLog =
+        new BlockingLog(new FileOutputStream(FileDescriptor.err), logFormat, client.member);
     try (ClientContext context = client.createContext();
         Gateway gateway =
-            new Gateway(settings, context, client.newClient(context), readClientSecrets(), auditLog::writeLine)) {
+            new Gateway(
+                settings,
+                context,
+                client.newClient(context),
+                readClientSecrets(),
+                auditLog::writeLine)) {
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(

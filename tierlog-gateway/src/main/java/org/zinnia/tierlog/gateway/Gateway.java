@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway;
 
-import org.zinnia.tierlog.gateway.api.AuditLog;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.access.AccessControl;
 import org.zinnia.tierlog.gateway.api.Admission;
+import org.zinnia.tierlog.gateway.api.AuditLog;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.grpc.GrpcListener;
 import org.zinnia.tierlog.gateway.http.HttpListener;
@@ -45,13 +45,15 @@ public final class Gateway implements AutoCloseable {
       GatewaySettings settings,
       ClientContext context,
       ClientBuilder clientBuilder,
-      List<Bytes> clientSecrets, AuditLog.Sink auditSink) throws IOException {
+      List<Bytes> clientSecrets,
+      AuditLog.Sink auditSink)
+      throws IOException {
     try {
       AccessControl access = new AccessControl(settings.tls(), settings.rolesFile());
       closeSteps.push(access::close);
       admission.getMetrics().registerAccess(access);
-AuditLog auditLog = new AuditLog(auditSink);
-closeSteps.push(auditLog::close);
+      AuditLog auditLog = new AuditLog(auditSink);
+      closeSteps.push(auditLog::close);
       RocksKeyTable table =
           RocksKeyTable.open(
               settings.dataDirectory().resolve("keys"),
@@ -112,7 +114,9 @@ closeSteps.push(auditLog::close);
               identity,
               client,
               log::getLogTerm,
-              election, admission.getMetrics(), auditLog,
+              election,
+              admission.getMetrics(),
+              auditLog,
               cipher,
               settings.participants(),
               settings.requestTimeout()));

@@ -1,10 +1,5 @@
 package org.zinnia.tierlog.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.HexFormat;
-import org.bouncycastle.asn1.DERUTF8String;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,10 +20,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.TlsFixture.TlsCaller;
 import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
@@ -131,7 +131,8 @@ class AccessTest {
 
       assertThat(withUri.postPayment("a").statusCode()).isEqualTo(201);
       assertThat(withBoth.postPayment("b").body())
-          .contains("needs the role pay", "URI:spiffe://bank/core; DNS:reports.test", "the role read");
+          .contains(
+              "needs the role pay", "URI:spiffe://bank/core; DNS:reports.test", "the role read");
     }
   }
 
@@ -295,7 +296,8 @@ class AccessTest {
       waitUntil(() -> waiting.isDone() || payer.sendGet("/v1/status").body().contains(cause));
       assertThat(payer.sendGet("/v1/payments/waiting").statusCode()).isEqualTo(404);
       assertThat(payer.postPayment("refused").body()).contains("\"status\":503", cause);
-      assertThat(payer.sendPost("/v1/iso20022", "unused", FILE).body()).contains("\"status\":503", cause);
+      assertThat(payer.sendPost("/v1/iso20022", "unused", FILE).body())
+          .contains("\"status\":503", cause);
 
       repair.complete(null);
       assertThat(waiting.get().statusCode()).isEqualTo(201);

@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.gateway;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.gateway.GatewayFixture.waitUntil;
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 
@@ -157,6 +157,14 @@ class ConnectionTest {
     }
   }
 
+  /** Bug 442. */
+  @Test
+  void marksTheEndOfAFeedWithALastChunkDespiteConnectionClose() throws Exception {
+    assertThat(sendRequest("GET /v1/log?end_index=1"))
+        .contains("Transfer-Encoding: chunked")
+        .endsWith("\r\n0\r\n\r\n");
+  }
+
   /** Bug 343. */
   @Test
   void doesNotConnectToItselfAfterARestartOnTheSamePeerAddress() throws Exception {
@@ -197,7 +205,12 @@ class ConnectionTest {
           Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining());
       socket
           .getOutputStream()
-          .write((methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" + fields + "\r\n").getBytes(UTF_8));
+          .write(
+              (methodAndPath
+                      + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+                      + fields
+                      + "\r\n")
+                  .getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }

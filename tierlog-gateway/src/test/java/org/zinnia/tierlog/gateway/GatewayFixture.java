@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.gateway;
 
-import java.util.logging.Logger;
-import org.zinnia.tierlog.gateway.api.AuditLog;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.Logger;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
@@ -21,6 +20,7 @@ import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.gateway.access.TlsFiles;
+import org.zinnia.tierlog.gateway.api.AuditLog;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -112,7 +112,9 @@ final class GatewayFixture implements AutoCloseable {
             Files.exists(rolesFile) ? rolesFile : null,
             participants),
         context,
-        context.newClient(member, CRYPTO.ed25519().createSigner(secret)), secrets, message -> auditSink.writeLine(message));
+        context.newClient(member, CRYPTO.ed25519().createSigner(secret)),
+        secrets,
+        message -> auditSink.writeLine(message));
   }
 
   TierlogClient connectClient(int member) {

@@ -89,7 +89,8 @@ class TlsTest {
           TestCertificate.createAuthority("CN=ca", yesterday)
               .writeCertificate(tls.files.clientAuthority());
       case "key usage" -> tls.writeServer(tls.authority);
-      case "own certificate as authority" -> Files.writeString(tls.files.clientAuthority(), Files.readString(chainFile));
+      case "own certificate as authority" ->
+          Files.writeString(tls.files.clientAuthority(), Files.readString(chainFile));
       case "empty authority" -> Files.writeString(tls.files.clientAuthority(), "");
       case "no roles file" -> Files.delete(tls.rolesFile);
       default -> tls.writeRoles(Map.of("UID:0", "pay"));

@@ -1,14 +1,13 @@
 package org.zinnia.tierlog.gateway.access;
 
-import java.util.Map;
 import com.google.common.collect.Lists;
-import org.zinnia.tierlog.gateway.access.CallerNames.Name;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,6 +18,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.access.CallerNames.Name;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
@@ -137,16 +137,19 @@ public final class AccessControl implements AutoCloseable {
             .orElseThrow(() -> denyRequest("no role allows " + operation, remote));
     CallerRoles currentRoles = getRoles();
     List<Name> listedNames = caller.names().stream().filter(currentRoles::listsName).toList();
-    String callerName = String.join("; ", Lists.transform(listedNames.isEmpty() ? caller.names() : listedNames, Name::text));
-    Role role = currentRoles.findRole(Lists.transform(listedNames, Name::normalized)).orElse(caller.defaultRole());
+    String callerName =
+        String.join(
+            "; ",
+            Lists.transform(listedNames.isEmpty() ? caller.names() : listedNames, Name::text));
+    Role role =
+        currentRoles
+            .findRole(Lists.transform(listedNames, Name::normalized))
+            .orElse(caller.defaultRole());
     if (role == null || role.compareTo(required) < 0) {
       throw denyRequest(
           "%s needs the role %s, but --roles gives the caller \"%s\" %s"
               .formatted(
-                  operation,
-                  required,
-                  callerName,
-                  role == null ? "no role" : "the role " + role),
+                  operation, required, callerName, role == null ? "no role" : "the role " + role),
           remote);
     }
     return callerName;

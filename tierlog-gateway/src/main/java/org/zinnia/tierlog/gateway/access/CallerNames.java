@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.access;
 
-import org.bouncycastle.asn1.ASN1Encodable;
 import com.google.common.collect.ImmutableMap;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
+import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -95,7 +95,8 @@ final class CallerNames {
         case "UID" -> formatUser(Integer.toUnsignedLong(Integer.parseUnsignedInt(parts[1])));
         case "DNS" -> "DNS:" + parts[1].toLowerCase(Locale.ROOT);
         case "URI" -> "URI:" + parts[1];
-        default -> normalizeSubject(parseSubject(name.replaceFirst("(?i)^\\s*subject\\s*[=:]", "")));
+        default ->
+            normalizeSubject(parseSubject(name.replaceFirst("(?i)^\\s*subject\\s*[=:]", "")));
       };
     } catch (IllegalArgumentException | IllegalStateException | InvalidNameException e) {
       throw new IllegalArgumentException(

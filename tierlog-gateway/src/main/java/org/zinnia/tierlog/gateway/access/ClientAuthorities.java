@@ -1,13 +1,12 @@
 package org.zinnia.tierlog.gateway.access;
 
-import java.security.cert.CertificateParsingException;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** The certificates that may have issued a caller's certificate. */
@@ -22,8 +22,10 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
   /** Throws {@link IllegalArgumentException} unless one of the certificates is valid. */
   static ClientAuthorities readFile(Path path) throws IOException {
     PemFile file = new PemFile("--tls-client-ca", path);
-    List<X509Certificate> usable = file.readCertificates().stream().filter(ClientAuthorities::canAdmitCaller).toList();
-    Checks.checkArgument(!usable.isEmpty(), "%s has no certificate of an authority or of a caller", file);
+    List<X509Certificate> usable =
+        file.readCertificates().stream().filter(ClientAuthorities::canAdmitCaller).toList();
+    Checks.checkArgument(
+        !usable.isEmpty(), "%s has no certificate of an authority or of a caller", file);
     ClientAuthorities authorities = new ClientAuthorities(file, usable);
     Optional<String> failure = authorities.findFailure();
     Checks.checkArgument(failure.isEmpty(), "%s", failure.orElse(""));
@@ -61,7 +63,8 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
   /** A caller's own certificate may be listed instead of its authority. */
   private static boolean canAdmitCaller(X509Certificate certificate) {
     try {
-      return certificate.getBasicConstraints() >= 0 || ServerCertificate.allowsPurpose(certificate, KeyPurposeId.id_kp_clientAuth);
+      return certificate.getBasicConstraints() >= 0
+          || ServerCertificate.allowsPurpose(certificate, KeyPurposeId.id_kp_clientAuth);
     } catch (CertificateParsingException _) {
       return false;
     }

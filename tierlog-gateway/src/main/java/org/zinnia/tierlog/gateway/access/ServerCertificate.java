@@ -49,9 +49,12 @@ record ServerCertificate(PemFile file, List<X509Certificate> chain, PrivateKey k
     return certificate;
   }
 
-  static boolean allowsPurpose(X509Certificate certificate, KeyPurposeId purpose) throws CertificateParsingException {
+  static boolean allowsPurpose(X509Certificate certificate, KeyPurposeId purpose)
+      throws CertificateParsingException {
     List<String> usages = certificate.getExtendedKeyUsage();
-    return usages == null || usages.contains(purpose.getId()) || usages.contains(KeyPurposeId.anyExtendedKeyUsage.getId());
+    return usages == null
+        || usages.contains(purpose.getId())
+        || usages.contains(KeyPurposeId.anyExtendedKeyUsage.getId());
   }
 
   Optional<String> findFailure() {
@@ -75,9 +78,13 @@ record ServerCertificate(PemFile file, List<X509Certificate> chain, PrivateKey k
   }
 
   private void checkUsage() throws CertificateParsingException {
-    Checks.checkArgument(allowsPurpose(chain.getFirst(), KeyPurposeId.id_kp_serverAuth), "its extended key usage lacks serverAuth");
+    Checks.checkArgument(
+        allowsPurpose(chain.getFirst(), KeyPurposeId.id_kp_serverAuth),
+        "its extended key usage lacks serverAuth");
     boolean[] keyUsage = chain.getFirst().getKeyUsage();
-    Checks.checkArgument(keyUsage == null || SERVER_KEY_USAGE_BITS.stream().anyMatch(bit -> keyUsage[bit]), "its key usage lacks digitalSignature");
+    Checks.checkArgument(
+        keyUsage == null || SERVER_KEY_USAGE_BITS.stream().anyMatch(bit -> keyUsage[bit]),
+        "its key usage lacks digitalSignature");
   }
 
   /** Connects a client that trusts the certificate, in memory, which checks any kind of key. */

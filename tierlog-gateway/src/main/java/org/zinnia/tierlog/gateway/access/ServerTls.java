@@ -99,8 +99,7 @@ public final class ServerTls {
       loaded.authorities().verifyChain(chain);
       List<CallerNames.Name> names = CallerNames.listNames(chain.getFirst());
       Checks.checkArgument(!names.isEmpty(), "it has no subject, DNS name or URI");
-      return new Identity.Known(
-          names, null);
+      return new Identity.Known(names, null);
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       return new Identity.Unknown(
           "the certificate \"%s\" is not accepted: %s"

@@ -29,7 +29,8 @@ public final class AuditLog implements AutoCloseable {
 
   private final Sink sink;
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("gateway-audit").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("gateway-audit").daemon().factory());
   private volatile @Nullable PendingWrite pendingWrite;
 
   public AuditLog(Sink sink) {

@@ -59,7 +59,9 @@ public final class FileSettlement {
       Supplier<Configuration> configurationSupplier,
       int member,
       MessageCipher cipher,
-      WriterRouter router, PaymentAudit audit, TierlogClient client,
+      WriterRouter router,
+      PaymentAudit audit,
+      TierlogClient client,
       LogTermGuard termGuard,
       FreshCheckpoints checkpoints,
       Duration timeout) {
@@ -68,7 +70,7 @@ public final class FileSettlement {
     this.member = member;
     this.cipher = cipher;
     this.router = router;
-this.audit = audit;
+    this.audit = audit;
     this.client = client;
     this.termGuard = termGuard;
     this.checkpoints = checkpoints;
@@ -151,7 +153,10 @@ this.audit = audit;
             Gatherers.mapConcurrent(
                 MAX_BATCHES_IN_FLIGHT,
                 batch ->
-                    audit.runSubmission(caller, batch, deadlineNs,
+                    audit.runSubmission(
+                        caller,
+                        batch,
+                        deadlineNs,
                         () ->
                             router.submitUntilAccepted(
                                 batch.size(),

@@ -77,7 +77,8 @@ public final class GatewayService {
       TierlogClient client,
       LongSupplier logTerm,
       WriterElection election,
-      GatewayMetrics metrics, AuditLog auditLog,
+      GatewayMetrics metrics,
+      AuditLog auditLog,
       MessageCipher cipher,
       @Nullable Participants participants,
       Duration timeout) {
@@ -90,8 +91,8 @@ public final class GatewayService {
     this.router = new WriterRouter(election, client::getFloor, metrics, WRITER_RETRY_DELAY);
 
     this.auditLog = auditLog;
-this.audit = new PaymentAudit(auditLog);
-this.files =
+    this.audit = new PaymentAudit(auditLog);
+    this.files =
         participants == null
             ? null
             : new FileSettlement(
@@ -99,7 +100,9 @@ this.files =
                 identity::getConfiguration,
                 member,
                 cipher,
-                router, audit, client,
+                router,
+                audit,
+                client,
                 termGuard,
                 new FreshCheckpoints(floorRefreshes),
                 timeout);
@@ -110,7 +113,8 @@ this.files =
   /** Returns why a payment could not be saved now, or empty if it could. */
   public Optional<String> findUnreadyReason() {
     return election.getWriter().isDone()
-        ? election.findFailure().or(auditLog::findStall) : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
+        ? election.findFailure().or(auditLog::findStall)
+        : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
   }
 
   boolean isWriter() {
@@ -147,7 +151,10 @@ this.files =
     try (Quota.Lease _ = requestKeys.acquireLease(payments.size())) {
       caller.checkRole();
       long deadlineNs = createDeadlineNs();
-return audit.runSubmission(caller, payments, deadlineNs,
+      return audit.runSubmission(
+          caller,
+          payments,
+          deadlineNs,
           () -> termGuard.runInOneTerm(() -> router.submitPayments(payments, deadlineNs)));
     }
   }

@@ -1,9 +1,9 @@
 package org.zinnia.tierlog.gateway.api;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import io.netty.util.NetUtil;
 import java.lang.System.Logger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,46 +36,53 @@ final class PaymentAudit {
   }
 
   /** Runs {@code submission}, which submits {@code payments}, and returns its results. */
-  List<SubmitResult> runSubmission(Caller caller, List<Payment> payments, long deadlineNs, Supplier<List<SubmitResult>> submission) {
+  List<SubmitResult> runSubmission(
+      Caller caller,
+      List<Payment> payments,
+      long deadlineNs,
+      Supplier<List<SubmitResult>> submission) {
     ObjectNode header =
         JsonMapper.shared()
             .createObjectNode()
             .put("caller", caller.getName())
             .put("address", NetUtil.toSocketAddressString(caller.getAddress()))
             .put("submission", SUBMISSION_COUNT.incrementAndGet());
-    List<String> requestLines = formatEvent("payments requested",
-        header,
-        payments,
-        (fields, payment) ->
-            fields
-                .put("key", payment.idempotencyKey())
-                .put("from", payment.transfer().payer().toString())
-                .put("to", payment.transfer().payee().toString())
-                .put("amount", payment.transfer().amount()));
+    List<String> requestLines =
+        formatEvent(
+            "payments requested",
+            header,
+            payments,
+            (fields, payment) ->
+                fields
+                    .put("key", payment.idempotencyKey())
+                    .put("from", payment.transfer().payer().toString())
+                    .put("to", payment.transfer().payee().toString())
+                    .put("amount", payment.transfer().amount()));
     log.writeLines(requestLines, deadlineNs);
     List<SubmitResult> results = submission.get();
     // The ordered log has the results too, so a response does not wait for these lines.
     formatEvent(
-        "payments answered",
-        header,
-        results,
-        (fields, result) ->
-            fields
-                .put("key", result.idempotencyKey())
-                .put("status", result.status().name().toLowerCase(Locale.ROOT))
-                .put("index", result.status().isRefusal() ? null : result.index())).forEach(line -> LOGGER.log(Logger.Level.INFO, line));
+            "payments answered",
+            header,
+            results,
+            (fields, result) ->
+                fields
+                    .put("key", result.idempotencyKey())
+                    .put("status", result.status().name().toLowerCase(Locale.ROOT))
+                    .put("index", result.status().isRefusal() ? null : result.index()))
+        .forEach(line -> LOGGER.log(Logger.Level.INFO, line));
     return results;
   }
 
   private static <T> List<String> formatEvent(
       String event, ObjectNode header, List<T> payments, BiConsumer<ObjectNode, T> addFields) {
     List<String> lines = new ArrayList<>();
- for (List<T> part : Lists.partition(payments, MAX_PAYMENTS_PER_LINE)) {
+    for (List<T> part : Lists.partition(payments, MAX_PAYMENTS_PER_LINE)) {
       ObjectNode line = header.deepCopy();
       ArrayNode elements = line.putArray("payments");
       part.forEach(payment -> addFields.accept(elements.addObject(), payment));
       lines.add(event + " " + line);
-}
-return lines;
+    }
+    return lines;
   }
 }

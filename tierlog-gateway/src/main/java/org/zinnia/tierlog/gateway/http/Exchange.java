@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.http;
 
-import org.eclipse.jetty.http.HttpVersion;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
@@ -188,7 +188,7 @@ record Exchange(Request request, Response response, InputStream requestBody) {
 
   /** Without a last chunk, a proxy passes a truncated response on as a complete one. */
   void checkChunkedEncoding() {
-    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
+    if (!supportsChunks()) {
       throw new Problem(
           HttpStatus.HTTP_VERSION_NOT_SUPPORTED_505,
           "a feed with end_index needs HTTP/1.1, because HTTP/1.0 cannot show that it was truncated; in nginx, set proxy_http_version 1.1");
@@ -200,6 +200,10 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     if (!response.isCommitted()) {
       // nginx would otherwise hold lines back until its buffer is full.
       response.getHeaders().put("X-Accel-Buffering", "no");
+      if (supportsChunks()) {
+        // Jetty would use none for a request with "Connection: close".
+        response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, "chunked");
+      }
     }
     // Writes to a vanished reader succeed until the socket's buffer is full, and Java cannot set
     // TCP_USER_TIMEOUT.
@@ -219,6 +223,10 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean supportsChunks() {
+    return request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_0;
   }
 
   private static void checkBodySize(long byteCount, long maxBytes) {
