@@ -497,6 +497,21 @@ class IsoRetryTest {
     }
   }
 
+  /** Bug 286: 0.2.0 rejected this amount without a record, so its retry equals a first attempt. */
+  @Test
+  void settlesOnceWhatThePreviousVersionRejectedWithoutARecord() {
+    String file =
+        createFile("run", createKeyedTransaction("key", ""))
+            .replace("12.50", "1.0000000000000000000");
+    long logSize = fetchLogSize();
+
+    var first = postFile(fixture.gateway, file);
+
+    assertThat(first.getFirst().getTxSts()).isEqualTo("ACSC");
+    assertThat(postFile(fixture.gateway, file)).isEqualTo(first);
+    assertThat(fetchLogSize()).isEqualTo(logSize + 1);
+  }
+
   /** Bug 323. */
   @Test
   void asksToRepeatAnUploadThatIsCutOffOrOutlastsTheGateway() throws Exception {
