@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import java.util.function.IntPredicate;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** Splits streamed responses into messages that a client with gRPC's default limit accepts. */
@@ -14,7 +15,7 @@ final class ResponseSplitter {
   /** The default limit of gRPC's clients. */
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-  /** Only a message with one element is larger. */
+  /** A larger message has one element, or exceeds this only by the legs of one instruction. */
   private static final int MAX_PART_BYTES = 1 << 20;
 
   /** Leaves room for the message's other fields. */
@@ -50,7 +51,9 @@ final class ResponseSplitter {
         bounded.getPaymentsBuilder(i).getPaymentBuilder().clearAttachment();
       }
     }
-    var parts = splitMessage(bounded.build(), FollowIncomingPaymentsResponse.class);
+    // A feed resumes at an index, so the legs of one instruction must arrive together.
+    var parts = splitMessage(bounded.build(), FollowIncomingPaymentsResponse.class,
+        offset -> page.getPayments(offset).getIndex() != page.getPayments(offset - 1).getIndex());
     for (int i = 1; i < parts.size(); i++) {
       long nextIndex = parts.get(i).getPayments(0).getIndex();
       parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
@@ -60,6 +63,11 @@ final class ResponseSplitter {
 
   /** Each part has all singular fields of {@code message}, and the next elements of its lists. */
   static <R extends Message> List<R> splitMessage(R message, Class<R> type) {
+    return splitMessage(message, type, _ -> true);
+  }
+
+  /** {@code canStartPart} receives the offset of an element in its list. */
+  private static <R extends Message> List<R> splitMessage(R message, Class<R> type, IntPredicate canStartPart) {
     List<FieldDescriptor> repeatedFields =
         message.getDescriptorForType().getFields().stream()
             .filter(FieldDescriptor::isRepeated)
@@ -69,13 +77,15 @@ final class ResponseSplitter {
     List<R> parts = new ArrayList<>();
     int partBytes = 0;
     for (FieldDescriptor field : repeatedFields) {
-      for (Object element : (List<?>) message.getField(field)) {
+      List<?> elements = (List<?>) message.getField(field);
+      for (int offset = 0; offset < elements.size(); offset++) {
+        Object element = elements.get(offset);
         int elementBytes =
             CodedOutputStream.computeTagSize(field.getNumber())
                 + (element instanceof Message nested
                     ? CodedOutputStream.computeMessageSizeNoTag(nested)
                     : CodedOutputStream.computeStringSizeNoTag((String) element));
-        if (partBytes > 0 && partBytes + elementBytes > MAX_PART_BYTES) {
+        if (partBytes > 0 && partBytes + elementBytes > MAX_PART_BYTES && canStartPart.test(offset)) {
           parts.add(type.cast(part.build()));
           repeatedFields.forEach(part::clearField);
           partBytes = 0;

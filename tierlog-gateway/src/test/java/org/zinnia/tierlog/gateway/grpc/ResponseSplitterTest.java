@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import java.util.List;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 
 class ResponseSplitterTest {
@@ -23,5 +24,26 @@ class ResponseSplitterTest {
     assertThat(ResponseSplitter.splitPayments(page.build()))
         .extracting(part -> part.getPayments(0).getPayment().getAttachment().size())
         .containsExactly(4_000_000, 0);
+  }
+
+  /** Bug 491: a caller that resumed at next_index received some legs twice. */
+  @Test
+  void keepsTheLegsOfOneInstructionInOneMessage() {
+    var page = FollowIncomingPaymentsResponse.newBuilder().setNextIndex(2000);
+    for (int index = 0; index < page.getNextIndex(); index++) {
+      for (int leg = 0; leg < 61; leg++) {
+        page.addPaymentsBuilder().setIndex(index).setLeg(leg).setTime("2030-01-31T16:15:02.118Z");
+      }
+    }
+
+    List<FollowIncomingPaymentsResponse> parts = ResponseSplitter.splitPayments(page.build());
+
+    assertThat(parts.size()).isGreaterThan(2);
+    long paymentCount = 0;
+    for (FollowIncomingPaymentsResponse part : parts) {
+      paymentCount += part.getPaymentsCount();
+      assertThat(paymentCount).isEqualTo(61 * part.getNextIndex());
+    }
+    assertThat(paymentCount).isEqualTo(page.getPaymentsCount());
   }
 }
