@@ -53,9 +53,10 @@ final class AccountRules {
     if (Balances.findRow(state, key) != null) {
       return Outcome.ACCOUNT_EXISTS;
     }
-    if (open.account().index() >= settings.getMaxAccountCount()) {
+    if (open.account().index() >= settings.getMaxAccountCount() || !LedgerTotal.OPENED_ACCOUNTS.hasCapacity(state, 1)) {
       return Outcome.LIMIT_EXCEEDED;
     }
+    LedgerTotal.OPENED_ACCOUNTS.addCount(state, 1);
     Balances.writeAccount(state, key, new AccountRow(false, packedCurrency, 0));
     LedgerEvents.emitExecuted(context, signer, signer);
     return Outcome.OPENED;

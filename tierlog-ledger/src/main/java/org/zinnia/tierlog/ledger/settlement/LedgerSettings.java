@@ -20,7 +20,6 @@ final class LedgerSettings {
   private static final String ISSUER_PREFIX = "issuer.";
   private static final String MAX_ACCOUNTS = "max_accounts_per_member";
   private static final String MAX_RESERVED_LEGS = "max_reserved_legs_per_member";
-  private static final int MAX_LIMIT = 1 << 24;
 
   private final Map<CurrencyCode, Integer> issuers = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
@@ -44,8 +43,8 @@ final class LedgerSettings {
   private void parseSetting(String name, String value, int memberCount) {
     switch (name) {
       case DEFAULT_CURRENCY -> defaultCurrency = CurrencyCode.parse(value);
-      case MAX_ACCOUNTS -> maxAccountCount = parseInteger(value, MAX_LIMIT);
-      case MAX_RESERVED_LEGS -> maxReservedLegCount = parseInteger(value, MAX_LIMIT);
+      case MAX_ACCOUNTS -> maxAccountCount = parseLimit(value, LedgerTotal.OPENED_ACCOUNTS);
+      case MAX_RESERVED_LEGS -> maxReservedLegCount = parseLimit(value, LedgerTotal.RESERVED_LEGS);
       default -> {
         Checks.checkArgument(
             name.matches(Pattern.quote(ISSUER_PREFIX) + "[A-Z]{3}"),
@@ -59,6 +58,11 @@ final class LedgerSettings {
             parseInteger(value, memberCount - 1));
       }
     }
+  }
+
+  /** No member can exhaust {@code total} by itself. */
+  private static int parseLimit(String value, LedgerTotal total) {
+    return parseInteger(value, total.maxCount() / 2);
   }
 
   private static int parseInteger(String value, int maximum) {

@@ -46,6 +46,9 @@ final class ReservationRules {
         return outcome;
       }
     }
+    if (!LedgerTotal.RESERVED_LEGS.hasCapacity(state, reservation.legs().size())) {
+      return Outcome.LIMIT_EXCEEDED;
+    }
     long legCount = addLegCount(state, reservation.member(), reservation.legs().size());
     if (legCount > settings.getMaxReservedLegCount()) {
       return Outcome.LIMIT_EXCEEDED;
@@ -147,6 +150,7 @@ final class ReservationRules {
   private static long addLegCount(State state, int member, int change) {
     long legCount = state.getLong(LedgerTables.MEMBERS, member, 0) + change;
     state.putLong(LedgerTables.MEMBERS, member, legCount);
+    LedgerTotal.RESERVED_LEGS.addCount(state, change);
     return legCount;
   }
 

@@ -158,6 +158,7 @@ class SettlementApplicationTest {
     "issuer.USD, 0, an issuer needs the setting default_currency",
     "default_currency, EURO, expected three letters",
     "default_currency, USD, 'is EUR, which cannot change'",
+    "max_reserved_legs_per_member, 1048577, expected 0 to 1048576",
     "max_accounts_per_member, -1, expected 0 to 16777216"
   })
   void invalidSettingsAreRefusedBeforeMembersSign(String name, String value, String message) {

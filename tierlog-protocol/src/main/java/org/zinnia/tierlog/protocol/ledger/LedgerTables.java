@@ -28,6 +28,9 @@ public final class LedgerTables {
   /** From 0 to the number {@link CurrencyCode#packed} of the default currency, once it has one. */
   public static final Table DEFAULT_CURRENCY = new Table(6, "default_currency", Long.BYTES);
 
+  /** From 0 to the number of opened accounts, and from 1 to that of all reserved legs. */
+  public static final Table TOTALS = new Table(7, "totals", Long.BYTES);
+
   /** Reservations that expire within one such interval share pages of {@link #EXPIRIES}. */
   public static final int EXPIRY_INTERVAL_MS = 1000;
 
@@ -44,7 +47,8 @@ public final class LedgerTables {
         RESERVATIONS,
         EXPIRIES,
         MEMBERS,
-        DEFAULT_CURRENCY);
+        DEFAULT_CURRENCY,
+        TOTALS);
   }
 
   /** Returns the encoding of an {@link AccountId}, as one integer. */
