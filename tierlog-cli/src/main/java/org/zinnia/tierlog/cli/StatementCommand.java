@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -13,7 +14,9 @@ import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,9 +58,23 @@ final class StatementCommand implements Callable<Integer> {
           payment.leg() == null ? null : payment.leg().currency().toString());
     }
 
-    String formatCsv() {
-      return index + "," + id + "," + time + "," + payer + "," + payee + "," + amount + ","
-          + outcome;
+    String formatCsv(boolean hasCurrencies) {
+      return index
+          + ","
+          + id
+          + ","
+          + time
+          + ","
+          + payer
+          + ","
+          + payee
+          + ","
+          + amount
+          + ","
+          + outcome
+          + (hasCurrencies
+              ? "," + Objects.toString(leg, "") + "," + Objects.toString(currency, "")
+              : "");
     }
   }
 
@@ -65,8 +82,13 @@ final class StatementCommand implements Callable<Integer> {
   record AccountRow(String account, long opening, long closing, @Nullable String currency) {
     static final String CSV_HEADER = "account,opening,closing";
 
-    String formatCsv() {
-      return account + "," + opening + "," + closing;
+    String formatCsv(boolean hasCurrencies) {
+      return account
+          + ","
+          + opening
+          + ","
+          + closing
+          + (hasCurrencies ? "," + Objects.toString(currency, "") : "");
     }
   }
 
@@ -103,21 +125,28 @@ final class StatementCommand implements Callable<Integer> {
       if (output.isJson) {
         printJson(client, firstIndex, endIndex);
       } else {
-        printCsv(client, firstIndex, endIndex);
+        Configuration configuration = context.getEpochs().getLatestEpoch().getConfiguration();
+        printCsv(client, firstIndex, endIndex, AccountId.allowsOpenedAccounts(configuration));
       }
       output.getOut().flush();
       return ExitCodes.SUCCESS;
     }
   }
 
-  private void printCsv(TierlogClient client, long firstIndex, long endIndex) {
+  /** A ledger without settings has one currency and no legs, and its rows have no such columns. */
+  private void printCsv(
+      TierlogClient client, long firstIndex, long endIndex, boolean hasCurrencies) {
     PrintWriter out = output.getOut();
-    out.println(PaymentRow.CSV_HEADER);
+    out.println(PaymentRow.CSV_HEADER + (hasCurrencies ? ",leg,currency" : ""));
     Stream<AccountRow> accounts =
-        readRows(client, firstIndex, endIndex, row -> out.append(row.formatCsv()).append('\n'));
+        readRows(
+            client,
+            firstIndex,
+            endIndex,
+            row -> out.append(row.formatCsv(hasCurrencies)).append('\n'));
     out.println();
-    out.println(AccountRow.CSV_HEADER);
-    accounts.forEach(row -> out.append(row.formatCsv()).append('\n'));
+    out.println(AccountRow.CSV_HEADER + (hasCurrencies ? ",currency" : ""));
+    accounts.forEach(row -> out.append(row.formatCsv(hasCurrencies)).append('\n'));
   }
 
   /** The generator is not closed, since that would complete the document after a failed read. */

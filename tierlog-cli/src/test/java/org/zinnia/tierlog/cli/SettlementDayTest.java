@@ -101,6 +101,15 @@ class SettlementDayTest {
         .containsExactly("2:0 EUR 1000 107", "2:1 EUR 1000 993", "2:5 USD 0 900");
     assertThat(joinFields(statement.get("payments"), "payer", "payee", "amount"))
         .containsExactly("2:1 2:0 7", "2:0 3:0 900", "3:5 2:5 990", "2:5 1:999999999 90");
+    // Bug 492: the CSV showed dollars and euros without a currency.
+    assertThat(runAs(2, "statement --since 0").assertSuccess().out())
+        .containsSubsequence(
+            "index,id,time,payer,payee,amount,outcome,leg,currency\n",
+            ",2:1,2:0,7,settled,,\n",
+            ",2:0,3:0,900,settled,0,EUR\n",
+            ",3:5,2:5,990,settled,1,USD\n",
+            "account,opening,closing,currency\n",
+            "2:1,1000,993,EUR\n2:5,0,900,USD\n");
     assertThat(
             CommandResult.runCommand(
                     "verify --genesis %s %s %s",

@@ -24,7 +24,8 @@ public record CertifiedSnapshot(
     Map<StreamId, Long> nextSequences,
     List<Bytes> chunks) {
   /**
-   * The limit on the size of {@code chunks}, which a store writes as one record. docs/ledger.md gives the ledger's limits that follow from it.
+   * The limit on the size of {@code chunks}, which a store writes as one record. docs/ledger.md
+   * gives the ledger's limits that follow from it.
    */
   public static final int MAX_STATE_BYTES = 1280 << 20;
 }

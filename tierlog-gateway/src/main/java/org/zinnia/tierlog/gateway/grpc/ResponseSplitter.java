@@ -5,9 +5,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
-import java.util.function.IntPredicate;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** Splits streamed responses into messages that a client with gRPC's default limit accepts. */
@@ -52,8 +52,12 @@ final class ResponseSplitter {
       }
     }
     // A feed resumes at an index, so the legs of one instruction must arrive together.
-    var parts = splitMessage(bounded.build(), FollowIncomingPaymentsResponse.class,
-        offset -> page.getPayments(offset).getIndex() != page.getPayments(offset - 1).getIndex());
+    var parts =
+        splitMessage(
+            bounded.build(),
+            FollowIncomingPaymentsResponse.class,
+            offset ->
+                page.getPayments(offset).getIndex() != page.getPayments(offset - 1).getIndex());
     for (int i = 1; i < parts.size(); i++) {
       long nextIndex = parts.get(i).getPayments(0).getIndex();
       parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
@@ -67,7 +71,8 @@ final class ResponseSplitter {
   }
 
   /** {@code canStartPart} receives the offset of an element in its list. */
-  private static <R extends Message> List<R> splitMessage(R message, Class<R> type, IntPredicate canStartPart) {
+  private static <R extends Message> List<R> splitMessage(
+      R message, Class<R> type, IntPredicate canStartPart) {
     List<FieldDescriptor> repeatedFields =
         message.getDescriptorForType().getFields().stream()
             .filter(FieldDescriptor::isRepeated)
@@ -85,7 +90,9 @@ final class ResponseSplitter {
                 + (element instanceof Message nested
                     ? CodedOutputStream.computeMessageSizeNoTag(nested)
                     : CodedOutputStream.computeStringSizeNoTag((String) element));
-        if (partBytes > 0 && partBytes + elementBytes > MAX_PART_BYTES && canStartPart.test(offset)) {
+        if (partBytes > 0
+            && partBytes + elementBytes > MAX_PART_BYTES
+            && canStartPart.test(offset)) {
           parts.add(type.cast(part.build()));
           repeatedFields.forEach(part::clearField);
           partBytes = 0;

@@ -3,8 +3,8 @@ package org.zinnia.tierlog.gateway.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import org.junit.jupiter.api.Test;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 
 class ResponseSplitterTest {

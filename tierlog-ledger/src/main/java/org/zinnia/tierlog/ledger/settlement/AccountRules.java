@@ -53,7 +53,8 @@ final class AccountRules {
     if (Balances.findRow(state, key) != null) {
       return Outcome.ACCOUNT_EXISTS;
     }
-    if (open.account().index() >= settings.getMaxAccountCount() || !LedgerTotal.OPENED_ACCOUNTS.hasCapacity(state, 1)) {
+    if (open.account().index() >= settings.getMaxAccountCount()
+        || !LedgerTotal.OPENED_ACCOUNTS.hasCapacity(state, 1)) {
       return Outcome.LIMIT_EXCEEDED;
     }
     LedgerTotal.OPENED_ACCOUNTS.addCount(state, 1);

@@ -8,17 +8,17 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.Instruction;
+import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
 import org.zinnia.tierlog.runtime.state.MerkleState;
-import org.zinnia.tierlog.application.LongCodec;
-import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
 /** Bug 493: the limits for each member let the state exceed the size of a snapshot. */
@@ -69,12 +69,18 @@ class LedgerTotalTest {
   @Test
   void limitsTheOpenedAccountsOfAllMembersIncludingClosedOnes() {
     MerkleState state = new MerkleState(runtime.createSnapshot());
-    state.replaceValue(LedgerTables.TOTALS, LongCodec.encodeKey(LedgerTotal.OPENED_ACCOUNTS.key()), LongCodec.encodeValue((1 << 25) - 1));
+    state.replaceValue(
+        LedgerTables.TOTALS,
+        LongCodec.encodeKey(LedgerTotal.OPENED_ACCOUNTS.key()),
+        LongCodec.encodeValue((1 << 25) - 1));
     runtime = createRuntime(state.createSnapshot());
     AccountId account = new AccountId(0, 1);
 
-    assertThat(executeInstruction(0, new LedgerInstruction.OpenAccount(account, EUR))).isEqualTo(Outcome.OPENED);
-    assertThat(executeInstruction(0, new LedgerInstruction.CloseAccount(account))).isEqualTo(Outcome.CLOSED);
-    assertThat(executeInstruction(1, new LedgerInstruction.OpenAccount(new AccountId(1, 1), EUR))).isEqualTo(Outcome.LIMIT_EXCEEDED);
+    assertThat(executeInstruction(0, new LedgerInstruction.OpenAccount(account, EUR)))
+        .isEqualTo(Outcome.OPENED);
+    assertThat(executeInstruction(0, new LedgerInstruction.CloseAccount(account)))
+        .isEqualTo(Outcome.CLOSED);
+    assertThat(executeInstruction(1, new LedgerInstruction.OpenAccount(new AccountId(1, 1), EUR)))
+        .isEqualTo(Outcome.LIMIT_EXCEEDED);
   }
 }
