@@ -27,6 +27,17 @@ class IgnoredMemberTest extends ClientCommandsTestBase {
     }
   }
 
+  /** Bug 470: a lying proposer writes the same plan for an intact member that is offline. */
+  @Test
+  void showRefusesAPlanThatListsAnOfflineMemberAsLost() throws Exception {
+    String options = " --genesis @genesis.json --member 0 --key @client.key ";
+    assertExit(execute("recovery propose" + options + "--out @plan"), 0, "");
+
+    cluster.stopReplica(3);
+
+    assertExit(execute("recovery show" + options + "@plan"), 2, "members [3] do not answer");
+  }
+
   /** Bug 333. */
   @Test
   void everyStepRefusesUnlessItNamesTheOfflineMember() throws Exception {

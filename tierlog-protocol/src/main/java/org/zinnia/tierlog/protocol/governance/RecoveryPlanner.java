@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.Set;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -73,17 +74,7 @@ public final class RecoveryPlanner {
         intactMembers.size() < validators.getQuorum(),
         "%d replicas have a trusted disk, which is a quorum: the cluster needs no recovery plan",
         intactMembers.size());
-    List<Integer> absentMembers =
-        validators.getMembers().stream()
-            .filter(
-                member ->
-                    !reports.containsKey(member) && !consent.ignoredMembers().contains(member))
-            .toList();
-    Checks.checkArgument(
-        absentMembers.isEmpty(),
-        "members %s do not answer in epoch %d, and may hold the only copy of saved instructions: start their replicas, or give up their data with --ignore-member for each",
-        absentMembers,
-        epoch.getNumber());
+    checkNoAbsentMember(reports.keySet(), consent);
     QuorumCertificate base =
         reports.values().stream()
             .flatMap(report -> Stream.ofNullable(report.highestHeld()))
@@ -124,6 +115,8 @@ public final class RecoveryPlanner {
           "member %d does not confirm the trusted disk that the recovery plan relies on",
           member);
     }
+    // Only the proposer claims that a silent member's disk is lost.
+    checkNoAbsentMember(reportsByMember.keySet(), plan.consent());
     List<Integer> restartedMembers =
         plan.lostReplicas().stream()
             .filter(replica -> replica.isReplacedBy(reportsByMember.get(replica.member())))
@@ -135,6 +128,20 @@ public final class RecoveryPlanner {
                 >= validators.getQuorum(),
         "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
         restartedMembers);
+  }
+
+  private void checkNoAbsentMember(Set<Integer> answeringMembers, LossConsent consent) {
+    List<Integer> absentMembers =
+        validators.getMembers().stream()
+            .filter(
+                member ->
+                    !answeringMembers.contains(member) && !consent.ignoredMembers().contains(member))
+            .toList();
+    Checks.checkArgument(
+        absentMembers.isEmpty(),
+        "members %s do not answer in epoch %d, and may hold the only copy of saved instructions: start their replicas, or give up their data by proposing with --ignore-member for each",
+        absentMembers,
+        epoch.getNumber());
   }
 
   /**

@@ -133,8 +133,8 @@ class RecoveryPlanTest {
     RecoveryPlan plan = draftPlan(Map.of(0, lost, 1, lost, 2, lost, 3, lost));
     RecoveryReport restarted = new RecoveryReport(new Nonce(5, 6), false, lost.highest(), true);
 
-    checkPlan(plan, Map.of(0, restarted, 1, lost));
-    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, restarted, 1, restarted)))
+    checkPlan(plan, Map.of(0, restarted, 1, lost, 2, lost, 3, lost));
+    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, restarted, 1, restarted, 2, lost, 3, lost)))
         .hasMessageContaining("members [0, 1] have another nonce");
   }
 
