@@ -49,6 +49,18 @@ final class RecoveryClient {
         RecoverRequest.newBuilder().setCertificate(WireBytes.encodeField(certificate)).build());
   }
 
+  /** Returns once a nonce of this client has committed. Nothing proves a replica's report. */
+  void checkLogCommits() throws IOException {
+    try {
+      client.refreshFloor().join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "a quorum reports a trusted disk, but the log gives no proof of freshness. It may still resume: "
+              + ErrorReporter.findRootCause(e).getMessage(),
+          e);
+    }
+  }
+
   private Map<Integer, RecoveryReport> callReplicas(RecoverRequest request) throws IOException {
     Map<Integer, RecoveryReport> reports = new ConcurrentHashMap<>();
     List<CompletableFuture<Void>> calls = new ArrayList<>();

@@ -42,6 +42,7 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
               epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch, loss));
       replicas.createPlanner().checkPlan(certificate.statement());
       Result result = new Result(submitUntilRecovered(replicas, certificate));
+      replicas.checkLogCommits();
       output.printResult(
           result,
           () ->

@@ -137,6 +137,10 @@ public final class FakeCluster implements AutoCloseable {
     return createHash("client " + member).toBytes();
   }
 
+  public static Bytes getVoteSecret(int member) {
+    return createHash("vote " + member).toBytes();
+  }
+
   static Hash createHash(String text) {
     return Hash.compute(Bytes.encodeUtf8(text));
   }
@@ -350,7 +354,7 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   private static Keys createKeys(int member) {
-    Bytes voteSecret = createHash("vote " + member).toBytes();
+    Bytes voteSecret = getVoteSecret(member);
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);
