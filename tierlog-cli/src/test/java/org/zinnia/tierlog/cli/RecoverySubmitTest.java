@@ -21,7 +21,9 @@ class RecoverySubmitTest extends ClientCommandsTestBase {
     assertExit(execute("recovery propose" + OPTIONS + "--out @plan"), 0, "");
     for (int member = 0; member < 6; member++) {
       KeyFile.write(
-          directory.resolve("vote-" + member), KeyFile.Kind.VOTE, FakeCluster.getVoteSecret(member));
+          directory.resolve("vote-" + member),
+          KeyFile.Kind.VOTE,
+          FakeCluster.getVoteSecret(member));
       assertExit(
           execute(
               "recovery sign --genesis @genesis.json --member %d --key @vote-%d --out @signature-%d @plan"

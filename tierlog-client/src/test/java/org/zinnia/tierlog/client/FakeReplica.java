@@ -396,7 +396,11 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   @Override
   public void recover(RecoverRequest request, StreamObserver<RecoverResponse> responses) {
     RecoveryReport report =
-        new RecoveryReport(new Nonce(0, 0), !request.getCertificate().isEmpty(), getSnapshot().order.certificate(), true);
+        new RecoveryReport(
+            new Nonce(0, 0),
+            !request.getCertificate().isEmpty(),
+            getSnapshot().order.certificate(),
+            true);
     answerRead(
         responses,
         _ -> RecoverResponse.newBuilder().setReport(WireBytes.encodeField(report)).build());

@@ -9,10 +9,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -209,13 +211,55 @@ class DiscardedLogTest {
     assertInstructionsAreOrdered();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 102: no view can start from a committed block without its own certificate",
+      withExceptions = IllegalArgumentException.class)
+  void aLiarThatWithholdsOnlyUncommittedBlocksDoesNotBlockAPlan() {
+    startClusterWithWithholdingLiar(
+        message ->
+            (message instanceof PeerMessage.BlockResponse response
+                    && response.certificate() == null)
+                || message instanceof PeerMessage.GroupBroadcast
+                || message instanceof PeerMessage.Agreement(EngineMessage.Propose _));
+    restoreBackups(0).run();
+    cluster.getScheduler().runFor(10_000);
+
+    submitPlan(operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER));
+  }
+
+  /** Bug 472: the survivor returned before the plan was submitted, and a liar has kept the plan. */
+  @Test
+  void anUnusedPlanDoesNotPreventALaterRecovery() {
+    startCluster(ServerHooks.NONE, false);
+    waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= 20);
+    getSurvivor().killProcess();
+    List<Machine> emptied = getHonestMachines().subList(0, 2);
+    emptied.forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(2000);
+    emptied.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(5000);
+    RecoveryCertificate unused = operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER);
+    getSurvivor().startProcess();
+    emptied.forEach(this::assertLogIsComplete);
+
+    for (Machine replaced : Fixtures.getMachines(cluster, 0, 6)) {
+      replaced.wipeDisk();
+      replaced.startProcess();
+      replaced.submitRecoveryPlan(unused);
+
+      assertLogIsComplete(replaced);
+    }
+  }
+
   private void startClusterWithWithholdingLiar() {
+    startClusterWithWithholdingLiar(message -> message.getTrafficClass() == TrafficClass.BULK);
+  }
+
+  private void startClusterWithWithholdingLiar(Predicate<PeerMessage> isWithheld) {
     ServerHooks withholding =
         Fixtures.rewriteMessages(
-            message ->
-                message.getTrafficClass() == TrafficClass.BULK
-                    ? new PeerMessage.ReplyRequest(0)
-                    : message);
+            message -> isWithheld.test(message) ? new PeerMessage.ReplyRequest(0) : message);
     startCluster(
         new ServerHooks() {
           @Override

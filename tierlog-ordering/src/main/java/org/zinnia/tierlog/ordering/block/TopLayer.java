@@ -183,9 +183,15 @@ public final class TopLayer extends TierHost {
         chain.getRoot().height());
   }
 
-  /** Follows a verified plan, unless it gives up blocks that this replica holds. */
+  /**
+   * Follows a verified plan. One that gives up certificates must cover this process and keep its
+   * blocks. Otherwise the log may have resumed without it, and have those certificates.
+   */
   public void onRecoveryPlan(RecoveryPlan plan) {
-    if (plan.consent().maxDiscardedHeight() == 0 || !plan.omitsBlocksOf(createRecoveryReport())) {
+    RecoveryReport report = createRecoveryReport();
+    if (plan.consent().maxDiscardedHeight() == 0
+        || (plan.coversProcess(services.outbox().getSelf(), report)
+            && !plan.omitsBlocksOf(report))) {
       engine.onRecoveryPlan(plan);
       inbox.removeCommits(engine::isGivenUp);
     }

@@ -124,6 +124,12 @@ public record RecoveryPlan(
         now);
   }
 
+  /** Returns whether the plan relies on the process of {@code member} that made {@code report}. */
+  public boolean coversProcess(int member, RecoveryReport report) {
+    return containsNonce(report.nonce())
+        || (report.isDiskTrusted() && intactMembers.contains(member));
+  }
+
   public boolean containsNonce(Nonce nonce) {
     return lostReplicas.stream().anyMatch(replica -> replica.nonce().equals(nonce));
   }

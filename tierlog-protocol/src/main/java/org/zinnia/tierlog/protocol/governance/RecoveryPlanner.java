@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.Set;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -135,7 +135,8 @@ public final class RecoveryPlanner {
         validators.getMembers().stream()
             .filter(
                 member ->
-                    !answeringMembers.contains(member) && !consent.ignoredMembers().contains(member))
+                    !answeringMembers.contains(member)
+                        && !consent.ignoredMembers().contains(member))
             .toList();
     Checks.checkArgument(
         absentMembers.isEmpty(),
