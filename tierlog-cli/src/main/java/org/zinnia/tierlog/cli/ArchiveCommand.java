@@ -69,11 +69,11 @@ final class ArchiveCommand {
       Genesis genesis = GenesisFile.read(config.genesisFile());
       ConfigValidator.validateKeys(config, genesis);
       Hash clusterId = genesis.computeClusterId();
-      Disk source = archive.openSegments();
+      TieredDisk disk = config.openDisk();
+      Disk source = archive.openSegments(disk::isLinkedTo);
       // Refuses a wrong source before the data directory is created.
       var _ = new LogCursor(source, clusterId);
       EpochChain epochs = fetchEpochs(genesis);
-      TieredDisk disk = config.openDisk();
       try (SegmentStore store =
           SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT)) {
         // The history may be far larger than the data directory's volume.

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.cli;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.server.s3.S3Location;
@@ -41,15 +43,23 @@ final class ArchiveOptions {
     return directory == null ? null : new ArchiveDirectory(directory);
   }
 
-  /** Opens the segments of one archived log, without a data directory. */
-  Disk openSegments() {
+  /**
+   * Opens the segments of one archived log, without a data directory.
+   *
+   * @param isDestination matches the id of a log that the command writes, which is the default only
+   *     if there is no other
+   */
+  Disk openSegments(Predicate<String> isDestination) {
     ArchiveLocation location = findLocation();
     if (location == null) {
       throw new IllegalArgumentException("expected either --archive or --archive-s3");
     }
+    List<String> ids = location.listLogIds();
+    List<String> sourceIds = ids.stream().filter(isDestination.negate()).toList();
+    String sourceId = logId == null && sourceIds.size() == 1 ? sourceIds.getFirst() : logId;
     return new ReadOnlyDisk(
-        directory != null && location.listLogIds().isEmpty()
+        directory != null && ids.isEmpty()
             ? new FileDisk(directory)
-            : location.openArchive(location.selectLogId(logId)));
+            : location.openArchive(location.selectLogId(sourceId)));
   }
 }

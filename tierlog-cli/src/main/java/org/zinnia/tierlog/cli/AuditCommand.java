@@ -148,7 +148,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private Disk openDisk() {
     return dataDirectory == null
-        ? archive.openSegments()
+        ? archive.openSegments(_ -> false)
         : TieredDisk.open(new FileDisk(dataDirectory), archive.findLocation());
   }
 

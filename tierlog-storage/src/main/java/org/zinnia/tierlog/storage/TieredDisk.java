@@ -167,6 +167,12 @@ public final class TieredDisk extends ForwardingDisk {
     return local.toString();
   }
 
+  /** Returns whether the data directory archives to the log with the id {@code logId}. */
+  public boolean isLinkedTo(String logId) {
+    String name = link;
+    return name != null && name.startsWith(LINK_PREFIX + logId);
+  }
+
   /** Returns the position below which segments are not in the data directory. */
   public long getFirstLocalPosition() {
     return firstLocalPosition;
