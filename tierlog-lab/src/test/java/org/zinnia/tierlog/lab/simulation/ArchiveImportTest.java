@@ -2,6 +2,11 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.google.common.reflect.Reflection;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.core.port.CommitReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,9 +98,9 @@ class ArchiveImportTest {
   }
 
   /** The run has no invariants, since the plan gives up the blocks above the archive. */
-  @ParameterizedTest(name = "endHeight={0}")
-  @ValueSource(longs = {26, Limits.MAX_COUNTER})
-  void aClusterThatHasLostEveryDiskResumesFromOneArchiveByAPlan(long endHeight) {
+  @ParameterizedTest(name = "endHeight={0}, isRepeated={1}")
+  @CsvSource({"26, false", Limits.MAX_COUNTER + ", false", Limits.MAX_COUNTER + ", true"})
+  void aClusterThatHasLostEveryDiskResumesFromOneArchiveByAPlan(long endHeight, boolean isRepeated) {
     Cluster lost =
         Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 3);
     lost.addClient(new StreamId(2, 7), 20, 0);
@@ -107,6 +112,11 @@ class ArchiveImportTest {
     lost.getMachines().forEach(Machine::wipeDisk);
     first.damageDisk(disks::add);
     lost.getScheduler().runFor(2000);
+    if (isRepeated) {
+      // Bug 481: every committed block is stored, but not the certified one above them.
+      interruptImport(
+          disks.getLast(), 0, disks.getFirst(), lost.getEpoch(0), "findNearbyProposal"::equals);
+    }
 
     assertThat(
             importArchive(
@@ -132,6 +142,56 @@ class ArchiveImportTest {
                     () -> running.getMachines().stream().allMatch(condition),
                     SnapshotCluster.TIMEOUT_MS))
         .isTrue();
+  }
+
+  @ParameterizedTest(name = "readCount={0}")
+  @ValueSource(ints = {3, 20, 21, 22, 100, 101, 102})
+  void aReplicaStartsAfterAnInterruptedImport(int readCount) {
+    importer.wipeDisk();
+    AtomicInteger remainingCount = new AtomicInteger(readCount);
+
+    interruptImport(
+        stopImporter(), IMPORTER, archive, firstEpoch, _ -> remainingCount.decrementAndGet() < 0);
+
+    importer.startProcess();
+    cluster.run.checkEquivalence(importer, source);
+  }
+
+  @ParameterizedTest(name = "index={0}")
+  @ValueSource(ints = {5, 25, 45})
+  void restoresSeveralRangesOfANewDisk(int index) {
+    Map<RepairCluster.Item, Object> expected = cluster.readItems(source);
+    cluster.loseSegmentEverywhere(index + 20);
+    cluster.loseSegmentEverywhere(index);
+    cluster.replaceDisk(importer, source, cluster.readItems(source));
+    cluster.waitUntilCurrent();
+
+    assertThat(importArchive(stopImporter(), archive)).isEmpty();
+
+    importer.startProcess();
+    cluster.machines.forEach(machine -> cluster.checkWholeOnceReady(machine, expected));
+    MemoryDisk repaired = copyLog(importer);
+    Machine other = cluster.machines.get(2);
+    other.wipeDisk();
+    other.damageDisk(disk -> assertThat(importArchive(disk, 2, repaired, new EpochChain(firstEpoch), Limits.MAX_COUNTER)).isEmpty());
+    other.startProcess();
+    cluster.run.checkEquivalence(other, source);
+  }
+
+  /** Backfill has appended the archive's first blocks after later ones. */
+  @Test
+  void continuesAtEachHeightOfABackfilledArchive() {
+    importer.wipeDisk();
+    importer.startProcess();
+    cluster.run.checkEquivalence(importer, source);
+    MemoryDisk backfilled = copyLog(importer);
+    MemoryDisk disk = new MemoryDisk();
+
+    for (long height = 1; height <= importer.getLog().getCommittedHeight(); height++) {
+      assertThat(importArchive(disk, IMPORTER, backfilled, new EpochChain(firstEpoch), height))
+          .isEmpty();
+      assertThat(readHeight(disk)).isEqualTo(height);
+    }
   }
 
   @Test
@@ -387,6 +447,27 @@ class ArchiveImportTest {
 
   private List<ArchiveImport.Failure> importArchive(MemoryDisk disk, MemoryDisk segments) {
     return importArchive(disk, IMPORTER, segments, new EpochChain(firstEpoch), Limits.MAX_COUNTER);
+  }
+
+  /** Fails the first call of the {@link CommitReader} whose name passes {@code isFailing}. */
+  private static void interruptImport(
+      MemoryDisk disk, int member, MemoryDisk segments, Epoch epoch, Predicate<String> isFailing) {
+    CommitReader cursor = new LogCursor(new ReadOnlyDisk(segments), epoch.getClusterId());
+    CommitReader failing =
+        Reflection.newProxy(
+            CommitReader.class,
+            (_, method, arguments) -> {
+              if (isFailing.test(method.getName())) {
+                throw new IllegalStateException("the import is interrupted");
+              }
+              return method.invoke(cursor, arguments);
+            });
+    try (SegmentStore store =
+        SegmentStore.open(disk, epoch.getClusterId(), member, StoreOptions.TINY)) {
+      ArchiveImport archiveImport = new ArchiveImport(member, store, new EpochChain(epoch), _ -> {});
+      assertThatThrownBy(() -> archiveImport.importBlocks(_ -> failing, Limits.MAX_COUNTER))
+          .hasMessage("the import is interrupted");
+    }
   }
 
   static List<ArchiveImport.Failure> importArchive(

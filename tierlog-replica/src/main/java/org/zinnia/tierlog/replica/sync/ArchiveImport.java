@@ -74,13 +74,12 @@ public final class ArchiveImport {
         continue;
       }
       CommitReader reader = archive.apply(range.baseHeight() + 1);
-      long previousHeight = store.getCommittedHeight();
       new RangeImport(member, extender, reader, List.of(storeEpochs, clusterEpochs))
           .importBlocks()
           .ifPresent(cause -> failures.add(new Failure(extender.getHeight() + 1, cause)));
-      if (store.getCommittedHeight() > previousHeight && isDiskUntrusted()) {
-        CertifiedTipImport.importBlocks(store, reader);
-      }
+    }
+    if (isDiskUntrusted()) {
+      CertifiedTipImport.importBlocks(store, archive);
     }
     syncStore();
     return failures;

@@ -4,6 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongFunction;
+import org.zinnia.tierlog.core.port.RecoveredState;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.BatchRecord;
@@ -21,19 +24,22 @@ import org.zinnia.tierlog.protocol.log.LaneTip;
  * recovery plan resumes from the highest certificate, and needs a replica that holds its block.
  */
 final class CertifiedTipImport {
+  /** A replica stores a proposal some commits before its own, maybe in an earlier segment. */
+  private static final int LOOKBACK_BLOCKS = 32;
+
   private CertifiedTipImport() {}
 
-  /** Stores nothing unless {@code archive} has all of those blocks and their batches. */
-  static void importBlocks(ReplicaStore store, CommitReader archive) {
-    CommittedBlock last = store.readBlock(store.getCommittedHeight());
-    QuorumCertificate certificate = last.certificate();
-    if (certificate == null || last.getCheckpoint().isBoundary()) {
+  /** Stores nothing unless the archive has all of those blocks and their batches. */
+  static void importBlocks(ReplicaStore store, LongFunction<CommitReader> readers) {
+    CommittedBlock last = store.readTip(store.getCommittedHeight()).lastBlock();
+    if (last == null || last.certificate() == null || last.getCheckpoint().isBoundary()) {
       return;
     }
     Deque<BatchRecord> blocks;
     List<BatchRecord> batches = new ArrayList<>();
     try {
-      blocks = readChain(archive, certificate.getProposal(), last.getHeight());
+      CommitReader archive = openAfterCommit(readers, last.getHeight());
+      blocks = readChain(archive, last.certificate().getProposal(), last.getHeight());
       List<LaneTip> orderedCut = last.proposal().getBlock().cut();
       List<LaneTip> cut = blocks.getLast().proposal().getBlock().cut();
       for (int lane = 0; lane < cut.size(); lane++) {
@@ -47,8 +53,22 @@ final class CertifiedTipImport {
       // An honest archive may end before them, and any running peer has them.
       return;
     }
+    // An earlier import may have stored some of them.
+    RecoveredState stored = store.getRecoveredState();
+    List<ProposalRef> storedBatches = stored.batches().stream().map(StoredBatch::ref).toList();
+    batches.removeIf(batch -> storedBatches.contains(batch.proposal().getRef()));
+    blocks.removeIf(block -> stored.blocks().contains(block.proposal()));
     batches.forEach(batch -> store.appendBatch(batch.proposal(), batch.body()));
     blocks.forEach(block -> store.appendBlock(block.proposal()));
+  }
+
+  private static CommitReader openAfterCommit(LongFunction<CommitReader> readers, long height) {
+    CommitReader archive = readers.apply(Math.max(1, height - LOOKBACK_BLOCKS));
+    CommittedBlock block;
+    do {
+      block = archive.readNextCommit();
+    } while (block != null && block.getHeight() < height);
+    return archive;
   }
 
   /** Returns the hash chain above {@code baseHeight} up to {@code tip}, in ascending order. */
