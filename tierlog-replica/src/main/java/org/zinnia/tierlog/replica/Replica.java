@@ -113,6 +113,7 @@ public final class Replica {
   private EpochRuntime runtime;
   private EntryReplica entry;
   private long caughtUpAtMs = Long.MIN_VALUE;
+  private long installedSnapshotCount;
   private @Nullable RecoveryPlan recoveryPlan;
 
   /** The latest term that the log has been compared with. */
@@ -537,6 +538,7 @@ public final class Replica {
         diskMonitor.hasTimedSync() ? caughtUpAtMs : Long.MIN_VALUE,
         executedStates.getExecutedHeight(),
         backfill.countMissingBlocks(),
+        installedSnapshotCount,
         backfill.listPossibleSources());
   }
 
@@ -680,6 +682,7 @@ public final class Replica {
   private void installSnapshot(CertifiedSnapshot snapshot) {
     discardedLogFilter.checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
     store.appendSnapshot(snapshot);
+    installedSnapshotCount++;
     syncQueue.runAfterSync(() -> {});
     resumeFromStore();
     earlyMessages.takeAll().forEach(this::dispatch);

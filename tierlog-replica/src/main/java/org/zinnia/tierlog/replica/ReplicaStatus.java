@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param caughtUpAtMs its host's monotonic time when it last committed a block without lagging, or
  *     {@link Long#MIN_VALUE} until it has done so and has timed a sync
  * @param missingBlockCount how many blocks lack their commit record, a batch or their outcomes
+ * @param installedSnapshotCount how many snapshots of peers it has installed since its start
  * @param possibleSources the members that may have some of what is missing
  */
 public record ReplicaStatus(
@@ -50,6 +51,7 @@ public record ReplicaStatus(
     long caughtUpAtMs,
     long executedHeight,
     long missingBlockCount,
+    long installedSnapshotCount,
     List<Integer> possibleSources) {
   /**
    * Returns whether the replica has recovered in tier 2, so that it votes and may serve clients.

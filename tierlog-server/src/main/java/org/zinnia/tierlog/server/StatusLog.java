@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -47,26 +48,7 @@ final class StatusLog {
             Map.of("lane", suspended));
       }
     }
-    long missingCount = after.missingBlockCount();
-    long addedCount = missingCount - before.missingBlockCount();
-    // A snapshot raises the height by at least the number of blocks that it skips.
-    if (addedCount > Math.max(0, height - before.checkpoint().height())) {
-      logEvent(
-          "history_lost",
-          missingCount + " blocks are missing after damage",
-          Map.of("missing_blocks", missingCount));
-    } else if (addedCount > 0) {
-      logEvent(
-          "snapshot_installed",
-          "installed a snapshot and reached height "
-              + height
-              + ", with "
-              + missingCount
-              + " blocks to backfill",
-          Map.of("height", height, "missing_blocks", missingCount));
-    } else if (missingCount == 0 && before.missingBlockCount() > 0) {
-      logEvent("backfill_complete", "backfill is complete", Map.of());
-    }
+    findHistoryEvent(before, after).ifPresent(event -> event.log(LOGGER));
     if (after.lifecycle() == ReplicaLifecycle.LEARNER
         && before.lifecycle() != ReplicaLifecycle.LEARNER) {
       logEvent(
@@ -89,6 +71,32 @@ final class StatusLog {
     logFaultChange("disk", before.diskFault(), after.diskFault());
     logFaultChange("execution", before.executionFault(), after.executionFault());
     logFaultChange("clock", before.clockFault(), after.clockFault());
+  }
+
+  static Optional<LogEvent> findHistoryEvent(ReplicaStatus before, ReplicaStatus after) {
+    long height = after.checkpoint().height();
+    long missingCount = after.missingBlockCount();
+    if (after.installedSnapshotCount() > before.installedSnapshotCount()) {
+      return Optional.of(
+          new LogEvent(
+              "snapshot_installed",
+              "installed a snapshot and reached height "
+                  + height
+                  + ", with "
+                  + missingCount
+                  + " blocks to backfill",
+              Map.of("height", height, "missing_blocks", missingCount)));
+    }
+    if (missingCount > before.missingBlockCount()) {
+      return Optional.of(
+          new LogEvent(
+              "history_lost",
+              missingCount + " blocks are missing after damage",
+              Map.of("missing_blocks", missingCount)));
+    }
+    return missingCount == 0 && before.missingBlockCount() > 0
+        ? Optional.of(new LogEvent("backfill_complete", "backfill is complete", Map.of()))
+        : Optional.empty();
   }
 
   private static void logFaultChange(

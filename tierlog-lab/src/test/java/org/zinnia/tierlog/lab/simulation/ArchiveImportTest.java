@@ -1,24 +1,24 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.reflect.Reflection;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.zinnia.tierlog.core.port.CommitReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.CommitReader;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -100,7 +100,8 @@ class ArchiveImportTest {
   /** The run has no invariants, since the plan gives up the blocks above the archive. */
   @ParameterizedTest(name = "endHeight={0}, isRepeated={1}")
   @CsvSource({"26, false", Limits.MAX_COUNTER + ", false", Limits.MAX_COUNTER + ", true"})
-  void aClusterThatHasLostEveryDiskResumesFromOneArchiveByAPlan(long endHeight, boolean isRepeated) {
+  void aClusterThatHasLostEveryDiskResumesFromOneArchiveByAPlan(
+      long endHeight, boolean isRepeated) {
     Cluster lost =
         Fixtures.startCluster(ClusterSpec.create(4, 1, NetworkProfile.LOCAL), _ -> List.of(), 3);
     lost.addClient(new StreamId(2, 7), 20, 0);
@@ -173,7 +174,12 @@ class ArchiveImportTest {
     MemoryDisk repaired = copyLog(importer);
     Machine other = cluster.machines.get(2);
     other.wipeDisk();
-    other.damageDisk(disk -> assertThat(importArchive(disk, 2, repaired, new EpochChain(firstEpoch), Limits.MAX_COUNTER)).isEmpty());
+    other.damageDisk(
+        disk ->
+            assertThat(
+                    importArchive(
+                        disk, 2, repaired, new EpochChain(firstEpoch), Limits.MAX_COUNTER))
+                .isEmpty());
     other.startProcess();
     cluster.run.checkEquivalence(other, source);
   }
@@ -464,7 +470,8 @@ class ArchiveImportTest {
             });
     try (SegmentStore store =
         SegmentStore.open(disk, epoch.getClusterId(), member, StoreOptions.TINY)) {
-      ArchiveImport archiveImport = new ArchiveImport(member, store, new EpochChain(epoch), _ -> {});
+      ArchiveImport archiveImport =
+          new ArchiveImport(member, store, new EpochChain(epoch), _ -> {});
       assertThatThrownBy(() -> archiveImport.importBlocks(_ -> failing, Limits.MAX_COUNTER))
           .hasMessage("the import is interrupted");
     }

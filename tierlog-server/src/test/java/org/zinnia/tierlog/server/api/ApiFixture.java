@@ -256,6 +256,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         0,
         0,
         0,
+        0,
         List.of());
   }
 
