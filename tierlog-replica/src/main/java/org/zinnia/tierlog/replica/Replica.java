@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
@@ -658,7 +659,7 @@ public final class Replica {
       case SyncMessage.SnapshotOffer offer -> snapshotFetcher.onOffer(sender, offer);
       case SyncMessage.StateRange range -> {
         CertifiedSnapshot snapshot = snapshotFetcher.onRange(sender, range);
-        if (snapshot != null) {
+        if (snapshot != null && !isGivenUp(snapshot)) {
           installSnapshot(snapshot);
         }
       }
@@ -673,6 +674,16 @@ public final class Replica {
       case SyncMessage.OrderedBatch _ ->
           throw new IllegalArgumentException("the message reader has not hashed a batch");
     }
+  }
+
+  /** Returns whether the recovery plan that tier 2 follows gives up the snapshot's block. */
+  private boolean isGivenUp(CertifiedSnapshot snapshot) {
+    return recoveryPlan != null
+        && snapshot.block().getHeight() <= recoveryPlan.consent().maxDiscardedHeight()
+        && Stream.concat(
+                snapshot.boundaries().stream().map(OrderCertificate::certificate),
+                Stream.of(snapshot.block().getJustify()))
+            .anyMatch(runtime.getTopLayer().getEngine()::isGivenUp);
   }
 
   /**

@@ -228,6 +228,32 @@ class DiscardedLogTest {
     submitPlan(operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER));
   }
 
+  /** Bug 473: the liar offers its whole log while the replicas wait for the term. */
+  @ParameterizedTest(name = "boundaryCount={0}, usesSnapshots={1}")
+  @CsvSource({"0, true", "1, false", "1, true", "2, true"})
+  void anAcceptedPlanIsNotBlockedByTheLogThatItGivesUp(int boundaryCount, boolean usesSnapshots) {
+    startCluster(createLiarHooks(), usesSnapshots);
+    Runnable healPartition = restoreBackups(boundaryCount);
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER);
+    getHonestMachines().forEach(machine -> machine.submitRecoveryPlan(plan));
+    cluster.getScheduler().runFor(1000);
+
+    healPartition.run();
+
+    submitPlan(plan);
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    assertInstructionsAreOrdered();
+    assertThat(
+            getHonestMachines()
+                .getFirst()
+                .getLog()
+                .getBoundaries()
+                .getFirst()
+                .checkpoint()
+                .height())
+        .isEqualTo(plan.statement().getHeight() + 1);
+  }
+
   /** Bug 472: the survivor returned before the plan was submitted, and a liar has kept the plan. */
   @Test
   void anUnusedPlanDoesNotPreventALaterRecovery() {
