@@ -210,6 +210,13 @@ paths:
                   account: { $ref: "#/components/schemas/Account" }
                   amount: { type: integer, format: int64, minimum: 0 }
                   log_size: { $ref: "#/components/schemas/Index" }
+                  currency:
+                    type: string
+                    description: Absent until governance has named the default currency.
+                  reserved:
+                    type: integer
+                    format: int64
+                    description: Present with `currency`. The part of `amount` that reservations hold.
         default: { $ref: "#/components/responses/Error" }
   /v1/log:
     get:

@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.client.Balance;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.StatementReader;
@@ -265,10 +264,10 @@ public final class GatewayService {
   }
 
   /** Refreshes the floor first, because another gateway may have saved a payment. */
-  public Balance getBalance(AccountId account) {
+  public AccountBalance getBalance(AccountId account) {
     long deadlineNs = createDeadlineNs();
     awaitResult(floorRefreshes.requestRead(), deadlineNs);
-    return reads.runRead(1, () -> client.getBalance(account), deadlineNs);
+    return AccountBalance.fromAccount(reads.runRead(1, () -> client.getAccount(account), deadlineNs));
   }
 
   private int countAccounts(int owner, long deadlineNs) {

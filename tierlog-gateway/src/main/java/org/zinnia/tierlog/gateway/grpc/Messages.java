@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.AccountStatement;
-import org.zinnia.tierlog.client.Balance;
+import org.zinnia.tierlog.gateway.api.AccountBalance;
 import org.zinnia.tierlog.gateway.api.FeedPayment;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.MemberStatement;
@@ -95,11 +95,11 @@ final class Messages {
     return response.setFirstIndex(statement.firstIndex()).setEndIndex(statement.endIndex()).build();
   }
 
-  static GetBalanceResponse encodeBalance(Balance balance) {
+  static GetBalanceResponse encodeBalance(AccountBalance balance) {
     return GetBalanceResponse.newBuilder()
         .setAccount(balance.account().toString())
         .setAmount(balance.amount())
-        .setLogSize(balance.logSize())
+        .setLogSize(balance.logSize()).setCurrency(Objects.requireNonNullElse(balance.currency(), "")).setReserved(Objects.requireNonNullElse(balance.reserved(), 0L))
         .build();
   }
 

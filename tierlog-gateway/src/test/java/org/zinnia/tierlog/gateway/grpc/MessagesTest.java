@@ -13,6 +13,12 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.v1.AccountBalances;
 import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.client.Proven;
+import org.zinnia.tierlog.gateway.api.AccountBalance;
+import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
+import org.zinnia.tierlog.protocol.ledger.Account;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 class MessagesTest {
@@ -44,5 +50,14 @@ class MessagesTest {
                 .build()
                 .getSerializedSize())
         .isLessThanOrEqualTo(4 << 20);
+  }
+
+  /** Bug 492. */
+  @Test
+  void aBalanceHasItsCurrencyAndItsReservedPart() {
+    Account account = new Account(new AccountId(1, 9), CurrencyCode.parse("JPY"), 5000, 300, false);
+
+    assertThat(Messages.encodeBalance(AccountBalance.fromAccount(new Proven<>(account, 7))))
+        .isEqualTo(GetBalanceResponse.newBuilder().setAccount("1:9").setAmount(5000).setLogSize(7).setCurrency("JPY").setReserved(300).build());
   }
 }
