@@ -14,6 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import java.util.ArrayList;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.client.StatementReader;
 import tools.jackson.databind.JsonNode;
 
 /** Runs docs/ledger.md through the commands, on replicas with real sockets, keys and disks. */
@@ -50,6 +54,16 @@ class SettlementDayTest {
         .isEqualTo(expected.formatName());
     assertThat(command.exitCode()).isEqualTo(expected.isRejection() ? 1 : 0);
     return result;
+  }
+
+  private List<Integer> countOpenedAccounts(int member) throws IOException {
+    List<Integer> counts = new ArrayList<>();
+    try (ClientContext context = new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      TierlogClient client = context.newClient(0, cluster.readClientKey(0)).connect().join();
+      long logSize = client.getFloor();
+      StatementReader.readStatement(client, member, logSize, logSize, _ -> {}, () -> {}, counts::add);
+    }
+    return counts;
   }
 
   private static List<String> joinFields(JsonNode rows, String... names) {
@@ -101,6 +115,8 @@ class SettlementDayTest {
         .containsExactly("2:0 EUR 1000 107", "2:1 EUR 1000 993", "2:5 USD 0 900");
     assertThat(joinFields(statement.get("payments"), "payer", "payee", "amount"))
         .containsExactly("2:1 2:0 7", "2:0 3:0 900", "3:5 2:5 990", "2:5 1:999999999 90");
+    // Bug 494: a gateway's quota did not count the opened accounts.
+    assertThat(countOpenedAccounts(2)).containsExactly(1);
     // Bug 492: the CSV showed dollars and euros without a currency.
     assertThat(runAs(2, "statement --since 0").assertSuccess().out())
         .containsSubsequence(

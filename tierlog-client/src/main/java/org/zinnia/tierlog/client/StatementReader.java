@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import java.util.function.IntConsumer;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 
 /**
@@ -91,6 +92,19 @@ public final class StatementReader {
       long endIndex,
       Consumer<ExecutedPayment> paymentSink,
       Runnable onPage) {
+    return readStatement(client, member, firstIndex, endIndex, paymentSink, onPage, _ -> {});
+  }
+
+  /**
+   * Also passes the number of opened accounts in each answer to {@code onOpenedAccounts}, which may throw to bound the memory. The configuration gives only the number of the other accounts.
+   */
+  public static List<AccountStatement> readStatement(
+      TierlogClient client,
+      int member,
+      long firstIndex,
+      long endIndex,
+      Consumer<ExecutedPayment> paymentSink,
+      Runnable onPage, IntConsumer onOpenedAccounts) {
     if (client.getFloor() < endIndex) {
       client.refreshFloor().join();
     }
@@ -100,10 +114,10 @@ public final class StatementReader {
     int accountCount = configuration.getMember(member).accountCount();
     StatementReader reader = new StatementReader(client, member, firstIndex, endIndex);
     if (accountCount > 0) {
-      reader.readAccounts(new AccountRange(member, 0, accountCount - 1));
+      reader.readAccounts(new AccountRange(member, 0, accountCount - 1), _ -> {});
     }
     if (AccountId.allowsOpenedAccounts(configuration)) {
-      reader.readAccounts(new AccountRange(member, accountCount, Integer.MAX_VALUE));
+      reader.readAccounts(new AccountRange(member, accountCount, Integer.MAX_VALUE), onOpenedAccounts);
     }
     reader.readPayments(paymentSink, onPage);
     return reader.listStatements(client.findJoiningBoundary(member).logSize());
@@ -148,11 +162,12 @@ public final class StatementReader {
     return resolveIndex(client, 0, name, value);
   }
 
-  private void readAccounts(AccountRange range) {
+  private void readAccounts(AccountRange range, IntConsumer onAccounts) {
     for (AccountRange next = range; next != null; ) {
       Proven<AccountsProof.Result> proven = client.getAccounts(next, endIndex).join();
       List<Account> accounts = proven.value().accounts();
       if (!accounts.isEmpty()) {
+        onAccounts.accept(accounts.size());
         groups.put(next.firstIndex(), new AccountGroup(accounts, proven.logSize()));
       }
       next = proven.value().remainder();

@@ -31,6 +31,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import java.util.function.IntConsumer;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** The operations of a gateway that has recovered its keys. Thread-safe. */
@@ -234,11 +235,15 @@ public final class GatewayService {
     long firstIndex =
         since == null ? endIndex : StatementReader.resolveIndex(client, owner, "since", since);
     try (Quota.Lease _ = statements.acquireLease(1);
-        Quota.Lease _ = statementAccounts.acquireLease(countAccounts(owner, deadlineNs))) {
+        Quota.Lease accounts = statementAccounts.acquireLease(countAccounts(owner, deadlineNs))) {
+      IntConsumer onOpenedAccounts = count -> {
+        checkAccountCount(owner, accounts.getHeldAmount() + count);
+        accounts.acquireMore(count);
+      };
       return new MemberStatement(
           firstIndex,
           endIndex,
-          StatementReader.readStatement(client, owner, firstIndex, endIndex, _ -> {}, checkCaller));
+          StatementReader.readStatement(client, owner, firstIndex, endIndex, _ -> {}, checkCaller, onOpenedAccounts));
     }
   }
 
@@ -276,13 +281,17 @@ public final class GatewayService {
     }
     Checks.checkRange("member", owner, 0, identity.getConfiguration().memberships().size() - 1);
     int accountCount = identity.getConfiguration().getMember(owner).accountCount();
+    checkAccountCount(owner, accountCount);
+    return accountCount;
+  }
+
+  private static void checkAccountCount(int owner, int accountCount) {
     Checks.checkArgument(
         accountCount <= MAX_STATEMENT_ACCOUNTS,
-        "member %d has %d accounts, and this gateway's heap holds a statement of %d",
+        "member %d has at least %d accounts, and this gateway's heap holds a statement of %d",
         owner,
         accountCount,
         MAX_STATEMENT_ACCOUNTS);
-    return accountCount;
   }
 
   private SavedPayment findPayment(String key, long deadlineNs) {

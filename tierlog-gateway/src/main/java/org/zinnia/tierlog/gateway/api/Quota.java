@@ -16,6 +16,10 @@ public final class Quota {
   public final class Lease implements AutoCloseable {
     private int heldAmount;
 
+    int getHeldAmount() {
+      return heldAmount;
+    }
+
     public void acquireMore(int amount) {
       if (!available.tryAcquire(amount)) {
         throw new ApiException(ApiException.Kind.OVERLOADED, refusal);
