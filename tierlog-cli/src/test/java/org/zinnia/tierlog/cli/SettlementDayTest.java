@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,13 +12,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.StatementReader;
+import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
-import java.util.ArrayList;
-import org.zinnia.tierlog.client.ClientContext;
-import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.client.StatementReader;
 import tools.jackson.databind.JsonNode;
 
 /** Runs docs/ledger.md through the commands, on replicas with real sockets, keys and disks. */
@@ -58,10 +58,12 @@ class SettlementDayTest {
 
   private List<Integer> countOpenedAccounts(int member) throws IOException {
     List<Integer> counts = new ArrayList<>();
-    try (ClientContext context = new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
       TierlogClient client = context.newClient(0, cluster.readClientKey(0)).connect().join();
       long logSize = client.getFloor();
-      StatementReader.readStatement(client, member, logSize, logSize, _ -> {}, () -> {}, counts::add);
+      StatementReader.readStatement(
+          client, member, logSize, logSize, _ -> {}, () -> {}, counts::add);
     }
     return counts;
   }

@@ -27,7 +27,6 @@ import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -338,8 +337,18 @@ final class ReplicaQueries {
         attempt,
         LogGrpc.getGetBalanceMethod(),
         request,
-        (proof, digest) ->
-            WireBytes.decodeField(proof, AccountsProof::decode).verifyAccounts(range, digest));
+        (proof, summary) -> {
+          // Joining creates accounts without an instruction, so the floor does not cover it.
+          long joiningHeight = cluster.getEpochs().findJoiningBoundary(range.member()).height();
+          InvalidProofException.checkProof(
+              summary.block().height() >= joiningHeight,
+              "the answer is stale: its state has height %d, but member %d joined at height %d",
+              summary.block().height(),
+              range.member(),
+              joiningHeight);
+          return WireBytes.decodeField(proof, AccountsProof::decode)
+              .verifyAccounts(range, summary.applicationDigest());
+        });
   }
 
   CompletableFuture<Proven<QueryResult>> queryState(Attempt attempt, Query query) {
@@ -354,16 +363,17 @@ final class ReplicaQueries {
         attempt,
         LogGrpc.getQueryStateMethod(),
         request,
-        (proof, digest) ->
-            WireBytes.decodeField(proof, StateProof::decode).verifyQuery(query, digest));
+        (proof, summary) ->
+            WireBytes.decodeField(proof, StateProof::decode)
+                .verifyQuery(query, summary.applicationDigest()));
   }
 
-  /** {@code verifyProof} receives the answer's proof and the certified application digest. */
+  /** {@code verifyProof} receives the answer's proof and the certified summary. */
   private <Q, T> CompletableFuture<Proven<T>> readState(
       Attempt attempt,
       MethodDescriptor<Q, StateResponse> method,
       Q request,
-      BiFunction<ByteString, Hash, T> verifyProof) {
+      BiFunction<ByteString, StateSummary, T> verifyProof) {
     return callCertified(
         attempt,
         method,
@@ -372,9 +382,7 @@ final class ReplicaQueries {
         (response, checkpoint) -> {
           StateSummary summary = verifySummary(response, checkpoint);
           ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
-          return new Proven<>(
-              verifyProof.apply(response.getProof(), summary.applicationDigest()),
-              summary.logSize());
+          return new Proven<>(verifyProof.apply(response.getProof(), summary), summary.logSize());
         });
   }
 

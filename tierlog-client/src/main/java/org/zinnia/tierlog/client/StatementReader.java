@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -19,7 +20,6 @@ import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
-import java.util.function.IntConsumer;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 
 /**
@@ -96,7 +96,8 @@ public final class StatementReader {
   }
 
   /**
-   * Also passes the number of opened accounts in each answer to {@code onOpenedAccounts}, which may throw to bound the memory. The configuration gives only the number of the other accounts.
+   * Also passes the number of opened accounts in each answer to {@code onOpenedAccounts}, which may
+   * throw to bound the memory. The configuration gives only the number of the other accounts.
    */
   public static List<AccountStatement> readStatement(
       TierlogClient client,
@@ -104,7 +105,8 @@ public final class StatementReader {
       long firstIndex,
       long endIndex,
       Consumer<ExecutedPayment> paymentSink,
-      Runnable onPage, IntConsumer onOpenedAccounts) {
+      Runnable onPage,
+      IntConsumer onOpenedAccounts) {
     if (client.getFloor() < endIndex) {
       client.refreshFloor().join();
     }
@@ -117,7 +119,8 @@ public final class StatementReader {
       reader.readAccounts(new AccountRange(member, 0, accountCount - 1), _ -> {});
     }
     if (AccountId.allowsOpenedAccounts(configuration)) {
-      reader.readAccounts(new AccountRange(member, accountCount, Integer.MAX_VALUE), onOpenedAccounts);
+      reader.readAccounts(
+          new AccountRange(member, accountCount, Integer.MAX_VALUE), onOpenedAccounts);
     }
     reader.readPayments(paymentSink, onPage);
     return reader.listStatements(client.findJoiningBoundary(member).logSize());

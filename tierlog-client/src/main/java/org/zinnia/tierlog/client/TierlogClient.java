@@ -386,11 +386,7 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Returns the boundary that opened a known member's accounts, or the genesis for a founder. */
   Checkpoint findJoiningBoundary(int member) {
-    return context.getVerifier().listBoundaries().stream()
-        .filter(
-            boundary ->
-                member >= cluster.getEpochs().getEpoch(boundary.epoch()).getMembers().size())
-        .reduce(Checkpoint.GENESIS, (_, later) -> later);
+    return cluster.getEpochs().findJoiningBoundary(member);
   }
 
   /** Returns a configuration that includes {@code member}. */

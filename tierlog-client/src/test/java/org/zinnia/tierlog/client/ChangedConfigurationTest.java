@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 
 /** Bug 52: governance has changed what the genesis says, before the client starts. */
 class ChangedConfigurationTest extends ClientTestBase {
@@ -50,6 +51,17 @@ class ChangedConfigurationTest extends ClientTestBase {
     }
 
     assertThat(ClusterAccess.getNowMs() - startMs).isGreaterThan(4L * parameters.bundleLingerMs());
+  }
+
+  /** Bug 490: the state before the join has the same log size, so it passes the floor. */
+  @Test
+  void aStateFromBeforeAMemberJoinedDoesNotAnswerForItsAccounts() throws Exception {
+    int member = FakeCluster.MEMBER_COUNT;
+    orderRecord(List.of(createMember(member)), 2, cluster.getGenesis().parameters());
+    TierlogClient client = newClient().setStreams(0, 0).connect().join();
+    getOwnReplica().behavior = FakeReplica.Behavior.STALE;
+
+    assertThat(client.getBalance(new AccountId(member, 0)).get().amount()).isOne();
   }
 
   private MemberChange createMember(int id) {

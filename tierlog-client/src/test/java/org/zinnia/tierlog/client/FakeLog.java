@@ -247,7 +247,7 @@ public final class FakeLog {
               1,
               proveOutcomes(logSize, outcome).computeOutcomeRoot(),
               StreamCountersProof.computeStreamsDigest(proveCounters(0).memberHashes()),
-              proveBalance(logSize).computeApplicationDigest());
+              proveBalance(0, logSize).computeApplicationDigest());
       Checkpoint checkpoint =
           new Checkpoint(
               epoch.getNumber(),
@@ -298,9 +298,20 @@ public final class FakeLog {
           new BlockOutcomes(0, Bytes.wrap(codes)), new MerkleProof(0, 1, List.of()));
     }
 
-    static BalancePageProof proveBalance(long balance) {
-      return new BalancePageProof(
-          new BalancePage(new AccountId(0, 0), List.of(balance)), new MerkleProof(0, 1, List.of()));
+    /**
+     * Every state has an account of member 0, and one of the first member to join. That has no
+     * money until the member has joined.
+     */
+    BalancePageProof proveBalance(int member, long balance) {
+      List<BalancePage> pages =
+          List.of(
+              new BalancePage(new AccountId(0, 0), List.of(balance)),
+              new BalancePage(
+                  new AccountId(FakeCluster.MEMBER_COUNT, 0),
+                  List.of(epoch.getMembers().size() > FakeCluster.MEMBER_COUNT ? 1L : 0L)));
+      int index = member == FakeCluster.MEMBER_COUNT ? 1 : 0;
+      MerkleTree tree = new MerkleTree(pages.stream().map(BalancePage::computeLeafHash).toList());
+      return new BalancePageProof(pages.get(index), tree.proveLeaf(index));
     }
 
     /** Returns the reply of the member in a slot of a committee. */

@@ -376,7 +376,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     answerRead(
         responses,
         snapshot ->
-            createState(snapshot, Snapshot.proveBalance(snapshot.summary.logSize() + error)));
+            createState(
+                snapshot,
+                snapshot.proveBalance(request.getMember(), snapshot.summary.logSize() + error)));
   }
 
   @Override

@@ -13,7 +13,11 @@ import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
  * @param reserved the part of {@code amount} that reservations hold
  */
 public record AccountBalance(
-    AccountId account, long amount, long logSize, @Nullable String currency, @Nullable Long reserved) {
+    AccountId account,
+    long amount,
+    long logSize,
+    @Nullable String currency,
+    @Nullable Long reserved) {
   public static AccountBalance fromAccount(Proven<Account> proven) {
     Account account = proven.value();
     CurrencyCode currency = account.currency();

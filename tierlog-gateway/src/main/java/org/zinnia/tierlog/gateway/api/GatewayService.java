@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
-import java.util.function.IntConsumer;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** The operations of a gateway that has recovered its keys. Thread-safe. */
@@ -236,14 +236,16 @@ public final class GatewayService {
         since == null ? endIndex : StatementReader.resolveIndex(client, owner, "since", since);
     try (Quota.Lease _ = statements.acquireLease(1);
         Quota.Lease accounts = statementAccounts.acquireLease(countAccounts(owner, deadlineNs))) {
-      IntConsumer onOpenedAccounts = count -> {
-        checkAccountCount(owner, accounts.getHeldAmount() + count);
-        accounts.acquireMore(count);
-      };
+      IntConsumer onOpenedAccounts =
+          count -> {
+            checkAccountCount(owner, accounts.getHeldAmount() + count);
+            accounts.acquireMore(count);
+          };
       return new MemberStatement(
           firstIndex,
           endIndex,
-          StatementReader.readStatement(client, owner, firstIndex, endIndex, _ -> {}, checkCaller, onOpenedAccounts));
+          StatementReader.readStatement(
+              client, owner, firstIndex, endIndex, _ -> {}, checkCaller, onOpenedAccounts));
     }
   }
 
@@ -272,7 +274,8 @@ public final class GatewayService {
   public AccountBalance getBalance(AccountId account) {
     long deadlineNs = createDeadlineNs();
     awaitResult(floorRefreshes.requestRead(), deadlineNs);
-    return AccountBalance.fromAccount(reads.runRead(1, () -> client.getAccount(account), deadlineNs));
+    return AccountBalance.fromAccount(
+        reads.runRead(1, () -> client.getAccount(account), deadlineNs));
   }
 
   private int countAccounts(int owner, long deadlineNs) {

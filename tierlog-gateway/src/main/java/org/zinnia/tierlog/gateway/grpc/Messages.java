@@ -99,7 +99,9 @@ final class Messages {
     return GetBalanceResponse.newBuilder()
         .setAccount(balance.account().toString())
         .setAmount(balance.amount())
-        .setLogSize(balance.logSize()).setCurrency(Objects.requireNonNullElse(balance.currency(), "")).setReserved(Objects.requireNonNullElse(balance.reserved(), 0L))
+        .setLogSize(balance.logSize())
+        .setCurrency(Objects.requireNonNullElse(balance.currency(), ""))
+        .setReserved(Objects.requireNonNullElse(balance.reserved(), 0L))
         .build();
   }
 

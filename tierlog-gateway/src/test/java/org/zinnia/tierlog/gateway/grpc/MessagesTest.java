@@ -7,15 +7,15 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.Proven;
+import org.zinnia.tierlog.gateway.api.AccountBalance;
 import org.zinnia.tierlog.gateway.api.PaymentState;
 import org.zinnia.tierlog.gateway.api.PaymentStates;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.v1.AccountBalances;
+import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.client.Proven;
-import org.zinnia.tierlog.gateway.api.AccountBalance;
-import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
@@ -58,6 +58,13 @@ class MessagesTest {
     Account account = new Account(new AccountId(1, 9), CurrencyCode.parse("JPY"), 5000, 300, false);
 
     assertThat(Messages.encodeBalance(AccountBalance.fromAccount(new Proven<>(account, 7))))
-        .isEqualTo(GetBalanceResponse.newBuilder().setAccount("1:9").setAmount(5000).setLogSize(7).setCurrency("JPY").setReserved(300).build());
+        .isEqualTo(
+            GetBalanceResponse.newBuilder()
+                .setAccount("1:9")
+                .setAmount(5000)
+                .setLogSize(7)
+                .setCurrency("JPY")
+                .setReserved(300)
+                .build());
   }
 }

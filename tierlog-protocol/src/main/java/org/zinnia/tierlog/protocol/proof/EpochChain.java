@@ -181,6 +181,15 @@ public final class EpochChain {
             .count());
   }
 
+  /** Returns the boundary that has added a known member, or the genesis for a founder. */
+  public Checkpoint findJoiningBoundary(int member) {
+    return state.epochs().stream()
+        .filter(epoch -> member < epoch.getConfiguration().memberships().size())
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("member " + member + " has not joined"))
+        .getStartCheckpoint();
+  }
+
   /** Returns the boundary that has applied {@code proposal}, or null. */
   public @Nullable Checkpoint findGovernanceBoundary(GovernanceProposal proposal) {
     for (OrderCertificate boundary : state.boundaries()) {

@@ -276,6 +276,7 @@ final class ReadHandlers {
     long minIndex = checkCounter("min_index", request.getMinIndex());
     int lastAccount = Math.max(request.getAccount(), request.getLastAccount());
     AccountRange range = new AccountRange(request.getMember(), request.getAccount(), lastAccount);
+    scope.awaitStateHeight(epochs.findJoiningBoundary(range.member()).height());
     return proveState(scope, minIndex, snapshot -> snapshot.answerQuery(range.toBytes()));
   }
 

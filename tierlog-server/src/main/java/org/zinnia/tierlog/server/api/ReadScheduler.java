@@ -171,6 +171,14 @@ final class ReadScheduler implements AutoCloseable {
               + minIndex);
     }
 
+    /** Returns once the certified state includes the block at {@code minHeight}. */
+    void awaitStateHeight(long minHeight) throws InterruptedException, StatusException {
+      awaitProgress(
+          states,
+          state -> state.summary().block().height() >= minHeight,
+          "a certified state with height >= " + minHeight);
+    }
+
     /**
      * Runs a read of the store, in the member's turn. The reader must accept the request's values.
      */
