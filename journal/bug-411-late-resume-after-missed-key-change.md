@@ -6,3 +6,5 @@
 boundary, probably until it had fetched the record with its own certificate. It still had to catch up and recover after that. No learner was involved.
 
 **Fix.** None tried.
+
+**Test.** `GovernanceSimulationTest.aQuorumResumesInTimeAfterAKeyChangeWasMissedDuringPowerCuts` runs that seed and is expected to fail.

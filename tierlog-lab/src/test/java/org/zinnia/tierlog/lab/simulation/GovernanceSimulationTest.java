@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -61,6 +62,22 @@ class GovernanceSimulationTest {
           .as("seed %d", seed)
           .isLessThan(ProgressResumes.BOUND_MS);
     }
+  }
+
+  /** A violation of another invariant is not an {@code AssertionError}, so it fails this test. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 411: the log resumes late if it needs a replica that missed its key change",
+      withExceptions = AssertionError.class)
+  void aQuorumResumesInTimeAfterAKeyChangeWasMissedDuringPowerCuts() {
+    Scenario scenario = Scenario.draw(600_356, new Scenario.Overrides(5, null, null, true, false));
+
+    RunResult.Failure failure = new Simulation(scenario, null).runScenario().failure();
+
+    if (failure != null && !failure.message().contains("late: new instructions are saved")) {
+      throw new IllegalStateException("failure is " + failure + ", expected a late resume");
+    }
+    assertThat(failure).isNull();
   }
 
   /** Bug 344: the operators read the status of a new member's replica before its start. */
