@@ -30,7 +30,7 @@ final class Tarball {
       sed -E 's/(int LATEST = [0-9]+)/\\1 + 1/' \\
         "$(find "$ROOT/tierlog-protocol/src" -name ProtocolVersion.java)" >ProtocolVersion.java
       grep -rlE 'ProtocolVersion.LATEST|(PROTOCOL|WIRE)_VERSION' \\
-        "$ROOT"/tierlog-{protocol,core,server,cli}/src/main/java |
+        "$ROOT"/tierlog-{protocol,core,replica,server,cli}/src/main/java |
         xargs -d '\\n' "$JDK/bin/javac" -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -nowarn \\
           -d next-classes -cp 'current/lib/*' ProtocolVersion.java
       cp --archive --link current/* next
