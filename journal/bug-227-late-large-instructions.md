@@ -22,3 +22,6 @@ probably because the clients' resends overlap. Seed 424500 passes only because i
 **Cost.** None showed with 14 members, in six seeds of nine faults.
 
 **Not kept.** Inheriting the target delay across epochs, and ignoring late first batches too, each changed the mean by 1.5% of the bound at most.
+
+**Under protocol version 4,** seed 410001 passes, although nothing was fixed: the version is part of the genesis, whose hash selects the leaders.
+Seeds 410001 to 413000 with `--governance` gave no other late run; the slowest took 9.4 s. The bug stays open, without a failing seed.

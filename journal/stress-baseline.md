@@ -37,3 +37,22 @@ ran side by side on separate CPUs: 20 for `links-300`, 12 for `cpu`, and 8 for e
 - The generator lagged by 986 and 624 ms in the first runs of `links-300` and `cpu`, and by at most 82 ms in the others,
   so those two overstate the latency.
 - `overload/cpu` is not idle at its normal load: three CPUs are still compiling after the warm-up.
+
+## Failures
+
+28 replicas at 20,000/s on all 32 cores. `0975f69a` alternated with `5c8a88e4`, which has protocol version 4, the roll
+call at every cold start, the new ledger state and the split core. Every instruction was saved, no run violated P1 to P3,
+and no honest leader was deposed while a third was paused.
+
+| Figure | `0975f69a` | `5c8a88e4` |
+|---|---|---|
+| Normal p99 before the paused third, ms | 599, 546, 541 | 588, 530, 562 |
+| `fault/third-paused`: worst second's p99, ms | 2,148, 2,181, 2,085 | 2,232, 2,118, 2,159 |
+| The same: p99 30 s later, ms | 668, 586, 600 | 591, 583, 574 |
+| `fault/power-cut`: backlog after all listen, s | 20.3, 11.7, 10.0 | 12.2, 10.1, 18.7 |
+| The same, after the return of power, s | 30.3, 19.6, 16.9 | 19.5, 17.6, 26.4 |
+| The same: p99 30 s later, ms | 873, 730, 743 | 613, 777, 812 |
+
+The host withheld much CPU in the baseline's first run, whose normal p99 before the power cut was 9.3 s. The later
+build's 18.7 s is not explained. With that spread, these runs show no difference between the builds. A power cut starts
+28 cold JVMs on 32 cores, so it overstates what separate machines would take.

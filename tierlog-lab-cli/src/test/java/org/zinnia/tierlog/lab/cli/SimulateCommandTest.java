@@ -7,7 +7,6 @@ import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.cli.ExitCodes;
 import org.zinnia.tierlog.cli.Tierlog;
 import org.zinnia.tierlog.protocol.json.Json;
@@ -28,19 +27,9 @@ class SimulateCommandTest {
     assertThat(err.toString()).contains("e0.top Propose", "* healed");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 227: large instructions are late after a fault",
-      withExceptions = AssertionError.class)
-  void largeInstructionsAreSavedInTimeAfterAFault() {
-    runCommand("simulate --seed 410001 --governance");
-
-    assertThat(out.toString() + err).doesNotContain("late: new instructions");
-  }
-
   /** Bug 227. */
   @ParameterizedTest
-  @ValueSource(strings = {"410116 --governance", "424500"})
+  @ValueSource(strings = {"410001 --governance", "410116 --governance", "424500"})
   void largeInstructionsAreSavedInTimeWithOtherSeeds(String seedOptions) {
     assertThat(runCommand("simulate --seed " + seedOptions))
         .as("%s", out)
