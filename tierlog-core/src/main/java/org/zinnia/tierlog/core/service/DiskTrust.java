@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  */
 public final class DiskTrust {
   private final int self;
+  private final EpochChain epochs;
   private final StartNonces nonces;
   private final SafetyStore store;
   private final SyncQueue syncQueue;
@@ -39,6 +40,9 @@ public final class DiskTrust {
 
   private long rivalEpoch = -1;
 
+  /** The term of the epoch in which tier 2 last assumed a certificate under a recovery plan. */
+  private long termBeforePlan;
+
   private boolean hasUncheckedBlocks;
   private boolean isFenced;
   private boolean ignoresRivals;
@@ -52,6 +56,7 @@ public final class DiskTrust {
       RandomGenerator random,
       RecoveryMarker marker) {
     this.self = keys.member();
+    this.epochs = epochs;
     this.nonces = new StartNonces(keys, epochs, store.getDirectoryId());
     this.store = store;
     this.syncQueue = syncQueue;
@@ -163,6 +168,9 @@ public final class DiskTrust {
       setTrusted(engine, !isFenced);
     }
     if (engine.isTopLayer()) {
+      if (stage == RecoveryStage.CERTIFICATE_ASSUMED && topLayerStage != stage) {
+        termBeforePlan = getTerm(engine.epoch());
+      }
       topLayerStage = stage;
     }
   }
@@ -180,11 +188,20 @@ public final class DiskTrust {
       long epoch = proposal.getEngine().epoch();
       rivalBaseHeight = Math.max(epoch == rivalEpoch ? rivalBaseHeight : -1, rival.baseHeight());
       rivalEpoch = epoch;
-      onLaterStart(
+      String evidence =
           "proposal %d of %s has the nonce of a later start"
-              .formatted(proposal.getHeight(), proposal.getEngine()),
-          rival.hasOtherDirectory());
+              .formatted(proposal.getHeight(), proposal.getEngine());
+      // A nonce's tag covers its epoch, so one of a later term was drawn after the plan.
+      if (topLayerStage == RecoveryStage.CERTIFICATE_ASSUMED && getTerm(epoch) > termBeforePlan) {
+        fenceProcess(evidence);
+      } else {
+        onLaterStart(evidence, rival.hasOtherDirectory());
+      }
     }
+  }
+
+  private long getTerm(long epoch) {
+    return epochs.getEpoch(epoch).getTerm().number();
   }
 
   private void onLaterStart(String evidence, boolean isDiskOld) {

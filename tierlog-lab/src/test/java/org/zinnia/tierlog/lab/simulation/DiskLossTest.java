@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,6 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -112,6 +116,38 @@ class DiskLossTest {
 
     operators.recoverTopLayer();
     assertThat(survivor.getStatus().epoch()).isPositive();
+  }
+
+  /**
+   * Every quorum needs member 1 or 2, whose nonces reach no leader in the term's first two epochs.
+   */
+  @Test
+  void aPlanCoversTheLaterEpochsOfItsTermUntilTheNoncesCommit() {
+    AtomicBoolean dropsNonces = new AtomicBoolean();
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(dropsNonces.get()
+                && message.getMessage()
+                    instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _));
+          }
+        };
+    startCluster(
+        Fixtures.addHooks(
+            ClusterSpec.create(4, 1, NetworkProfile.LOCAL).withEpochDurationMs(3000), hooks));
+    dropsNonces.set(true);
+    restartMachines(getMachines(1, 2), Machine::wipeDisk);
+    assertStall();
+    long planEpoch = cluster.getLatestEpoch().getNumber();
+
+    operators.submitPlan(operators.signPlan());
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
+    assertThat(operators.waitUntilAll(status -> status.epoch() > planEpoch + 2)).isTrue();
+
+    dropsNonces.set(false);
+    waitUntilActive();
+    assertProgress();
   }
 
   /** Bug 8. */

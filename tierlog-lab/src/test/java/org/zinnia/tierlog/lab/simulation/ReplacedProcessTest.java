@@ -24,6 +24,8 @@ import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
 
@@ -35,6 +37,9 @@ class ReplacedProcessTest {
 
   /** The engines whose messages the members' first hosts drop. */
   private Predicate<EngineId> isDropped = _ -> false;
+
+  /** The member whose nonce requests the members' first hosts drop, or -1. */
+  private int censoredMember = -1;
 
   /** Bug 228. */
   @ParameterizedTest(name = "memberCount={0}, receivesBlocks={1}")
@@ -189,12 +194,62 @@ class ReplacedProcessTest {
     assertThat(second.getStatus().isActive()).isFalse();
   }
 
+  /**
+   * Bug 520: the process is cut off after it has accepted the plan, and before its nonce commits.
+   */
+  @ParameterizedTest(name = "member={0}")
+  @CsvSource({"0", "1", "2", "3"})
+  void aProcessThatSignsUnderAPlanIsFencedByItsReplacement(int member) {
+    startCluster(4, member);
+    Machine earlier = getMachine(member);
+    Machine replacement = getMachine(4);
+    censoredMember = member;
+    restartOnEmptyDisks(List.of(earlier, getMachine((member + 1) % 4)));
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    operators.submitPlan(operators.signPlan(cluster.getMachines().subList(0, 4)));
+    cluster.getScheduler().runFor(1000);
+    Runnable heal = Fixtures.partition(cluster, List.of(earlier));
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
+    commitBlocks(4);
+    censoredMember = -1;
+    replacement.wipeDisk();
+    replacement.startProcess();
+    waitUntil(() -> replacement.getStatus().isActive());
+    long takeoverHeight = replacement.getLog().getCommittedHeight();
+    List<VoteStatement> laterVotes = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onSignatureSent(Machine machine, Statement statement) {
+            if (machine.equals(earlier)
+                && statement instanceof VoteStatement vote
+                && vote.proposal().height() >= takeoverHeight) {
+              laterVotes.add(vote);
+            }
+          }
+        });
+
+    censoredMember = member;
+    heal.run();
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(laterVotes).as("votes of the earlier process while both run").isEmpty();
+    commitBlocks(8);
+    assertThat(earlier.getFenceCount()).isOne();
+    assertThat(replacement.getFenceCount()).isZero();
+  }
+
   /** Each of {@code movingMembers} gets a second machine, which is not started. */
   private void startCluster(int memberCount, int... movingMembers) {
     ServerHooks hooks =
         new ServerHooks() {
           @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
+            if (sender == censoredMember
+                && message.getMessage()
+                    instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _)) {
+              return false;
+            }
             return !(message.getMessage() instanceof PeerMessage.Scoped scoped
                 && (scoped.engine().isTopLayer() || scoped instanceof PeerMessage.Agreement)
                 && isDropped.test(scoped.engine()));

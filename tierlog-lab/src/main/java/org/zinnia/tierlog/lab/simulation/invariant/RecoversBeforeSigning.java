@@ -176,7 +176,10 @@ public final class RecoversBeforeSigning implements Invariant {
                             >= cluster.getValidators(entry.getKey()).getQuorum());
   }
 
-  /** A plan covers its term's rounds after the first, up to that term's first epoch. */
+  /**
+   * A plan covers its term's rounds after the first, up to that term's first epoch. An epoch can
+   * end without the process's nonce, so in tier 2 it also covers the later epochs of the same term.
+   */
   private boolean isCoveredByPlan(Machine machine, Statement statement) {
     View view = getView(statement);
     long previousTerm =
@@ -187,7 +190,10 @@ public final class RecoversBeforeSigning implements Invariant {
                 plan ->
                     statement.engine().isTopLayer()
                         || statement.engine().epoch() > plan.engine().epoch())
-            .anyMatch(plan -> previousTerm < plan.term() && plan.term() <= view.getTerm());
+            .anyMatch(
+                plan ->
+                    (previousTerm < plan.term() && plan.term() <= view.getTerm())
+                        || (statement.engine().isTopLayer() && plan.term() == view.getTerm()));
   }
 
   private boolean mayResumeLane(Machine machine, Statement statement) {
