@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import java.security.SecureRandom;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -27,6 +28,7 @@ public record GatewayRecord(
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
 
   private static final int MAX_ENVELOPE_AND_KEY_BYTES = 17 + Payment.MAX_KEY_LENGTH;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What a record means to {@link KeyRecovery}. */
   public enum Kind {
@@ -76,8 +78,14 @@ public record GatewayRecord(
     return writeEnvelope(new Encoder(), Kind.REJECTION, timestampMs).write(rejection).toBytes();
   }
 
+  /**
+   * Appends a nonce, so that a {@link TableAnchor} tells this record from an equal cutoff that gets
+   * its identifier and index after a recovery plan.
+   */
   static Bytes encodeCutoff(long cutoffMs) {
-    return writeEnvelope(new Encoder(), Kind.CUTOFF, cutoffMs).toBytes();
+    return writeEnvelope(new Encoder(), Kind.CUTOFF, cutoffMs)
+        .writeLong(RANDOM.nextLong())
+        .toBytes();
   }
 
   /** Returns empty for an instruction that no gateway wrote. */

@@ -133,6 +133,27 @@ class KeyCutoffTest {
     assertThat(submitKey(startProcess(table, 0), datedKey)).isEqualTo(Status.REPLAYED);
   }
 
+  /** Bug 460: equal cutoff records in two logs made a table of the discarded one seem valid. */
+  @Test
+  void rebuildsATableWhoseLastCutoffIsRepeatedAtItsIndexAfterAPlan() {
+    submitKey(process, datedKey);
+    int keptSize = log.entries.size();
+    ModelProcess beforePlan = startProcess(table, 0);
+    submitKey(beforePlan, "dropped");
+    advanceTime(beforePlan, 48 * HOUR_MS);
+    int discardedSize = log.entries.size();
+
+    log.truncateLog(keptSize);
+    ModelProcess afterPlan = startProcess(new MemoryKeyTable(), 0);
+    submitKey(afterPlan, "new");
+    advanceTime(afterPlan, 0);
+    assertThat(log.entries).hasSize(discardedSize);
+
+    ModelProcess restarted = startProcess(table, 0);
+    assertThat(submitKey(restarted, "new")).isEqualTo(Status.REPLAYED);
+    assertThat(restarted.writer.findPayment("dropped")).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void ordersNoCutoffIfOnlyOneClockIsAhead(boolean isLogAhead) {
