@@ -23,17 +23,17 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 class SubmitTest extends ClientTestBase {
   @Test
   void aBundleWithChosenIdentifiersHasOneResultForEach() throws Exception {
-    cluster.commitBundle("0:300:0", "earlier");
+    cluster.commitBundle("0:600:0", "earlier");
     TierlogClient client = newClient().setStreams(0, 0).connect().join();
 
     List<CompletableFuture<Receipt>> receipts =
         client.submitBundle(
-            new RetryToken(new InstructionId(0, 300, 0), 7),
+            new RetryToken(new InstructionId(0, 600, 0), 7),
             List.of(Bytes.encodeUtf8("loses"), Bytes.encodeUtf8("wins")));
 
     assertThatThrownBy(receipts.getFirst()::join).hasCauseInstanceOf(ConflictException.class);
-    assertThat(receipts.getLast().get().getId()).isEqualTo(new InstructionId(0, 300, 1));
-    assertThat(client.getNextSequences(List.of(300, 301)).get()).containsExactly(2L, 0L);
+    assertThat(receipts.getLast().get().getId()).isEqualTo(new InstructionId(0, 600, 1));
+    assertThat(client.getNextSequences(List.of(600, 601)).get()).containsExactly(2L, 0L);
   }
 
   /** Bug 170. */
