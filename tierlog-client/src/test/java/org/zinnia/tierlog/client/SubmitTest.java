@@ -41,7 +41,7 @@ class SubmitTest extends ClientTestBase {
   void aCancelledBundleIsNotSentAgain() throws Exception {
     restartWithShortTimeouts();
     TierlogClient client = newClient().setStreams(0, 0).connect().join();
-    RetryToken token = new RetryToken(new InstructionId(0, 300, 0), 7);
+    RetryToken token = new RetryToken(new InstructionId(0, 600, 0), 7);
     cluster.setRefusingBundles(true);
     cluster.setBehaviorOfAll(Behavior.REFUSING);
     CompletableFuture<Receipt> cancelled =
@@ -58,7 +58,7 @@ class SubmitTest extends ClientTestBase {
       Thread.sleep(3 * SHORT_RESEND_TIMEOUT_MS);
     } while (cluster.countArrivals() != arrivalCount);
     cluster.setRefusingBundles(false);
-    RetryToken otherToken = new RetryToken(new InstructionId(0, 301, 0), 7);
+    RetryToken otherToken = new RetryToken(new InstructionId(0, 601, 0), 7);
     assertThat(
             client
                 .submitBundle(otherToken, List.of(Bytes.encodeUtf8("later")))
