@@ -335,6 +335,11 @@ public final class Replica {
     runtime.onConnectionLost(member);
   }
 
+  /** Returns the cost that {@code member} may submit now. If positive, any bundle fits. */
+  public long getAllowance(int member) {
+    return entry.getAllowance(member);
+  }
+
   /** Makes this replica the entry replica of a client's bundle. */
   public Admission submit(VerifiedBundle bundle) {
     if (isHalted() || !bundle.isAuthorized(getEpoch())) {

@@ -31,6 +31,8 @@ public final class EntryReplica {
   /** A stream that makes no progress for this many target delays is dropped. Its client resends. */
   private static final int EXPIRY_TARGET_DELAYS = 120;
 
+  private static final long MIN_ALLOWANCE = 128 << 10;
+
   private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
@@ -40,6 +42,7 @@ public final class EntryReplica {
   private final Deadline nextCheck;
   private final Map<StreamId, PendingStream> streams = new LinkedHashMap<>();
   private Timing timing;
+  private FlowControl flow;
   private int memberCount;
   private StreamRouter router;
   private List<LaneCursor> cursors;
@@ -64,6 +67,7 @@ public final class EntryReplica {
 
   /** Resends everything that is still authorised to the lanes of {@code epoch}. */
   public void startEpoch(Epoch epoch, List<Lane> lanes, FlowControl flow) {
+    this.flow = flow;
     timing = epoch.getTiming();
     memberCount = epoch.getValidators().getSize();
     router =
@@ -84,6 +88,15 @@ public final class EntryReplica {
 
   public LogCondition getLogCondition() {
     return router.getLogCondition();
+  }
+
+  /** Returns the {@link Cost} that {@code member} may submit now. If positive, any bundle fits. */
+  public long getAllowance(int member) {
+    long allowance = Math.max(MIN_ALLOWANCE, flow.getMeasuredWindow(0) * cursors.size() / 4);
+    for (Map.Entry<StreamId, PendingStream> stream : streams.entrySet()) {
+      allowance -= stream.getKey().member() == member ? stream.getValue().computeUnsentCost() : 0;
+    }
+    return allowance;
   }
 
   public Admission submit(VerifiedBundle bundle) {

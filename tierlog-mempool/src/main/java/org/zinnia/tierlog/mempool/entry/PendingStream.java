@@ -75,6 +75,15 @@ final class PendingStream {
     return cost;
   }
 
+  long computeUnsentCost() {
+    return bundles
+        .subMap(Math.min(sentSequence, contiguousSequence), contiguousSequence)
+        .values()
+        .stream()
+        .mapToLong(Cost::computeBundleCost)
+        .sum();
+  }
+
   boolean isEmpty() {
     return bundles.isEmpty();
   }
