@@ -1,21 +1,15 @@
 package org.zinnia.tierlog.replica;
 
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
-import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -47,21 +41,16 @@ import org.zinnia.tierlog.ordering.reply.ReplyCollector;
 import org.zinnia.tierlog.ordering.reply.ReplySigner;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
-import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
-import org.zinnia.tierlog.replica.sync.Backfill;
-import org.zinnia.tierlog.replica.sync.HistoryServer;
-import org.zinnia.tierlog.replica.sync.SnapshotFetcher;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 
 /**
@@ -94,34 +83,22 @@ public final class Replica {
 
   private final ExecutedStates executedStates = new ExecutedStates();
   private final StateTransfer states;
-  private final HistoryServer history;
-  private final SnapshotFetcher snapshotFetcher;
-  private final Backfill backfill;
+  private final HostHealth health;
+  private final HistorySync sync;
   private final ReplySigner replySigner;
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
-  private final DiscardedLogFilter discardedLogFilter;
-  private final OwnLogCheck ownLogCheck;
-  private final TermExchange termExchange;
-  private final TermLease termLease;
+  private final TermGuard terms;
   private final StartRegistry startRegistry;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
   private final GovernanceAdmission governance;
   private final PromotionRequester promotionRequester;
-  private final Deadline nextEpochProbe;
   private StreamCounters counters;
   private EpochRuntime runtime;
   private EntryReplica entry;
   private long caughtUpAtMs = Long.MIN_VALUE;
   private long installedSnapshotCount;
-  private @Nullable RecoveryPlan recoveryPlan;
-
-  /** The latest term that the log has been compared with. */
-  private long checkedTerm;
-
-  /** The block that {@link #runtime} extends, unless that is the genesis. */
-  private @Nullable CommittedBlock lastBlock;
 
   /** Whether damage has cut blocks off the end of the log. Until they are back, only sync runs. */
   private boolean isRestoringTip;
@@ -178,44 +155,25 @@ public final class Replica {
             clockMonitor,
             misbehavior);
     this.states = states;
-    this.history =
-        new HistoryServer(
-            outbox.getSelf(),
-            clock,
-            epochs,
-            store,
-            listener,
-            network,
-            epochs.getLatestEpoch().getParameters(),
-            states,
-            syncOptions);
-    this.snapshotFetcher =
-        new SnapshotFetcher(clock, outbox, random, epochs, store, misbehavior, states, syncOptions);
-    this.backfill =
-        new Backfill(clock, outbox, random, epochs, store, listener, misbehavior, syncOptions);
+    this.health = new HostHealth(epochs, diskMonitor, clockMonitor, executedStates);
+    this.sync =
+        new HistorySync(tierServices, epochs, store, network, listener, states, syncOptions);
     this.replySigner = new ReplySigner(clock, outbox, keys, epochs, syncQueue);
     this.replyCollector = new ReplyCollector(clock, outbox, listener);
     this.nonceRequester = new NonceRequester(clock, outbox);
 
     epochs.addVerifiedBoundaries(store.getBoundaries());
-    this.discardedLogFilter = new DiscardedLogFilter(epochs, store);
-    this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, discardedLogFilter);
-    this.termExchange = new TermExchange(clock, outbox, epochs, misbehavior, discardedLogFilter);
-    this.termLease = new TermLease(keys.member(), epochs, clock, outbox);
+    this.terms = new TermGuard(tierServices, epochs, store, listener);
     this.governance = new GovernanceAdmission(clock, outbox);
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, diskTrust::drawNonce);
     this.startRegistry =
         new StartRegistry(keys, epochs, store, syncQueue, outbox, clock, diskTrust);
-    this.nextEpochProbe = new Deadline(clock);
 
     resumeFromStore();
   }
 
-  /** To its lane, a withheld request is a lost one. */
   private boolean isWithheld(PeerMessage message) {
-    return message instanceof PeerMessage.BatchRequest
-        && snapshotFetcher.needsWholeLink()
-        && runtime.getTopLayer().isCatchingUp();
+    return sync.isWithheld(message, runtime);
   }
 
   /** Starts a recovery at the store's committed height. */
@@ -225,14 +183,13 @@ public final class Replica {
 
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
-    addStoredBoundaries(store.getBoundaries());
+    terms.addStoredBoundaries(store.getBoundaries());
     Epoch epoch = epochs.getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
-    lastBlock = recovered.tip().lastBlock();
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
     runtime.restore(recovered);
-    termLease.onRestored(runtime.getTopLayer());
+    terms.onRestored(runtime.getTopLayer(), recovered.tip().lastBlock());
     startRegistry.checkSkippedBlocks(random);
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
@@ -264,7 +221,7 @@ public final class Replica {
       return;
     }
     followLatestTerm();
-    termExchange.announceTerm(sender, message.getMessage());
+    terms.getExchange().announceTerm(sender, message.getMessage());
     Proposal batch =
         message.getMessage() instanceof PeerMessage.BatchDelivery delivery
             ? delivery.proposal()
@@ -367,59 +324,26 @@ public final class Replica {
 
   public RecoveryReport createRecoveryReport() {
     RecoveryReport report = runtime.getTopLayer().createRecoveryReport();
-    if (!isRestoringTip) {
-      return report;
-    }
-    // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
-    // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
-    long epoch = store.getBoundaries().size();
-    Optional<EngineState> stored =
-        store.getSalvage().listEngineStates().stream()
-            .filter(state -> state.getEngine().isTopLayer() || state.getEngine().epoch() > epoch)
-            .max(Comparator.comparing(state -> state.getEngine().isTopLayer()));
-    return new RecoveryReport(
-        report.nonce(),
-        report.isDiskTrusted()
-            && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
-        stored.map(EngineState::lock).orElse(report.highest()),
-        null,
-        store.getCommittedHeight() + getTipLag());
+    return isRestoringTip ? terms.createDamagedTipReport(report) : report;
   }
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
   public void onRecoveryPlan(RecoveryCertificate certificate) {
-    if (recoveryPlan == null || recoveryPlan.term() <= certificate.statement().term()) {
-      recoveryPlan = certificate.statement();
+    if (terms.acceptPlan(certificate.statement())) {
       applyRecoveryPlan();
     }
   }
 
-  /** Drops what was received of a discarded log before its plan was known. */
   private void followLatestTerm() {
-    long term = epochs.getLatestTerm();
-    if (term != checkedTerm) {
-      ownLogCheck.startCheck();
-      // Votes depend on this block, so its check must not wait for an archive.
-      discardedLogFilter.checkBlock(lastBlock);
-      checkedTerm = term;
-      runtime.getTopLayer().removeCommits(epochs::isDiscarded);
-      snapshotFetcher.cancelTransfer(getEpoch());
+    if (terms.followLatestTerm(runtime.getTopLayer())) {
+      sync.getSnapshotFetcher().cancelTransfer(getEpoch());
     }
   }
 
-  /**
-   * Gives the last plan to the engine, which a snapshot, a restored tip or a boundary of the
-   * previous term may have replaced.
-   */
   private void applyRecoveryPlan() {
-    RecoveryPlan plan = recoveryPlan;
-    if (plan == null
-        || isRestoringTip
-        || plan.engine().epoch() > getEpoch().getNumber()
-        || plan.term() <= getEpoch().getTerm().number()) {
-      return;
+    if (!isRestoringTip) {
+      terms.applyPlan(runtime);
     }
-    runtime.getTopLayer().onRecoveryPlan(plan);
   }
 
   /**
@@ -446,10 +370,10 @@ public final class Replica {
     do {
       clock.beginPoll();
       followLatestTerm();
-      ownLogCheck.poll();
+      terms.getOwnLogCheck().poll();
       if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
-        history.poll();
+        sync.getServer().poll();
         governance.poll();
         break;
       }
@@ -462,15 +386,16 @@ public final class Replica {
       }
       followKnownBoundary();
       governance.poll();
-      termLease.poll(runtime.getTopLayer());
+      terms.getLease().poll(runtime.getTopLayer());
       commitBlocks();
       if (isHalted()) {
         clock.requestPoll();
         continue;
       }
-      pollMonitors();
+      executedStates.setFirstSkippedHeight(states.getFirstSkippedHeight());
+      health.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
       startRegistry.poll();
-      termExchange.poll();
+      terms.getExchange().poll();
       runtime.poll();
       entry.poll();
       if (entry.hasPendingBundles()) {
@@ -481,23 +406,10 @@ public final class Replica {
       if (isReadyForPromotion()) {
         promotionRequester.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
       }
-      pollSync();
+      sync.poll(runtime, terms.getLease().isValid());
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
     syncQueue.flush();
     return clock.getNextPollMs();
-  }
-
-  private void pollMonitors() {
-    executedStates.setFirstSkippedHeight(states.getFirstSkippedHeight());
-    Checkpoint checkpoint = runtime.getTopLayer().getCheckpoint();
-    // The genesis has no timestamp to compare the clock with.
-    if (checkpoint.height() > 0) {
-      clockMonitor.poll(epochs.getLatestEpoch(), checkpoint.timestampMs());
-    }
-    diskMonitor.poll(
-        getEpoch().getTiming().blockTimeoutMs(),
-        executedStates.getExecutedHeight(),
-        checkpoint.executedHeight());
   }
 
   /** Returns the monitor whose reference the shell keeps across automatic restarts. */
@@ -543,9 +455,9 @@ public final class Replica {
         runtime.getTopLayer().getCheckpoint(),
         diskMonitor.hasTimedSync() ? caughtUpAtMs : Long.MIN_VALUE,
         executedStates.getExecutedHeight(),
-        backfill.countMissingBlocks(),
+        sync.getBackfill().countMissingBlocks(),
         installedSnapshotCount,
-        backfill.listPossibleSources());
+        sync.getBackfill().listPossibleSources());
   }
 
   private long getTipLag() {
@@ -553,16 +465,13 @@ public final class Replica {
   }
 
   private void restoreTip() {
-    termExchange.poll();
-    history.poll();
-    if (!ownLogCheck.isTipChecked()) {
+    terms.getExchange().poll();
+    sync.getServer().poll();
+    if (!terms.getOwnLogCheck().isTipChecked()) {
       // The detached blocks and the stored state may be of a discarded log.
       return;
     }
-    snapshotFetcher.poll(runtime.getEpoch(), getTipLag());
-    backfill.poll();
-
-    CertifiedSnapshot stored = snapshotFetcher.findStoredSnapshot();
+    CertifiedSnapshot stored = sync.restoreTip(runtime.getEpoch(), getTipLag());
     if (stored != null) {
       installSnapshot(stored);
       clock.requestPoll();
@@ -599,30 +508,16 @@ public final class Replica {
     return isFollowing ? ReplicaLifecycle.LEARNER : ReplicaLifecycle.SYNCING;
   }
 
-  /**
-   * Returns whether a quorum that needed this replica would not wait for its disk, execution or
-   * clock.
-   */
-  private boolean isHostHealthy() {
-    return !diskMonitor.isDiskHung()
-        && !diskMonitor.isDiskSlow()
-        && diskMonitor.findExecutionFault() == null
-        && clockMonitor.findFault(epochs.getLatestEpoch()) == null;
-  }
-
   private boolean isVotingIn(long epoch) {
     return epoch == getEpoch().getNumber()
         && getLifecycle() == ReplicaLifecycle.VOTER
         && !runtime.getTopLayer().isCatchingUp()
-        && isHostHealthy();
+        && health.isHealthy();
   }
 
   private boolean isReadyForPromotion() {
     return getLifecycle() == ReplicaLifecycle.LEARNER
-        && executedStates.getExecutedHeight()
-            >= runtime.getTopLayer().getCheckpoint().executedHeight()
-        && diskMonitor.hasTimedSync()
-        && isHostHealthy();
+        && health.isReadyToVote(runtime.getTopLayer().getCheckpoint());
   }
 
   /**
@@ -632,63 +527,16 @@ public final class Replica {
     long number = getEpoch().getNumber();
     if (epochs.getLatestEpoch().getNumber() > number) {
       runtime.getTopLayer().onBoundary(epochs.getBoundaries(number + 1).getLast());
-      snapshotFetcher.onLaterEpoch();
-    }
-  }
-
-  private void pollSync() {
-    TopLayer topLayer = runtime.getTopLayer();
-    history.setBusy(runtime.isLeading() || runtime.getFlowControl().isOverloaded());
-    history.poll();
-    if (!topLayer.isVoter() && topLayer.isCatchingUp()) {
-      // No leader tells a learner how far the log is ahead.
-      snapshotFetcher.onLaterEpoch();
-    }
-    if (termLease.isValid()) {
-      snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
-    }
-    if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
-      backfill.onCongestion(history.getLogBytesPerSecond());
-    }
-    if (!topLayer.isCatchingUp()) {
-      backfill.poll();
+      sync.getSnapshotFetcher().onLaterEpoch();
     }
   }
 
   private void onSyncMessage(int sender, SyncMessage message) {
-    if (discardedLogFilter.isDiscarded(message)) {
-      return;
+    CertifiedSnapshot snapshot =
+        terms.getFilter().isDiscarded(message) ? null : sync.onMessage(sender, message);
+    if (snapshot != null && !terms.isGivenUp(snapshot, runtime.getTopLayer())) {
+      installSnapshot(snapshot);
     }
-    switch (message) {
-      case SyncMessage.Request request -> history.serveRequest(sender, request);
-      case SyncMessage.SnapshotOffer offer -> snapshotFetcher.onOffer(sender, offer);
-      case SyncMessage.StateRange range -> {
-        CertifiedSnapshot snapshot = snapshotFetcher.onRange(sender, range);
-        if (snapshot != null && !isGivenUp(snapshot)) {
-          installSnapshot(snapshot);
-        }
-      }
-      case SyncMessage.Blocks _,
-          SyncMessage.HashedBatch _,
-          SyncMessage.BatchesEnd _,
-          SyncMessage.Runs _,
-          SyncMessage.Orphans _,
-          SyncMessage.Codes _,
-          SyncMessage.Leaves _ ->
-          backfill.onAnswer(sender, message);
-      case SyncMessage.OrderedBatch _ ->
-          throw new IllegalArgumentException("the message reader has not hashed a batch");
-    }
-  }
-
-  /** Returns whether the recovery plan that tier 2 follows gives up the snapshot's block. */
-  private boolean isGivenUp(CertifiedSnapshot snapshot) {
-    return recoveryPlan != null
-        && snapshot.block().getHeight() <= recoveryPlan.consent().maxDiscardedHeight()
-        && Stream.concat(
-                snapshot.boundaries().stream().map(OrderCertificate::certificate),
-                Stream.of(snapshot.block().getJustify()))
-            .anyMatch(runtime.getTopLayer().getEngine()::isGivenUp);
   }
 
   /**
@@ -696,31 +544,32 @@ public final class Replica {
    * are drawn, and clients resend their bundles.
    */
   private void installSnapshot(CertifiedSnapshot snapshot) {
-    discardedLogFilter.checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
+    terms.getFilter().checkBlock(CommittedBlock.createFromProposal(snapshot.block()));
     store.appendSnapshot(snapshot);
     installedSnapshotCount++;
     syncQueue.runAfterSync(() -> {});
     resumeFromStore();
     earlyMessages.takeAll().forEach(this::dispatch);
-    backfill.onSnapshotInstalled();
+    sync.getBackfill().onSnapshotInstalled();
     listener.requestExecution();
   }
 
   private void commitBlocks() {
     for (int count = 0; count < MAX_COMMITS_PER_PASS; count++) {
       CommittedBlock block =
-          termLease.mayCommitNextBlock(runtime.getTopLayer()) ? runtime.commitNextBlock() : null;
+          terms.getLease().mayCommitNextBlock(runtime.getTopLayer())
+              ? runtime.commitNextBlock()
+              : null;
       if (block == null) {
         return;
       }
-      lastBlock = block;
-      termLease.onCommitted();
+      terms.onCommitted(block);
       boolean isCurrent = !runtime.getTopLayer().isCatchingUp();
       if (isCurrent) {
         caughtUpAtMs = clockMonitor.getMonotonicMs();
         clockMonitor.onCommitted(block.getCheckpoint().timestampMs());
       }
-      history.onCommitted(block);
+      sync.getServer().onCommitted(block);
       executedStates.onCommitted(block.getCheckpoint());
       listener.onCommitted(block);
       entry.onCommitted(block, isCurrent);
@@ -740,7 +589,7 @@ public final class Replica {
    */
   private void startNextEpoch(OrderCertificate boundary) {
     TopLayer previous = runtime.getTopLayer();
-    addStoredBoundaries(List.of(boundary));
+    terms.addStoredBoundaries(List.of(boundary));
     Epoch epoch = epochs.getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
         new EpochStart(
@@ -760,17 +609,6 @@ public final class Replica {
     earlyMessages.takeAll().forEach(this::dispatch);
   }
 
-  /** Throws {@link DiscardedEpochException} if the shell has fetched another log's boundary. */
-  private void addStoredBoundaries(List<OrderCertificate> stored) {
-    epochs.addVerifiedBoundaries(stored);
-    for (OrderCertificate boundary : stored) {
-      Checkpoint checkpoint = boundary.checkpoint();
-      if (!epochs.getBoundaries(checkpoint.epoch() + 1).getLast().checkpoint().equals(checkpoint)) {
-        throw new DiscardedEpochException(checkpoint.epoch());
-      }
-    }
-  }
-
   private void dispatch(Envelope envelope) {
     Epoch latest = epochs.getLatestEpoch();
     if (latest.getConfiguration().isLearner(envelope.sender())
@@ -781,7 +619,7 @@ public final class Replica {
         && !(envelope.message() instanceof PeerMessage.Sync
             || envelope.message() instanceof PeerMessage.DiskCheck)) {
       if (envelope.message() instanceof PeerMessage.Scoped message) {
-        history.serveIntactPrefix(envelope.sender(), message);
+        sync.getServer().serveIntactPrefix(envelope.sender(), message);
       }
       return;
     }
@@ -804,9 +642,9 @@ public final class Replica {
         if (epochsAhead > 0) {
           onFutureMessage(envelope, epochsAhead);
         } else if (epochsAhead < 0) {
-          onPastMessage(sender, message);
+          sync.onPastMessage(sender, message);
         } else if (isEpochSupported()
-            && !discardedLogFilter.isDiscarded(message)
+            && !terms.getFilter().isDiscarded(message)
             && MessageReader.isValidIn(getEpoch(), message, envelope.bundles())) {
           onCurrentMessage(sender, message, envelope.bundles());
         }
@@ -820,66 +658,27 @@ public final class Replica {
       case PeerMessage.StartQuery query -> startRegistry.onQuery(sender, query);
       case PeerMessage.StartAnswer answer -> startRegistry.onAnswer(sender, answer);
       case PeerMessage.TermNotice notice -> {
-        termExchange.onNotice(sender, notice);
-        termLease.onNotice(sender, notice);
+        terms.getExchange().onNotice(sender, notice);
+        terms.getLease().onNotice(sender, notice);
       }
-      case PeerMessage.TermQuery query -> termExchange.sendBoundaries(sender, query.epoch());
+      case PeerMessage.TermQuery query -> terms.getExchange().sendBoundaries(sender, query.epoch());
     }
   }
 
   private void onCurrentMessage(
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    switch (message) {
-      case PeerMessage.BundleRefusal refusal -> entry.onRefusal(sender, refusal);
-      case PeerMessage.BatchRequest request when runtime.getDissemination().isRefused(request) ->
-          outbox.send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
-      case PeerMessage.BatchRequest request ->
-          history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
-      case PeerMessage.BlockRequest request
-          when request.blockHeight() < store.getCommittedHeight() ->
-          history.serveCommittedBlocks(sender, request);
-      case PeerMessage.BlockRequest request ->
-          history.serveHeldBlocks(
-              sender,
-              request.engine(),
-              runtime.getTopLayer().getUncommittedBlocks(request.blockHeight(), request.target()));
-      default -> runtime.onMessage(sender, message, bundles);
+    if (message instanceof PeerMessage.BundleRefusal refusal) {
+      entry.onRefusal(sender, refusal);
+    } else if (!sync.serveRequest(sender, message, runtime)) {
+      runtime.onMessage(sender, message, bundles);
     }
   }
 
-  /** Serves history, and shows the boundary to a peer that is evidently stuck before it. */
-  private void onPastMessage(int sender, PeerMessage.Scoped message) {
-    switch (message) {
-      case PeerMessage.BatchRequest request
-          when MessageReader.isValidIn(
-              epochs.getEpoch(request.engine().epoch()), request, List.of()) ->
-          history.serveBatches(sender, request, List.of());
-      case PeerMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
-      case PeerMessage.Agreement(EngineMessage.TimeoutVote _),
-          PeerMessage.Agreement(EngineMessage.RoundStart _),
-          PeerMessage.Agreement(EngineMessage.NewView _),
-          PeerMessage.Agreement(EngineMessage.RollCall _),
-          PeerMessage.Agreement(EngineMessage.RecoveryQuery _)
-          when sender != outbox.getSelf() ->
-          history.serveBoundary(sender, message.engine().epoch());
-      default -> {}
-    }
-  }
-
-  /**
-   * The message proves nothing, but its sender can be asked for the certified blocks that lead to
-   * its epoch.
-   */
   private void onFutureMessage(Envelope envelope, long epochsAhead) {
-    snapshotFetcher.onLaterEpoch();
-    termLease.onLaterEpoch();
+    terms.getLease().onLaterEpoch();
     if (epochsAhead == 1) {
       earlyMessages.add(envelope);
     }
-    TopLayer topLayer = runtime.getTopLayer();
-    if (!topLayer.isCatchingUp()
-        && nextEpochProbe.restartIfExpired(runtime.getEpoch().getParameters().roundTripMs())) {
-      outbox.send(envelope.sender(), topLayer.createBlockRequest());
-    }
+    sync.onFutureMessage(envelope.sender(), runtime);
   }
 }

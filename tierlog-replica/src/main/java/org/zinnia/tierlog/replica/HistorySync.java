@@ -1,0 +1,206 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.execution.StateTransfer;
+import org.zinnia.tierlog.ordering.TierServices;
+import org.zinnia.tierlog.ordering.block.TopLayer;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.sync.Backfill;
+import org.zinnia.tierlog.replica.sync.HistoryServer;
+import org.zinnia.tierlog.replica.sync.SnapshotFetcher;
+import org.zinnia.tierlog.replica.sync.SyncOptions;
+
+/** Exchanges committed history with peers: it serves them, loads snapshots and backfills. */
+final class HistorySync {
+  private final Outbox outbox;
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final HistoryServer history;
+  private final SnapshotFetcher snapshotFetcher;
+  private final Backfill backfill;
+  private final Deadline nextEpochProbe;
+
+  HistorySync(
+      TierServices services,
+      EpochChain epochs,
+      ReplicaStore store,
+      Network network,
+      ReplicaListener listener,
+      StateTransfer states,
+      SyncOptions options) {
+    StepClock clock = services.clock();
+    this.outbox = services.outbox();
+    this.epochs = epochs;
+    this.store = store;
+    this.history =
+        new HistoryServer(
+            outbox.getSelf(),
+            clock,
+            epochs,
+            store,
+            listener,
+            network,
+            epochs.getLatestEpoch().getParameters(),
+            states,
+            options);
+    this.snapshotFetcher =
+        new SnapshotFetcher(
+            clock,
+            outbox,
+            services.random(),
+            epochs,
+            store,
+            services.misbehavior(),
+            states,
+            options);
+    this.backfill =
+        new Backfill(
+            clock,
+            outbox,
+            services.random(),
+            epochs,
+            store,
+            listener,
+            services.misbehavior(),
+            options);
+    this.nextEpochProbe = new Deadline(clock);
+  }
+
+  HistoryServer getServer() {
+    return history;
+  }
+
+  SnapshotFetcher getSnapshotFetcher() {
+    return snapshotFetcher;
+  }
+
+  Backfill getBackfill() {
+    return backfill;
+  }
+
+  /** To its lane, a withheld request is a lost one. */
+  boolean isWithheld(PeerMessage message, EpochRuntime runtime) {
+    return message instanceof PeerMessage.BatchRequest
+        && snapshotFetcher.needsWholeLink()
+        && runtime.getTopLayer().isCatchingUp();
+  }
+
+  void poll(EpochRuntime runtime, boolean isLeaseValid) {
+    TopLayer topLayer = runtime.getTopLayer();
+    history.setBusy(runtime.isLeading() || runtime.getFlowControl().isOverloaded());
+    history.poll();
+    if (!topLayer.isVoter() && topLayer.isCatchingUp()) {
+      // No leader tells a learner how far the log is ahead.
+      snapshotFetcher.onLaterEpoch();
+    }
+    if (isLeaseValid) {
+      snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
+    }
+
+    if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
+      backfill.onCongestion(history.getLogBytesPerSecond());
+    }
+    if (!topLayer.isCatchingUp()) {
+      backfill.poll();
+    }
+  }
+
+  /**
+   * Fetches the {@code tipLag} blocks that damage has cut off, or returns a stored snapshot above
+   * them.
+   */
+  @Nullable CertifiedSnapshot restoreTip(Epoch epoch, long tipLag) {
+    snapshotFetcher.poll(epoch, tipLag);
+    backfill.poll();
+    return snapshotFetcher.findStoredSnapshot();
+  }
+
+  /** Returns the snapshot, if any, that {@code message} completes. */
+  @Nullable CertifiedSnapshot onMessage(int sender, SyncMessage message) {
+    switch (message) {
+      case SyncMessage.Request request -> history.serveRequest(sender, request);
+      case SyncMessage.SnapshotOffer offer -> snapshotFetcher.onOffer(sender, offer);
+      case SyncMessage.StateRange range -> {
+        return snapshotFetcher.onRange(sender, range);
+      }
+      case SyncMessage.Blocks _,
+          SyncMessage.HashedBatch _,
+          SyncMessage.BatchesEnd _,
+          SyncMessage.Runs _,
+          SyncMessage.Orphans _,
+          SyncMessage.Codes _,
+          SyncMessage.Leaves _ ->
+          backfill.onAnswer(sender, message);
+      case SyncMessage.OrderedBatch _ ->
+          throw new IllegalArgumentException("the message reader has not hashed a batch");
+    }
+    return null;
+  }
+
+  /** Answers a message of the current epoch if it asks for history, and returns whether it does. */
+  boolean serveRequest(int sender, PeerMessage.Scoped message, EpochRuntime runtime) {
+    switch (message) {
+      case PeerMessage.BatchRequest request when runtime.getDissemination().isRefused(request) ->
+          outbox.send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
+      case PeerMessage.BatchRequest request ->
+          history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
+      case PeerMessage.BlockRequest request
+          when request.blockHeight() < store.getCommittedHeight() ->
+          history.serveCommittedBlocks(sender, request);
+      case PeerMessage.BlockRequest request ->
+          history.serveHeldBlocks(
+              sender,
+              request.engine(),
+              runtime.getTopLayer().getUncommittedBlocks(request.blockHeight(), request.target()));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Serves history, and shows the boundary to a peer that is evidently stuck before it. */
+  void onPastMessage(int sender, PeerMessage.Scoped message) {
+    switch (message) {
+      case PeerMessage.BatchRequest request
+          when MessageReader.isValidIn(
+              epochs.getEpoch(request.engine().epoch()), request, List.of()) ->
+          history.serveBatches(sender, request, List.of());
+      case PeerMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
+      case PeerMessage.Agreement(EngineMessage.TimeoutVote _),
+          PeerMessage.Agreement(EngineMessage.RoundStart _),
+          PeerMessage.Agreement(EngineMessage.NewView _),
+          PeerMessage.Agreement(EngineMessage.RollCall _),
+          PeerMessage.Agreement(EngineMessage.RecoveryQuery _)
+          when sender != outbox.getSelf() ->
+          history.serveBoundary(sender, message.engine().epoch());
+      default -> {}
+    }
+  }
+
+  /**
+   * Reports a message of a later epoch. It proves nothing, but its sender can be asked for the
+   * certified blocks that lead to that epoch.
+   */
+  void onFutureMessage(int sender, EpochRuntime runtime) {
+    snapshotFetcher.onLaterEpoch();
+    TopLayer topLayer = runtime.getTopLayer();
+    if (!topLayer.isCatchingUp()
+        && nextEpochProbe.restartIfExpired(runtime.getEpoch().getParameters().roundTripMs())) {
+      outbox.send(sender, topLayer.createBlockRequest());
+    }
+  }
+}

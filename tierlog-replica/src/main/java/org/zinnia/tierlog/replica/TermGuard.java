@@ -1,0 +1,155 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.ordering.TierServices;
+import org.zinnia.tierlog.ordering.block.TopLayer;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/** Keeps a replica on the log of the latest term, and gives recovery plans to its engine. */
+final class TermGuard {
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final DiscardedLogFilter filter;
+  private final OwnLogCheck ownLogCheck;
+  private final TermExchange exchange;
+  private final TermLease lease;
+  private @Nullable RecoveryPlan recoveryPlan;
+
+  /** The latest term that the log has been compared with. */
+  private long checkedTerm;
+
+  /** The block that tier 2 extends, unless that is the genesis. */
+  private @Nullable CommittedBlock lastBlock;
+
+  TermGuard(
+      TierServices services, EpochChain epochs, ReplicaStore store, ReplicaListener listener) {
+    StepClock clock = services.clock();
+    this.epochs = epochs;
+    this.store = store;
+    this.filter = new DiscardedLogFilter(epochs, store);
+    this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, filter);
+    this.exchange =
+        new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter);
+    this.lease = new TermLease(services.keys().member(), epochs, clock, services.outbox());
+  }
+
+  DiscardedLogFilter getFilter() {
+    return filter;
+  }
+
+  OwnLogCheck getOwnLogCheck() {
+    return ownLogCheck;
+  }
+
+  TermExchange getExchange() {
+    return exchange;
+  }
+
+  TermLease getLease() {
+    return lease;
+  }
+
+  /** Reports that tier 2 has been restored from the store, above {@code last}. */
+  void onRestored(TopLayer topLayer, @Nullable CommittedBlock last) {
+    lastBlock = last;
+    lease.onRestored(topLayer);
+  }
+
+  void onCommitted(CommittedBlock block) {
+    lastBlock = block;
+    lease.onCommitted();
+  }
+
+  /** Throws {@link DiscardedEpochException} if the shell has fetched another log's boundary. */
+  void addStoredBoundaries(List<OrderCertificate> stored) {
+    epochs.addVerifiedBoundaries(stored);
+    for (OrderCertificate boundary : stored) {
+      Checkpoint checkpoint = boundary.checkpoint();
+      if (!epochs.getBoundaries(checkpoint.epoch() + 1).getLast().checkpoint().equals(checkpoint)) {
+        throw new DiscardedEpochException(checkpoint.epoch());
+      }
+    }
+  }
+
+  /**
+   * Drops the commits that were received of a discarded log before its plan was known. Returns
+   * whether the term is new.
+   */
+  boolean followLatestTerm(TopLayer topLayer) {
+    long term = epochs.getLatestTerm();
+    if (term == checkedTerm) {
+      return false;
+    }
+
+    ownLogCheck.startCheck();
+    // Votes depend on this block, so its check must not wait for an archive.
+    filter.checkBlock(lastBlock);
+    checkedTerm = term;
+    topLayer.removeCommits(epochs::isDiscarded);
+    return true;
+  }
+
+  /** Keeps a verified plan unless it has one of a later term, and returns whether it does. */
+  boolean acceptPlan(RecoveryPlan plan) {
+    if (recoveryPlan != null && recoveryPlan.term() > plan.term()) {
+      return false;
+    }
+    recoveryPlan = plan;
+    return true;
+  }
+
+  /**
+   * Gives the last plan to the engine, which a snapshot, a restored tip or a boundary of the
+   * previous term may have replaced.
+   */
+  void applyPlan(EpochRuntime runtime) {
+    RecoveryPlan plan = recoveryPlan;
+    if (plan != null
+        && plan.engine().epoch() <= runtime.getEpoch().getNumber()
+        && plan.term() > runtime.getEpoch().getTerm().number()) {
+      runtime.getTopLayer().onRecoveryPlan(plan);
+    }
+  }
+
+  /** Returns whether the recovery plan that tier 2 follows gives up the snapshot's block. */
+  boolean isGivenUp(CertifiedSnapshot snapshot, TopLayer topLayer) {
+    return recoveryPlan != null
+        && snapshot.block().getHeight() <= recoveryPlan.consent().maxDiscardedHeight()
+        && Stream.concat(
+                snapshot.boundaries().stream().map(OrderCertificate::certificate),
+                Stream.of(snapshot.block().getJustify()))
+            .anyMatch(topLayer.getEngine()::isGivenUp);
+  }
+
+  /** Corrects the engine's {@code report} while damage has cut blocks off the end of the log. */
+  RecoveryReport createDamagedTipReport(RecoveryReport report) {
+    // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
+    // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
+    long epoch = store.getBoundaries().size();
+    Optional<EngineState> stored =
+        store.getSalvage().listEngineStates().stream()
+            .filter(state -> state.getEngine().isTopLayer() || state.getEngine().epoch() > epoch)
+            .max(Comparator.comparing(state -> state.getEngine().isTopLayer()));
+    return new RecoveryReport(
+        report.nonce(),
+        report.isDiskTrusted()
+            && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
+        stored.map(EngineState::lock).orElse(report.highest()),
+        null,
+        store.getCommittedHeight() + store.getSalvage().getTipLag());
+  }
+}
