@@ -36,6 +36,7 @@ export interface Genesis {
   application?: { settings: Record<string, string> };
   parameters: Record<(typeof INT32_PARAMETERS)[number] | "epoch_duration_ms", bigint> & {
     leader_region: string;
+    retention_s?: bigint;
   };
   members: {
     name: string;
@@ -107,6 +108,7 @@ const readSettings = (decoder: Decoder) =>
 export function createFirstEpoch(genesis: Genesis): Epoch {
   const seed = parseHex(genesis.seed);
   const version = genesis.protocol_version ?? 1n;
+  const retentionS = genesis.parameters.retention_s ?? undefined;
   const clusterId = hashInDomain(
     "genesis",
     encodeExtension(version === 1n ? undefined : encodeInt32(version)),
@@ -116,6 +118,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
     encodeExtension(genesis.application && encodeSettings(genesis.application.settings)),
     ...INT32_PARAMETERS.map((name) => encodeInt32(genesis.parameters[name])),
     encodeInt64(genesis.parameters.epoch_duration_ms),
+    encodeExtension(retentionS === undefined ? undefined : encodeInt64(retentionS)),
     encodeString(genesis.parameters.leader_region),
     encodeList(genesis.members.map(encodeMember)),
   );
@@ -159,7 +162,12 @@ const readRecord = (decoder: Decoder) => ({
   removedMembers: decoder.readList(decoder.readInt32),
   committeeCount: decoder.readInt32(),
   settings: decoder.readExtension(readSettings),
-  parameters: [INT32_PARAMETERS.map(decoder.readInt32), decoder.readInt64(), decoder.readBytes()],
+  parameters: [
+    INT32_PARAMETERS.map(decoder.readInt32),
+    decoder.readInt64(),
+    decoder.readExtension(decoder.readInt64),
+    decoder.readBytes(),
+  ],
   signers: decoder.readBytes(),
   signature: decoder.readFixed(96),
 });

@@ -18,7 +18,6 @@ import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.LogCursor;
 import org.zinnia.tierlog.storage.SegmentStore;
-import org.zinnia.tierlog.storage.StoreOptions;
 import org.zinnia.tierlog.storage.TieredDisk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,7 +74,7 @@ final class ArchiveCommand {
       var _ = new LogCursor(source, clusterId);
       EpochChain epochs = fetchEpochs(genesis);
       try (SegmentStore store =
-          SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT)) {
+          SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions())) {
         // The history may be far larger than the data directory's volume.
         Optional<Archiver> archiver =
             Optional.ofNullable(config.archive())

@@ -100,6 +100,12 @@ final class GenesisCommand implements Callable<Integer> {
   @Nullable Integer epochS;
 
   @Option(
+      names = "--retention-s",
+      paramLabel = "S",
+      description = "Delete history that is older than this many seconds (default: keep all).")
+  @Nullable Long retentionS;
+
+  @Option(
       names = "--leader-region",
       paramLabel = "REGION",
       description =
@@ -173,7 +179,8 @@ final class GenesisCommand implements Callable<Integer> {
     Parameters parameters =
         Parameters.derive(roundTripMs, coresPerReplica, laneCount)
             .scaleForMembers(descriptorFiles.size())
-            .withLeaderRegion(leaderRegion);
+            .withLeaderRegion(leaderRegion)
+            .withRetentionS(retentionS);
     if (epochS == null) {
       return parameters;
     }

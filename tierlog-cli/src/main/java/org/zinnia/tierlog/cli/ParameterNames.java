@@ -12,11 +12,16 @@ import tools.jackson.core.type.TypeReference;
 /** Reads and replaces {@link Parameters} by their names in the genesis file. */
 final class ParameterNames {
 
+  /** The genesis file omits it if all history is kept. On the command line that is the value 0. */
+  private static final String RETENTION = "retention_s";
+
   private ParameterNames() {}
 
   static Map<String, Object> toMap(Parameters parameters) {
-    return Json.MAPPER.convertValue(
-        parameters, new TypeReference<LinkedHashMap<String, Object>>() {});
+    Map<String, Object> values =
+        Json.MAPPER.convertValue(parameters, new TypeReference<LinkedHashMap<String, Object>>() {});
+    values.putIfAbsent(RETENTION, 0L);
+    return values;
   }
 
   /**
@@ -38,6 +43,7 @@ final class ParameterNames {
               value);
           values.put(name, current instanceof String ? value : Long.valueOf(value));
         });
+    values.remove(RETENTION, 0L);
     try {
       return Json.MAPPER.convertValue(values, Parameters.class);
     } catch (JacksonException e) {

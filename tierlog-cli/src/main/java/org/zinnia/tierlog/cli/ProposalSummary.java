@@ -1,9 +1,11 @@
 package org.zinnia.tierlog.cli;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.zinnia.tierlog.ledger.SettlementLedger;
@@ -82,6 +84,14 @@ record ProposalSummary(
         ParameterNames.toMap(current.parameters()),
         ParameterNames.toMap(proposal.parameters()),
         changes);
+    Long retentionS = proposal.parameters().retentionS();
+    if (retentionS != null && !retentionS.equals(current.parameters().retentionS())) {
+      changes.add(
+          String.format(
+              Locale.ROOT,
+              "every replica permanently deletes history that is older than %.2f days, from its archive too",
+              retentionS / (double) Duration.ofDays(1).toSeconds()));
+    }
     Map<String, String> settings =
         new TreeMap<>(current.applyProposal(proposal).application().settings());
     current.application().settings().keySet().forEach(name -> settings.putIfAbsent(name, ""));

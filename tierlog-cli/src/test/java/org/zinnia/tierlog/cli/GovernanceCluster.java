@@ -132,7 +132,8 @@ final class GovernanceCluster implements AutoCloseable {
             null,
             LogFormat.TEXT,
             null,
-            bootstrap);
+            bootstrap,
+            ReplicaConfig.MAX_SEGMENT_MIB);
     ServerHooks hooks =
         new ServerHooks() {
           @Override

@@ -46,7 +46,6 @@ import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
-import org.zinnia.tierlog.storage.StoreOptions;
 import org.zinnia.tierlog.storage.TieredDisk;
 
 /**
@@ -353,7 +352,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       Disk disk, ReplicaConfig config, EpochChain epochs, ServerHooks hooks) throws IOException {
     Hash clusterId = epochs.getLatestEpoch().getClusterId();
     SegmentStore store =
-        addResource(SegmentStore.open(disk, clusterId, config.member(), StoreOptions.DEFAULT));
+        addResource(
+            SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions()));
     epochs.addVerifiedBoundaries(store.getBoundaries());
     MarkFile mark = new MarkFile(config, clusterId);
     LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());

@@ -34,4 +34,14 @@ public record StoreOptions(
     Checks.checkRange("checkpointIntervalRecords", checkpointIntervalRecords, 1, Integer.MAX_VALUE);
     Checks.checkRange("cachedBlockCount", cachedBlockCount, 1, 1 << 16);
   }
+
+  public StoreOptions withSegmentBytes(int newSegmentBytes) {
+    return new StoreOptions(
+        newSegmentBytes,
+        maxQueuedBytes,
+        indexBufferBytes,
+        checkpointIntervalBytes,
+        checkpointIntervalRecords,
+        cachedBlockCount);
+  }
 }

@@ -50,6 +50,18 @@ final class LabCreationOptions {
   @Nullable Integer epochS;
 
   @Option(
+      names = "--retention-s",
+      paramLabel = "S",
+      description = "Delete history that is older than this many seconds (default: keep all).")
+  @Nullable Long retentionS;
+
+  @Option(
+      names = "--segment-mib",
+      paramLabel = "M",
+      description = "Size of a segment of the log, 1 to 1024 (default: 1024).")
+  @Nullable Integer segmentMib;
+
+  @Option(
       names = "--accounts-per-member",
       paramLabel = "N",
       description = "Ledger accounts (default: 1000, but 100000 in all at most).")
@@ -83,6 +95,8 @@ final class LabCreationOptions {
         isEmulated,
         seed,
         epochS,
+        retentionS,
+        segmentMib,
         accountsPerMember,
         coresPerReplica,
         basePort,

@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
 
 /** Writes the keys, the genesis and the settings of a new lab. It starts nothing. */
 public final class LabCreator {
@@ -102,7 +103,10 @@ public final class LabCreator {
             requireNonNullElse(options.network(), NetworkProfile.LOCAL),
             requireNonNullElse(options.isEmulated(), hostCount == 0),
             coresPerReplica,
-            options.hosts());
+            options.hosts(),
+            options.segmentMib());
+    Checks.checkRange(
+        "--segment-mib", settings.selectSegmentMib(), 1, ReplicaConfig.MAX_SEGMENT_MIB);
 
     Parameters derived =
         Parameters.derive(
@@ -110,6 +114,7 @@ public final class LabCreator {
                 coresPerReplica,
                 committeeCount)
             .scaleForMembers(memberCount)
+            .withRetentionS(options.retentionS())
             .withLeaderRegion(settings.network().findLeaderRegion(memberCount));
     Integer epochS = options.epochS();
     if (epochS != null) {

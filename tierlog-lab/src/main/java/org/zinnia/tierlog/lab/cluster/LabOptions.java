@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.protocol.Checks;
@@ -21,6 +22,8 @@ public record LabOptions(
     @Nullable Boolean isEmulated,
     @Nullable Long seed,
     @Nullable Integer epochS,
+    @Nullable Long retentionS,
+    @Nullable Integer segmentMib,
     @Nullable Integer accountsPerMember,
     @Nullable Double coresPerReplica,
     @Nullable Integer basePort,
@@ -30,7 +33,19 @@ public record LabOptions(
   public static LabOptions createLocal(
       int memberCount, int committeeCount, NetworkProfile network) {
     return new LabOptions(
-        memberCount, committeeCount, network, null, null, null, null, null, null, List.of(), null);
+        memberCount,
+        committeeCount,
+        network,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        List.of(),
+        null);
   }
 
   /** Rejects any choice that differs from what {@code lab} was created with. */
@@ -41,6 +56,12 @@ public record LabOptions(
     checkOption(lab, "--committees", committeeCount, genesis.committeeCount());
     checkOption(lab, "--emulation", isEmulated, settings.isEmulated());
     checkOption(lab, "--seed", seed, settings.seed());
+    checkOption(
+        lab,
+        "--retention-s",
+        retentionS,
+        Objects.<Object>requireNonNullElse(genesis.parameters().retentionS(), "none"));
+    checkOption(lab, "--segment-mib", segmentMib, settings.selectSegmentMib());
     checkOption(lab, "--epoch-s", epochS, (int) (genesis.parameters().epochDurationMs() / 1000));
     checkOption(
         lab,

@@ -45,6 +45,7 @@ public final class ReplicaProvisioner {
             chooseListenAddress(description.peerAddress()),
             chooseListenAddress(description.clientAddress()),
             null)
+        .withSegmentMib(lab.getSettings().selectSegmentMib())
         .write(replica.getConfigFile());
   }
 

@@ -62,6 +62,8 @@ public final class IngestBench {
         false,
         null,
         EPOCH_S,
+        null,
+        null,
         Math.ceilDiv(options.accountCount(), options.memberCount()),
         (double) options.coreCount(),
         null,

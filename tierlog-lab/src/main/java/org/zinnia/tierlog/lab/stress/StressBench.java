@@ -109,6 +109,8 @@ public record StressBench(
                 /* isEmulated= */ true,
                 seed,
                 plan.getEpochS(),
+                /* retentionS= */ null,
+                /* segmentMib= */ null,
                 /* accountsPerMember= */ null,
                 cpuCount == null ? CORES_PER_REPLICA : (double) cpuCount / layout.memberCount(),
                 /* basePort= */ null,

@@ -47,6 +47,11 @@ public record Configuration(
         "application settings need protocol version %d, but the configuration has version %d",
         ProtocolVersion.APPLICATIONS,
         version);
+    Checks.checkArgument(
+        version >= ProtocolVersion.RETENTION || parameters.retentionS() == null,
+        "retention_s needs protocol version %d, but the configuration has version %d",
+        ProtocolVersion.RETENTION,
+        version);
     memberships = List.copyOf(memberships);
   }
 

@@ -84,6 +84,7 @@ final class ParameterLimits {
         range.applyRange("bundle_linger_ms", values.bundleLingerMs(), 0, MAX_INTERVAL_MS),
         values.laneWindowBytes(),
         values.epochDurationMs(),
-        values.leaderRegion());
+        values.leaderRegion(),
+        values.retentionS());
   }
 }

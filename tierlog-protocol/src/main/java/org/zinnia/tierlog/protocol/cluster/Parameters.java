@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -19,6 +22,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param laneWindowBytes the most that a lane may run ahead of its ordered tip
  * @param epochDurationMs how long an epoch lasts, by block timestamps
  * @param leaderRegion the region that each epoch's first leaders are drawn from, or empty for all
+ * @param retentionS the age at which replicas delete history, or null to keep all of it
  */
 public record Parameters(
     int roundTripMs,
@@ -30,7 +34,8 @@ public record Parameters(
     int bundleLingerMs,
     int laneWindowBytes,
     long epochDurationMs,
-    String leaderRegion)
+    String leaderRegion,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Long retentionS)
     implements Encodable {
   /** An interval of this divided by the cores per replica leaves half of them for instructions. */
   private static final int ROUND_COST_CORE_MS = 96;
@@ -43,6 +48,7 @@ public record Parameters(
 
   private static final int MIN_LANE_INTERVAL_MS = 50;
   private static final int MAX_TIME_MS = 600_000;
+  private static final long MAX_RETENTION_S = 1L << 32;
   private static final long DEFAULT_EPOCH_DURATION_MS = 24 * 3_600_000L;
 
   public Parameters {
@@ -57,6 +63,35 @@ public record Parameters(
     Checks.checkRange("bundleLingerMs", bundleLingerMs, 0, MAX_TIME_MS);
     Checks.checkRange("laneWindowBytes", laneWindowBytes, 2L * Limits.MAX_BATCH_BYTES, 1 << 28);
     Checks.checkRange("epochDurationMs", epochDurationMs, 1000, Limits.MAX_COUNTER);
+    if (retentionS != null) {
+      Checks.checkRange("retention_s", retentionS, 1, MAX_RETENTION_S);
+    }
+  }
+
+  /** Creates parameters under which replicas keep all history. */
+  public Parameters(
+      int roundTripMs,
+      int laneIntervalMs,
+      int blockIntervalMs,
+      int laneTimeoutMs,
+      int blockTimeoutMs,
+      int resendTimeoutMs,
+      int bundleLingerMs,
+      int laneWindowBytes,
+      long epochDurationMs,
+      String leaderRegion) {
+    this(
+        roundTripMs,
+        laneIntervalMs,
+        blockIntervalMs,
+        laneTimeoutMs,
+        blockTimeoutMs,
+        resendTimeoutMs,
+        bundleLingerMs,
+        laneWindowBytes,
+        epochDurationMs,
+        leaderRegion,
+        null);
   }
 
   /**
@@ -131,32 +166,39 @@ public record Parameters(
         isPacked ? bundleLingerMs : bundleLingerMs + fanOutMs / 5,
         laneWindowBytes,
         epochDurationMs,
-        leaderRegion);
+        leaderRegion,
+        retentionS);
   }
 
   public static Parameters decode(Decoder in) {
     return new Parameters(
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readLong(),
-        in.readString(Limits.MAX_MESSAGE_BYTES));
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readLong(),
+            "",
+            in.readExtension(Decoder::readLong))
+        .withLeaderRegion(in.readString(Limits.MAX_MESSAGE_BYTES));
   }
 
   public Parameters withEpochDurationMs(long durationMs) {
-    return withSchedule(durationMs, leaderRegion);
+    return withSchedule(durationMs, leaderRegion, retentionS);
   }
 
   public Parameters withLeaderRegion(String region) {
-    return withSchedule(epochDurationMs, region);
+    return withSchedule(epochDurationMs, region, retentionS);
   }
 
-  private Parameters withSchedule(long durationMs, String region) {
+  public Parameters withRetentionS(@Nullable Long newRetentionS) {
+    return withSchedule(epochDurationMs, leaderRegion, newRetentionS);
+  }
+
+  private Parameters withSchedule(long durationMs, String region, @Nullable Long newRetentionS) {
     return new Parameters(
         roundTripMs,
         laneIntervalMs,
@@ -167,7 +209,8 @@ public record Parameters(
         bundleLingerMs,
         laneWindowBytes,
         durationMs,
-        region);
+        region,
+        newRetentionS);
   }
 
   @Override
@@ -182,6 +225,7 @@ public record Parameters(
         .writeInt(bundleLingerMs)
         .writeInt(laneWindowBytes)
         .writeLong(epochDurationMs)
+        .writeExtension(retentionS, Encoder::writeLong)
         .writeString(leaderRegion);
   }
 }

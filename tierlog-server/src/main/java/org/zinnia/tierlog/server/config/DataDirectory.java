@@ -12,7 +12,6 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
-import org.zinnia.tierlog.storage.StoreOptions;
 
 /** Creates a data directory, or migrates an existing one, so that its replica trusts it. */
 public final class DataDirectory {
@@ -69,7 +68,8 @@ public final class DataDirectory {
         config.dataDirectory());
     Hash clusterId = genesis.computeClusterId();
     try (SegmentStore store =
-        SegmentStore.open(config.openDisk(), clusterId, config.member(), StoreOptions.DEFAULT)) {
+        SegmentStore.open(
+            config.openDisk(), clusterId, config.member(), config.createStoreOptions())) {
       if (isRestored) {
         return store.markRestored();
       }
@@ -95,7 +95,7 @@ public final class DataDirectory {
             new FileDisk(config.dataDirectory()),
             clusterId,
             config.member(),
-            StoreOptions.DEFAULT)) {
+            config.createStoreOptions())) {
       MarkFile mark = MarkFile.createInDataDirectory(config, clusterId);
       // The mark of an earlier directory of this member makes the new one untrusted.
       if (store.migrateMark(mark).isPresent()) {

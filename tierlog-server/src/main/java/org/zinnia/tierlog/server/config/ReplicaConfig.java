@@ -18,6 +18,7 @@ import org.zinnia.tierlog.server.s3.S3Location;
 import org.zinnia.tierlog.storage.ArchiveDirectory;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.StoreOptions;
 import org.zinnia.tierlog.storage.TieredDisk;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -35,6 +36,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param archive null to keep the whole log in the data directory
  * @param bootstrapAddress a replica's client address to fetch the epoch boundaries from at each
  *     start, or null
+ * @param segmentMib the size at which a segment of the log is sealed
  */
 public record ReplicaConfig(
     int member,
@@ -46,7 +48,12 @@ public record ReplicaConfig(
     @Nullable Address monitoringListenAddress,
     LogFormat logFormat,
     @Nullable ArchiveConfig archive,
-    @Nullable Address bootstrapAddress) {
+    @Nullable Address bootstrapAddress,
+    int segmentMib) {
+  /** Also the default. */
+  public static final int MAX_SEGMENT_MIB = 1024;
+
+  private static final String SEGMENT_MIB = "segment_mib";
   private static final String MEMBER = "member";
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
@@ -67,6 +74,7 @@ public record ReplicaConfig(
           MONITORING_LISTEN_ADDRESS,
           BOOTSTRAP_ADDRESS,
           LOG_FORMAT,
+          SEGMENT_MIB,
           ArchiveConfig.DIRECTORY_KEY,
           ArchiveConfig.S3_FILE_KEY,
           ArchiveConfig.LOCAL_SEGMENTS_KEY);
@@ -75,6 +83,7 @@ public record ReplicaConfig(
 
   public ReplicaConfig {
     Checks.checkRange(MEMBER, member, 0, Limits.MAX_MEMBERS - 1);
+    Checks.checkRange(SEGMENT_MIB, segmentMib, 1, MAX_SEGMENT_MIB);
   }
 
   /** Creates a config that listens on the member's addresses in the genesis. */
@@ -89,7 +98,8 @@ public record ReplicaConfig(
         null,
         LogFormat.TEXT,
         null,
-        null);
+        null,
+        MAX_SEGMENT_MIB);
   }
 
   public ReplicaConfig withListenAddresses(
@@ -104,7 +114,8 @@ public record ReplicaConfig(
         monitoring,
         logFormat,
         archive,
-        bootstrapAddress);
+        bootstrapAddress,
+        segmentMib);
   }
 
   public ReplicaConfig withArchive(ArchiveConfig newArchive) {
@@ -118,7 +129,27 @@ public record ReplicaConfig(
         monitoringListenAddress,
         logFormat,
         newArchive,
-        bootstrapAddress);
+        bootstrapAddress,
+        segmentMib);
+  }
+
+  public ReplicaConfig withSegmentMib(int newSegmentMib) {
+    return new ReplicaConfig(
+        member,
+        genesisFile,
+        keyDirectory,
+        dataDirectory,
+        peerListenAddress,
+        clientListenAddress,
+        monitoringListenAddress,
+        logFormat,
+        archive,
+        bootstrapAddress,
+        newSegmentMib);
+  }
+
+  public StoreOptions createStoreOptions() {
+    return StoreOptions.DEFAULT.withSegmentBytes(segmentMib << 20);
   }
 
   /** Returns the data directory together with its archive. */
@@ -166,6 +197,9 @@ public record ReplicaConfig(
     putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
     putOptional(table, BOOTSTRAP_ADDRESS, bootstrapAddress);
+    if (segmentMib != MAX_SEGMENT_MIB) {
+      table.put(SEGMENT_MIB, segmentMib);
+    }
     if (archive != null) {
       switch (archive.location()) {
         case ArchiveDirectory(Path path) -> table.put(ArchiveConfig.DIRECTORY_KEY, path.toString());
@@ -233,7 +267,8 @@ public record ReplicaConfig(
         findValue(table, MONITORING_LISTEN_ADDRESS, Address::parse).orElse(null),
         findValue(table, LOG_FORMAT, LogFormat::parse).orElse(LogFormat.TEXT),
         parseArchive(table, file),
-        findValue(table, BOOTSTRAP_ADDRESS, Address::parse).orElse(null));
+        findValue(table, BOOTSTRAP_ADDRESS, Address::parse).orElse(null),
+        table.has(SEGMENT_MIB) ? getInteger(table, SEGMENT_MIB) : MAX_SEGMENT_MIB);
   }
 
   private static @Nullable ArchiveConfig parseArchive(JsonNode table, Path file) {

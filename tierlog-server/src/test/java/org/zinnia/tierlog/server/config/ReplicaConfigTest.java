@@ -67,7 +67,8 @@ class ReplicaConfigTest {
             new Address("127.0.0.1", 7002),
             LogFormat.JSON,
             new ArchiveConfig(unusual, 5),
-            new Address("node3", 7001));
+            new Address("node3", 7001),
+            64);
     config.write(directory.resolve("replica.toml"));
 
     assertThat(ReplicaConfig.read(directory.resolve("replica.toml"))).isEqualTo(config);
