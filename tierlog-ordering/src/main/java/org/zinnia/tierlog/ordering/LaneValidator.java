@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ordering;
 
+import org.zinnia.tierlog.core.service.SyncQueue;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -173,6 +174,14 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     }
     proposedBody = BatchBody.EMPTY;
     return proposedBody.getBatch();
+  }
+
+  @Override
+  protected long getLastBatchPosition(ProposalRef batch) {
+    return lane.getChain().getPath(0, batch).stream()
+        .mapToLong(held -> held.stored().position())
+        .max()
+        .orElse(SyncQueue.NO_BATCH);
   }
 
   @Override

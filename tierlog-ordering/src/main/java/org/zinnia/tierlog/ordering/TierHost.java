@@ -1,5 +1,9 @@
 package org.zinnia.tierlog.ordering;
 
+import org.zinnia.tierlog.core.service.SyncQueue;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.Collection;
 import java.util.Optional;
 import org.zinnia.tierlog.consensus.Chain;
@@ -19,6 +23,9 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 public abstract class TierHost implements EngineHost {
   private final TierServices services;
   private final EngineId engine;
+  private @Nullable EngineState persistedState;
+  private long namedBatchPosition = SyncQueue.NO_BATCH;
+  private long earlierViewsBatchPosition = SyncQueue.NO_BATCH;
 
   protected TierHost(TierServices services, EngineId engine) {
     this.services = services;
@@ -50,8 +57,28 @@ public abstract class TierHost implements EngineHost {
   @Override
   public final void persist(EngineState state, Runnable onDurable) {
     services.store().appendEngineState(state);
-    services.syncQueue().runAfterSync(onDurable);
+    services.syncQueue().runAfterSafetySync(getNamedBatchPosition(state), onDurable);
   }
+
+  /**
+   * A vote names its proposal. A commit vote and a view answer name only the lock, and so may
+   * overtake votes of their view.
+   */
+  private long getNamedBatchPosition(EngineState state) {
+    if (persistedState == null || !state.view().equals(persistedState.view())) {
+      earlierViewsBatchPosition = namedBatchPosition;
+    }
+    boolean isVote =
+        persistedState == null || !state.lastVoted().equals(persistedState.lastVoted());
+    persistedState = state;
+    long position =
+        getLastBatchPosition(isVote ? state.lastVoted().proposal() : state.lock().getProposal());
+    namedBatchPosition = Math.max(namedBatchPosition, position);
+    return isVote ? namedBatchPosition : Math.max(earlierViewsBatchPosition, position);
+  }
+
+  /** Returns a position at or above that of each batch that {@code proposal} stands for. */
+  protected abstract long getLastBatchPosition(ProposalRef proposal);
 
   @Override
   public final boolean isDiskTrusted() {

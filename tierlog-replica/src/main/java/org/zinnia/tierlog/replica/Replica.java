@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.replica;
 
+import org.zinnia.tierlog.core.port.SafetySync;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -356,6 +357,11 @@ public final class Replica {
   /** Delivers the result of {@link ReplicaStore#sync}. */
   public void onSynced(long position) {
     syncQueue.onSynced(position);
+  }
+
+  /** Delivers the result of {@link ReplicaStore#syncSafetyState}. */
+  public void onSafetySynced(SafetySync sync) {
+    syncQueue.onSafetySynced(sync);
   }
 
   /** Delivers a state that execution has reached. */

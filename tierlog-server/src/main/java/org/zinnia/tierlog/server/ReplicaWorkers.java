@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server;
 
+import org.zinnia.tierlog.core.port.SafetySync;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.OptionalInt;
@@ -28,6 +29,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final RateLimitedLog misbehaviorLog =
       new RateLimitedLog(System.getLogger(ReplicaServer.class.getName()), Level.WARNING);
   private final WorkerPool syncThread = new WorkerPool("sync", 1, 1);
+  private final WorkerPool safetySyncThread = new WorkerPool("safety-sync", 1, 1);
   private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
   private final CpuMeter cpuMeter = new CpuMeter(CPU_STATISTICS_FILE);
   private final WorkerPool readPool;
@@ -37,6 +39,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final IntConsumer misbehaviorPenalty;
   private final LogExecutor executor;
   private final CoalescingTask syncTask;
+  private final CoalescingTask safetySyncTask;
   private final CoalescingTask executionTask;
 
   ReplicaWorkers(
@@ -66,6 +69,13 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
           protocol.queueEvent(replica -> replica.onSynced(position));
         };
     this.syncTask = new CoalescingTask(syncThread, lifecycle.guardTask("a sync", sync));
+    Runnable safetySync =
+        () -> {
+          SafetySync result = store.syncSafetyState();
+          protocol.queueEvent(replica -> replica.onSafetySynced(result));
+        };
+    this.safetySyncTask =
+        new CoalescingTask(safetySyncThread, lifecycle.guardTask("a sync", safetySync));
     this.executionTask =
         new CoalescingTask(executionThread, lifecycle.guardTask("execution", this::executeBlocks));
   }
@@ -97,6 +107,11 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   @Override
   public void requestSync() {
     syncTask.requestRun();
+  }
+
+  @Override
+  public void requestSafetySync() {
+    safetySyncTask.requestRun();
   }
 
   @Override
@@ -143,6 +158,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     readPool.close();
     executionThread.close();
     syncThread.close();
+    safetySyncThread.close();
     executor.storeCertifiedState();
   }
 

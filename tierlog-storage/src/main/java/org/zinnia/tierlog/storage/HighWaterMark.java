@@ -10,7 +10,7 @@ import org.zinnia.tierlog.storage.MarkStorage.Mark;
  * Tells the latest data directory from an older copy, which looks just as healthy. The mark follows
  * the synced safety state before any signature that it covers is released. See docs/recovery.md.
  *
- * <p>One thread at a time calls it.
+ * <p>Thread-safe.
  */
 final class HighWaterMark {
   /** The directory has the id in the name of an empty file, where no damaged byte can lose it. */
@@ -24,19 +24,23 @@ final class HighWaterMark {
   /** The mark that names this directory, or null while none does. */
   private @Nullable Mark ownMark;
 
+  /** The safety version of the log at its last sync that the mark has followed. */
+  private long loggedVersion;
+
   /**
-   * Compares the mark with a directory whose log ends with {@code safety}.
+   * Compares the mark with a directory whose log ends at {@code endPosition} with {@code safety}.
    *
    * @param isMigration whether an operator vouches for a log that names no mark
    */
-  HighWaterMark(MarkStorage storage, Disk disk, SafetyState safety, boolean isMigration) {
-    this.storage = storage;
+  HighWaterMark(MarkStorage storage, Disk disk, SafetyState safety, long endPosition, boolean isMigration) {
+ this.storage = storage;
     this.disk = disk;
     Mark mark = storage.readMark();
-    this.mismatch = findMismatch(mark, safety, isMigration);
+    this.mismatch = findMismatch(mark, safety, endPosition, isMigration);
     // A mark that cannot be advanced would keep matching today's backups, so it loses its id.
     this.ownMark = mismatch.isEmpty() && storage.isOverwritable() ? mark : null;
     this.id = ownMark == null ? storage.drawId() : ownMark.id();
+    this.loggedVersion = ownMark == null ? -1 : ownMark.safetyVersion();
   }
 
   /** Returns the id that the log must store before its replica starts. */
@@ -49,12 +53,26 @@ final class HighWaterMark {
     return mismatch;
   }
 
+  /** Follows a sync of the log, unless that has no new safety state and so releases no vote. */
+  void onLogSynced(long safetyVersion, long logPosition, SafetyState latest) {
+    if (safetyVersion != loggedVersion) {
+      advanceMark(safetyVersion, logPosition, latest);
+      loggedVersion = safetyVersion;
+    }
+  }
+
   /**
-   * Follows a sync. A directory takes over the mark only once its replica may sign, so a start on
-   * the wrong directory leaves the right one valid.
+   * A directory takes over the mark only once its replica may sign, so a start on the wrong
+   * directory leaves the right one valid.
    */
-  void onSynced(long safetyVersion, SafetyState latest) {
-    Mark next = new Mark(id, safetyVersion);
+  synchronized void advanceMark(long safetyVersion, long logPosition, SafetyState latest) {
+    Mark next =
+        ownMark == null
+            ? new Mark(id, safetyVersion, logPosition)
+            : new Mark(
+                id,
+                Math.max(safetyVersion, ownMark.safetyVersion()),
+                Math.max(logPosition, ownMark.logPosition()));
     if (ownMark == null && !latest.marker().equals(RecoveryMarker.BOTH)) {
       storage.writeMark(next);
       ownMark = next;
@@ -72,7 +90,7 @@ final class HighWaterMark {
 
   /** A migration overrides only the lack of evidence, never evidence against the directory. */
   private Optional<String> findMismatch(
-      @Nullable Mark mark, SafetyState safety, boolean isMigration) {
+      @Nullable Mark mark, SafetyState safety, long endPosition, boolean isMigration) {
     long safetyVersion = safety.version();
     if (mark == null) {
       return isMigration && listIdFiles().isEmpty()
@@ -86,6 +104,13 @@ final class HighWaterMark {
     if (!listIdFiles().equals(List.of(getIdFileName(mark)))
         || (!isMigration && mark.id() != safety.markId())) {
       return Optional.of("the high-water mark belongs to another data directory");
+    }
+    if (safetyVersion >= mark.safetyVersion() && endPosition < mark.logPosition()) {
+      return Optional.of(
+          "the data directory is an old copy: its log ends at position "
+              + endPosition
+              + ", expected at least "
+              + mark.logPosition());
     }
     return safetyVersion >= mark.safetyVersion()
         ? Optional.empty()

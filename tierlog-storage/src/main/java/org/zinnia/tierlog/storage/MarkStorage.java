@@ -9,10 +9,16 @@ public interface MarkStorage {
    *
    * @param id also stored in the data directory that the mark belongs to
    * @param safetyVersion the version of that directory's last synced safety state
+   * @param logPosition how far that directory's log was durable, which covers all signed data
    */
-  record Mark(long id, long safetyVersion) {
+  record Mark(long id, long safetyVersion, long logPosition) {
     /** Stands for a mark that is damaged, or is a copy. No data directory matches it. */
     public static final Mark INVALID = new Mark(0, Long.MAX_VALUE);
+
+    /** Creates a mark as release 0.3.0 wrote it, whose version also covered the data. */
+    public Mark(long id, long safetyVersion) {
+      this(id, safetyVersion, 0);
+    }
   }
 
   /** Returns null if there is no mark. */

@@ -103,6 +103,14 @@ record SafetyState(
         Math.max(lostVersion, version + 1), RecoveryMarker.BOTH, engineStates, nonceHeight, markId);
   }
 
+  /** Returns whether only the version and the engine states of one epoch differ. */
+  boolean differsOnlyInVotes(SafetyState other) {
+    return marker.equals(other.marker)
+        && nonceHeight == other.nonceHeight
+        && markId == other.markId
+        && getEpoch() == other.getEpoch();
+  }
+
   /** Returns the last epoch in which the replica is known to have run an engine. */
   long getEpoch() {
     return engineStates.isEmpty() ? 0 : engineStates.getFirst().getEngine().epoch();

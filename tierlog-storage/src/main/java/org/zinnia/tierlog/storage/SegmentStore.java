@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import org.zinnia.tierlog.core.port.SafetySync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   private final DerivedState state;
   private final TailSize tailSize;
+  private final UnsyncedTail unsyncedTail;
+  private volatile long lastBatchPosition = -1;
 
   /** Guards the writes of the log, its indexes and its checkpoint. It is taken first. */
   private final Object writeLock = new Object();
@@ -77,6 +80,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final SegmentWriter writer;
   private final Checkpointer checkpointer;
   private final StartProofFile startProofs;
+  private final SafetyFiles safetyFiles;
   private @Nullable HighWaterMark mark;
 
   private SegmentStore(
@@ -99,6 +103,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex(), scan.getPosition());
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
+    unsyncedTail = new UnsyncedTail(scan.getPosition(), state.getSafetyState());
+    safetyFiles = new SafetyFiles(disk);
     log = new CommittedLog(reporter, state.getIndex(), writer, options.cachedBlockCount());
     try {
       outcomes =
@@ -113,6 +119,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       isolator = new DamageIsolator(disk, state, log, outcomes, this::requestCheckpoint);
       segmentCheck = new SegmentCheck(disk, state, isolator);
       salvage = new LogSalvage(disk, state, log, snapshots);
+      restoreSafetyCopy();
       if (tailSize.isCheckpointDue(options)) {
         writeCheckpoint();
       }
@@ -121,6 +128,14 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       writer.close();
       throw e;
     }
+  }
+
+  private void restoreSafetyCopy() {
+    List<LogRecord> missingRecords =
+        safetyFiles.readMissingRecords(getAppendedPosition(), state.getSafetyState());
+    missingRecords.forEach(this::appendRecord);
+    writer.sync();
+    safetyFiles.deleteFiles();
   }
 
   /**
@@ -189,7 +204,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * follows each sync. A replica calls it once, before it uses the store.
    */
   public void attachMark(MarkStorage storage) {
-    followMark(new HighWaterMark(storage, disk, state.getSafetyState(), /* isMigration= */ false));
+    followMark(new HighWaterMark(storage, disk, state.getSafetyState(), getAppendedPosition(), /* isMigration= */ false));
   }
 
   /** Returns the number of changes of the safety state, which the high-water mark follows. */
@@ -210,7 +225,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public Optional<String> migrateMark(MarkStorage storage) {
     Checks.checkState(needsMigration(), "%s needs no migration", disk);
     HighWaterMark migrated =
-        new HighWaterMark(storage, disk, state.getSafetyState(), /* isMigration= */ true);
+        new HighWaterMark(storage, disk, state.getSafetyState(), getAppendedPosition(), /* isMigration= */ true);
     if (migrated.getMismatch().isEmpty()) {
       followMark(migrated);
     }
@@ -306,7 +321,14 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public long appendBatch(Proposal proposal, Bytes body) {
     Checks.checkRange("batch size in bytes", body.getLength(), 0, Limits.MAX_BATCH_BYTES);
-    return appendRecord(new BatchEntry(new BatchRecord(proposal, body)));
+    long position = appendRecord(new BatchEntry(new BatchRecord(proposal, body)));
+    lastBatchPosition = position;
+    return position;
+  }
+
+  @Override
+  public long getLastBatchPosition() {
+    return lastBatchPosition;
   }
 
   @Override
@@ -440,12 +462,33 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       long syncedPosition = writer.sync();
       startProofs.syncFile();
       if (mark != null) {
-        mark.onSynced(writer.getWrittenVersion(), state.getSafetyState());
+        mark.onLogSynced(writer.getWrittenVersion(), syncedPosition, state.getSafetyState());
+      }
+      synchronized (appendLock) {
+        unsyncedTail.onSynced(syncedPosition);
       }
       state.getIndex().writeBuffers(options.indexBufferBytes());
       checkpointer.runNextStep();
       return syncedPosition;
     }
+  }
+
+  @Override
+  public SafetySync syncSafetyState() {
+    long position;
+    SafetyFiles.Content copy;
+    synchronized (appendLock) {
+      position = getAppendedPosition();
+      copy = unsyncedTail.createCopy();
+    }
+    if (copy == null) {
+      return ReplicaStore.super.syncSafetyState();
+    }
+    safetyFiles.writeContent(copy);
+    if (mark != null) {
+      mark.advanceMark(copy.safety().version(), copy.logPosition(), copy.safety());
+    }
+    return new SafetySync(position, copy.logPosition());
   }
 
   @Override
@@ -631,6 +674,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     synchronized (appendLock) {
       position = writer.enqueueRecord(record);
       state.applyRecord(position, record);
+      unsyncedTail.onAppended(position, record);
       tailSize.addRecord(position, writer.getAppendedPosition());
     }
     if (writer.isQueueFull()) {

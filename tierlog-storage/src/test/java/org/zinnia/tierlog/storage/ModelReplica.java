@@ -304,7 +304,7 @@ final class ModelReplica {
   }
 
   /** Appends a block that may already be at the committed height. */
-  private void appendBlock(SegmentStore store) {
+  void appendBlock(SegmentStore store) {
     Proposal proposal =
         createBlock(Math.max(1, getBlocks().size() + random.nextInt(3)), 0, List.of(), false);
     recordAppend(store, proposal, () -> store.appendBlock(proposal));

@@ -16,6 +16,14 @@ public interface ReplicaListener {
   void requestSync();
 
   /**
+   * Likewise for {@link ReplicaStore#syncSafetyState} and {@code onSafetySynced}, on a thread of its
+   * own. A full sync serves the same purpose, later.
+   */
+  default void requestSafetySync() {
+    requestSync();
+  }
+
+  /**
    * Asks the shell to run a task that reads the store and answers a peer, off the protocol thread.
    * Returns false if the shell's queue is full and the task is dropped.
    */

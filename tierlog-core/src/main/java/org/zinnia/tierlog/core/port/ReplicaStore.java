@@ -8,7 +8,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /**
  * The replica's write-ahead log. Appends come from the protocol thread, do not wait for the disk,
  * and become durable in order: after a crash the store holds a prefix of them that includes all
- * synced ones.
+ * synced ones, followed by what {@link #syncSafetyState} has covered.
  */
 public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
   /**
@@ -63,4 +63,18 @@ public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
    * and is called by one thread at a time, concurrently with appends.
    */
   long sync();
+
+  /**
+   * Makes the earlier engine states and uncommitted blocks durable, if possible without the batches
+   * between them. It blocks, and is called by one thread at a time, concurrently with {@link #sync}.
+   */
+  default SafetySync syncSafetyState() {
+    long position = sync();
+    return new SafetySync(position, position);
+  }
+
+  /** Returns the position of the last batch that this process has appended, or -1. */
+  default long getLastBatchPosition() {
+    return -1;
+  }
 }

@@ -542,6 +542,8 @@ class DamagedDisksTest {
     List<String> names = new ArrayList<>(disk.listFiles());
     List<String> segments = names.stream().filter(name -> name.endsWith(".log")).toList();
     names.removeAll(segments.subList(Math.max(0, segments.size() - 2), segments.size()));
+    // Like the last segments, these hold the latest safety state, which a quorum must keep.
+    names.removeIf(name -> name.startsWith("safety-"));
     names.removeIf(name -> disk.getSize(name) == 0);
     for (int count = 0; count < 16; count++) {
       String name = names.get(random.nextInt(names.size()));

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.ordering.block;
 
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.core.service.SyncQueue;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,6 +31,7 @@ final class BlockChain implements Chain {
   private final SequencedMap<ProposalRef, Node> nodes = new LinkedHashMap<>();
 
   private HeldBlock root;
+  private long lastBatchPosition = SyncQueue.NO_BATCH;
 
   private record Node(Proposal proposal, HeldBlock block) {}
 
@@ -73,6 +76,11 @@ final class BlockChain implements Chain {
   /** Returns the height of the newest held block, or of the root. */
   long getHeldHeight() {
     return (nodes.isEmpty() ? root.ref() : nodes.lastEntry().getKey()).height();
+  }
+
+  /** Returns the highest position of a batch in any block that has been added. */
+  long getLastBatchPosition() {
+    return lastBatchPosition;
   }
 
   HeldBlock getRootBlock() {
@@ -120,6 +128,9 @@ final class BlockChain implements Chain {
 
   void add(Proposal proposal, LogState log) {
     Checks.checkState(holds(proposal.getParent()), "the parent of %s is not held", proposal);
+    for (StoredBatch batch : log.batches()) {
+      lastBatchPosition = Math.max(lastBatchPosition, batch.position());
+    }
     nodes.put(
         proposal.getRef(),
         new Node(

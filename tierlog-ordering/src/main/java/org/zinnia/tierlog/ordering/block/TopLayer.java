@@ -418,6 +418,11 @@ public final class TopLayer extends TierHost {
   }
 
   @Override
+  protected long getLastBatchPosition(ProposalRef block) {
+    return chain.getLastBatchPosition();
+  }
+
+  @Override
   public void onVoteSent() {
     reporter.reportWithVote(getLink());
   }

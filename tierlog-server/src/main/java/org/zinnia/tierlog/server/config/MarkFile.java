@@ -67,14 +67,16 @@ public final class MarkFile implements MarkStorage {
    * @param generation grows with each write, and so outranks a mark in a read-only location
    */
   private record Content(long generation, Identity identity, Mark mark) {
-    /** A mark of release 0.3.0 has one more byte, which means nothing. */
-    static final int BYTES = 5 * Long.BYTES;
+    static final int BYTES = 6 * Long.BYTES;
+
+    /** Earlier releases wrote no log position. Release 0.3.0 added a byte that means nothing. */
+    static final int OLD_BYTES = 5 * Long.BYTES;
 
     /** Reads {@code file}, which is the mark at {@code markPath} or its draft. */
     static Content read(Path file, Path markPath) throws IOException {
       Identity current = Identity.read(file);
       long size = Files.size(file);
-      if (size != BYTES && size != BYTES + 1) {
+      if (size != BYTES && size != OLD_BYTES && size != OLD_BYTES + 1) {
         return new Content(0, current, Mark.INVALID);
       }
       ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
@@ -82,8 +84,8 @@ public final class MarkFile implements MarkStorage {
       boolean isOriginal =
           new Identity(in.getLong(), in.getLong())
               .matches(current, resolveAnchor(markPath, generation));
-      return new Content(
-          generation, current, isOriginal ? new Mark(in.getLong(), in.getLong()) : Mark.INVALID);
+      Mark mark = new Mark(in.getLong(), in.getLong(), size == BYTES ? in.getLong() : 0);
+      return new Content(generation, current, isOriginal ? mark : Mark.INVALID);
     }
 
     byte[] encode() {
@@ -92,7 +94,7 @@ public final class MarkFile implements MarkStorage {
           .putLong(identity.inode())
           .putLong(identity.creationTimeNs())
           .putLong(mark.id())
-          .putLong(mark.safetyVersion())
+          .putLong(mark.safetyVersion()).putLong(mark.logPosition())
           .array();
     }
   }

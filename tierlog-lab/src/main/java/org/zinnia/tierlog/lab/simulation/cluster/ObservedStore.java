@@ -105,6 +105,11 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
+  public long getLastBatchPosition() {
+    return store.getLastBatchPosition();
+  }
+
+  @Override
   public long getCommittedHeight() {
     return store.getCommittedHeight();
   }

@@ -34,6 +34,9 @@ public interface Observer {
   /** Everything that the machine has appended so far is durable. */
   default void onSynced(Machine machine) {}
 
+  /** Reports that the appended engine states and blocks are durable, but perhaps no more. */
+  default void onSafetySynced(Machine machine) {}
+
   default void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {}
 
   /** A vote or a view answer is leaving, alone or in a certificate that the machine assembled. */

@@ -58,6 +58,11 @@ final class ObserverList implements Observer {
   }
 
   @Override
+  public void onSafetySynced(Machine machine) {
+    observers.forEach(observer -> observer.onSafetySynced(machine));
+  }
+
+  @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
     observers.forEach(observer -> observer.onMessageSent(machine, members, message));
   }

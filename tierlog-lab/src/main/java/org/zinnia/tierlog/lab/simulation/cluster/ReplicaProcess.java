@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import org.zinnia.tierlog.core.port.SafetySync;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +57,8 @@ final class ReplicaProcess implements ReplicaListener {
   private final List<Runnable> pausedEvents = new ArrayList<>();
   private final List<Runnable> blockedDiskTasks = new ArrayList<>();
   private final Deque<Runnable> sliceEvents = new ArrayDeque<>();
+  private final SyncThread logSyncThread = new SyncThread(this::syncLog);
+  private final SyncThread safetySyncThread = new SyncThread(this::syncSafetyState);
 
   /** Until then the protocol thread computes the signatures of its last slice. */
   private long busyUntilMs;
@@ -63,8 +66,7 @@ final class ReplicaProcess implements ReplicaListener {
   private boolean isStopped;
   private boolean isPaused;
   private boolean isDiskFailureExpected;
-  private boolean isSyncing;
-  private boolean isSyncRequested;
+  
   private boolean isExecuting;
   private boolean isPollQueued;
   private boolean isDiscoveryQueued;
@@ -205,11 +207,12 @@ final class ReplicaProcess implements ReplicaListener {
 
   @Override
   public void requestSync() {
-    isSyncRequested = true;
-    if (!isSyncing) {
-      isSyncing = true;
-      scheduleDiskTask(drawSyncStepMs(), this::syncStore);
-    }
+    logSyncThread.requestRun();
+  }
+
+  @Override
+  public void requestSafetySync() {
+    safetySyncThread.requestRun();
   }
 
   @Override
@@ -253,20 +256,20 @@ final class ReplicaProcess implements ReplicaListener {
     }
   }
 
-  /** The result arrives some time after the sync, so that it does not cover the latest appends. */
-  private void syncStore() {
-    isSyncRequested = false;
+  private Consumer<Replica> syncLog() {
     long position = store.sync();
     observer.onSynced(machine);
-    scheduleEvent(
-        machine.getMinSyncMs() + drawSyncStepMs(),
-        () -> {
-          isSyncing = false;
-          callReplica(target -> target.onSynced(position));
-          if (isSyncRequested) {
-            requestSync();
-          }
-        });
+    return target -> target.onSynced(position);
+  }
+
+  private Consumer<Replica> syncSafetyState() {
+    SafetySync result = store.syncSafetyState();
+    if (result.logPosition() == result.safetyPosition()) {
+      observer.onSynced(machine);
+    } else {
+      observer.onSafetySynced(machine);
+    }
+    return target -> target.onSafetySynced(result);
   }
 
   private int drawSyncStepMs() {
@@ -391,6 +394,41 @@ final class ReplicaProcess implements ReplicaListener {
         }
         machine.cutPower();
       }
+    }
+  }
+
+  /** Runs one kind of sync. Requests made during one share the next. */
+  private final class SyncThread {
+    private final Supplier<Consumer<Replica>> sync;
+    private boolean isRunning;
+    private boolean isRequested;
+
+    /** {@code sync} returns the call that delivers its result. */
+    SyncThread(Supplier<Consumer<Replica>> sync) {
+      this.sync = sync;
+    }
+
+    void requestRun() {
+      isRequested = true;
+      if (!isRunning) {
+        isRunning = true;
+        scheduleDiskTask(drawSyncStepMs(), this::runSync);
+      }
+    }
+
+    /** The result arrives some time after the sync, so it does not cover the latest appends. */
+    private void runSync() {
+      isRequested = false;
+      Consumer<Replica> delivery = sync.get();
+      scheduleEvent(
+          machine.getMinSyncMs() + drawSyncStepMs(),
+          () -> {
+            isRunning = false;
+            callReplica(delivery);
+            if (isRequested) {
+              requestRun();
+            }
+          });
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,6 +37,11 @@ public final class SyncedBeforeSent implements Invariant {
   private static final class DiskState {
     final Map<EngineId, EngineState> syncedStates = new HashMap<>();
     final List<EngineState> unsyncedStates = new ArrayList<>();
+    final Map<ProposalRef, Proposal> unsyncedProposals = new HashMap<>();
+
+    /** The blocks that order a batch which is not durable. */
+    final Set<ProposalRef> incompleteBlocks = new HashSet<>();
+
     long syncedHeight;
     final ReplicaStore store;
     boolean hasSyncedTipLag;
@@ -47,9 +54,29 @@ public final class SyncedBeforeSent implements Invariant {
       markSynced();
     }
 
-    void markSynced() {
+    void addProposal(Proposal proposal) {
+      unsyncedProposals.put(proposal.getRef(), proposal);
+      if (proposal.getEngine().isTopLayer()
+          && proposal.getBlock().cut().stream()
+              .anyMatch(tip -> unsyncedProposals.containsKey(tip.batch()))) {
+        incompleteBlocks.add(proposal.getRef());
+      }
+    }
+
+    boolean lacksData(ProposalRef proposal) {
+      return unsyncedProposals.containsKey(proposal) || incompleteBlocks.contains(proposal);
+    }
+
+    void markSafetySynced() {
       unsyncedStates.forEach(state -> syncedStates.put(state.getEngine(), state));
       unsyncedStates.clear();
+      unsyncedProposals.values().removeIf(proposal -> proposal.getEngine().isTopLayer());
+    }
+
+    void markSynced() {
+      markSafetySynced();
+      unsyncedProposals.clear();
+      incompleteBlocks.clear();
       syncedHeight = store.getCommittedHeight();
       hasSyncedTipLag = store.getSalvage().getTipLag() > 0;
     }
@@ -80,7 +107,8 @@ public final class SyncedBeforeSent implements Invariant {
     if (!hasHole && disk.hasSyncedTipLag && !previous.hasSyncedTipLag) {
       throw createViolation("%s restarts with a tip lag, but has no damage", machine);
     }
-    if (!hasHole || !store.getRecoveredState().marker().equals(RecoveryMarker.BOTH)) {
+    boolean hasLostState = hasHole || (damagedMachines.contains(machine) && isBelowMark(store));
+    if (!hasLostState || !store.getRecoveredState().marker().equals(RecoveryMarker.BOTH)) {
       disk.syncedStates.putAll(previous.syncedStates);
     }
     checkRecoveredStates(machine, disk);
@@ -105,6 +133,16 @@ public final class SyncedBeforeSent implements Invariant {
   }
 
   @Override
+  public void onProposalAppended(Machine machine, Proposal proposal) {
+    getDisk(machine).addProposal(proposal);
+  }
+
+  @Override
+  public void onSafetySynced(Machine machine) {
+    getDisk(machine).markSafetySynced();
+  }
+
+  @Override
   public void onSynced(Machine machine) {
     getDisk(machine).markSynced();
   }
@@ -117,6 +155,8 @@ public final class SyncedBeforeSent implements Invariant {
             : getDisk(machine).covers(statement.engine(), ((ViewStatement) statement).view(), null);
     if (statement instanceof VoteStatement vote && vote.isCommitVote()) {
       isSynced &= getDisk(machine).isLockedAt(vote);
+    } else if (statement instanceof VoteStatement vote) {
+      isSynced &= !getDisk(machine).lacksData(vote.proposal());
     }
     if (!isSynced || getDisk(machine).isRestoringTip) {
       throw createViolation("%s sends its signature of %s before syncing it", machine, statement);
@@ -129,6 +169,11 @@ public final class SyncedBeforeSent implements Invariant {
         && reply.height() > getDisk(machine).syncedHeight) {
       throw createViolation("%s replies for height %d before syncing it", machine, reply.height());
     }
+  }
+
+  /** Only the mark shows damage to a safety state that was durable ahead of the log. */
+  private static boolean isBelowMark(ReplicaStore store) {
+    return ((SegmentStore) store).getRepairReport().orElse("").contains("is an old copy");
   }
 
   private static boolean hasFoundHole(ReplicaStore store) {
