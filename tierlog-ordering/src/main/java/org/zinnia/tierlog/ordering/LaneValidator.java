@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.ordering;
 
-import org.zinnia.tierlog.core.service.SyncQueue;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -11,6 +10,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.core.service.SyncQueue;
 import org.zinnia.tierlog.dissemination.lane.BatchPublisher;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;

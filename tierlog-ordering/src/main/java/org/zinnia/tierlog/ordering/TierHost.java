@@ -1,11 +1,8 @@
 package org.zinnia.tierlog.ordering;
 
-import org.zinnia.tierlog.core.service.SyncQueue;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.Collection;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
@@ -15,8 +12,10 @@ import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
+import org.zinnia.tierlog.core.service.SyncQueue;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** The part of hosting an engine that is the same in both tiers. */

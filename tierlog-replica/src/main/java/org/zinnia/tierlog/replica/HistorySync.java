@@ -172,6 +172,10 @@ final class HistorySync {
     return true;
   }
 
+  void onPeerAlive(int peer) {
+    snapshotFetcher.onPeerAlive(peer);
+  }
+
   /** Serves history, and shows the boundary to a peer that is evidently stuck before it. */
   void onPastMessage(int sender, PeerMessage.Scoped message) {
     switch (message) {

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.replica;
 
-import org.zinnia.tierlog.core.port.SafetySync;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +21,7 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.core.service.DiskMonitor;
 import org.zinnia.tierlog.core.service.DiskTrust;
@@ -223,6 +223,7 @@ public final class Replica {
     }
     followLatestTerm();
     terms.getExchange().announceTerm(sender, message.getMessage());
+    sync.onPeerAlive(sender);
     Proposal batch =
         message.getMessage() instanceof PeerMessage.BatchDelivery delivery
             ? delivery.proposal()

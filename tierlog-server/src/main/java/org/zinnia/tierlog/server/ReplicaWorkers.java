@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.server;
 
-import org.zinnia.tierlog.core.port.SafetySync;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.OptionalInt;
@@ -9,6 +8,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.execution.StateTransfer;

@@ -32,8 +32,9 @@ final class HighWaterMark {
    *
    * @param isMigration whether an operator vouches for a log that names no mark
    */
-  HighWaterMark(MarkStorage storage, Disk disk, SafetyState safety, long endPosition, boolean isMigration) {
- this.storage = storage;
+  HighWaterMark(
+      MarkStorage storage, Disk disk, SafetyState safety, long endPosition, boolean isMigration) {
+    this.storage = storage;
     this.disk = disk;
     Mark mark = storage.readMark();
     this.mismatch = findMismatch(mark, safety, endPosition, isMigration);

@@ -2,12 +2,13 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import java.util.List;
-import java.util.Optional;
 import org.zinnia.tierlog.protocol.log.Proposal;
+
 /**
  * A copy of the records that a vote needs and that are queued in the log behind batches. Two files
  * alternate, so a torn write leaves the previous copy. See docs/storage.md.

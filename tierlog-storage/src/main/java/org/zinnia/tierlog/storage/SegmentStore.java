@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.storage;
 
-import org.zinnia.tierlog.core.port.SafetySync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
@@ -204,7 +204,13 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * follows each sync. A replica calls it once, before it uses the store.
    */
   public void attachMark(MarkStorage storage) {
-    followMark(new HighWaterMark(storage, disk, state.getSafetyState(), getAppendedPosition(), /* isMigration= */ false));
+    followMark(
+        new HighWaterMark(
+            storage,
+            disk,
+            state.getSafetyState(),
+            getAppendedPosition(),
+            /* isMigration= */ false));
   }
 
   /** Returns the number of changes of the safety state, which the high-water mark follows. */
@@ -225,7 +231,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public Optional<String> migrateMark(MarkStorage storage) {
     Checks.checkState(needsMigration(), "%s needs no migration", disk);
     HighWaterMark migrated =
-        new HighWaterMark(storage, disk, state.getSafetyState(), getAppendedPosition(), /* isMigration= */ true);
+        new HighWaterMark(
+            storage, disk, state.getSafetyState(), getAppendedPosition(), /* isMigration= */ true);
     if (migrated.getMismatch().isEmpty()) {
       followMark(migrated);
     }
@@ -300,6 +307,13 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public long getAppendedBytes() {
     synchronized (appendLock) {
       return tailSize.getTotalBytes();
+    }
+  }
+
+  /** Returns whether every appended record is durable in the log. */
+  public boolean isSynced() {
+    synchronized (appendLock) {
+      return unsyncedTail.getSyncedPosition() == getAppendedPosition();
     }
   }
 

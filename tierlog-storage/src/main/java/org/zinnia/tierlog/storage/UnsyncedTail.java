@@ -5,9 +5,10 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.log.Proposal;
+
 /**
- * Follows the records that are not durable yet, and decides whether {@link SafetyFiles} may make the
- * safety state durable ahead of them. The store's append lock guards it.
+ * Follows the records that are not durable yet, and decides whether {@link SafetyFiles} may make
+ * the safety state durable ahead of them. The store's append lock guards it.
  */
 final class UnsyncedTail {
   private static final int MAX_COPIED_BLOCKS = 16;
@@ -44,6 +45,10 @@ final class UnsyncedTail {
   void onSynced(long position) {
     syncedPosition = position;
     blocks.removeIf(block -> block.position() < position);
+  }
+
+  long getSyncedPosition() {
+    return syncedPosition;
   }
 
   /** Returns null if the log itself must be synced. */

@@ -1,25 +1,26 @@
 package org.zinnia.tierlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.consensus.EngineState;
-import java.util.List;
-import org.zinnia.tierlog.storage.memory.MemoryDisk;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.core.port.RecoveredState;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
-import org.zinnia.tierlog.core.port.ReplicaListener;
-import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
-import java.util.SplittableRandom;
-import org.zinnia.tierlog.core.service.SyncQueue;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
 import static org.zinnia.tierlog.storage.ModelReplica.openStore;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.RecoveredState;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.service.SyncQueue;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Votes that are made durable ahead of the batches that precede them in the log. */
 class SafetyFilesTest {

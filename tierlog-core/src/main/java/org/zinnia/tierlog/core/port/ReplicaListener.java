@@ -16,8 +16,8 @@ public interface ReplicaListener {
   void requestSync();
 
   /**
-   * Likewise for {@link ReplicaStore#syncSafetyState} and {@code onSafetySynced}, on a thread of its
-   * own. A full sync serves the same purpose, later.
+   * Likewise for {@link ReplicaStore#syncSafetyState} and {@code onSafetySynced}, on a thread of
+   * its own. A full sync serves the same purpose, later.
    */
   default void requestSafetySync() {
     requestSync();

@@ -66,7 +66,8 @@ public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
 
   /**
    * Makes the earlier engine states and uncommitted blocks durable, if possible without the batches
-   * between them. It blocks, and is called by one thread at a time, concurrently with {@link #sync}.
+   * between them. It blocks, and is called by one thread at a time, concurrently with {@link
+   * #sync}.
    */
   default SafetySync syncSafetyState() {
     long position = sync();

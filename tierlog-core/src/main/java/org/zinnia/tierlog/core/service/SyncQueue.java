@@ -7,7 +7,10 @@ import java.util.function.Predicate;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.SafetySync;
-/** Holds back actions, such as sending a signature, until the records that they need are durable. */
+
+/**
+ * Holds back actions, such as sending a signature, until the records that they need are durable.
+ */
 public final class SyncQueue {
   /** The batch position of a signature that names no batch. */
   public static final long NO_BATCH = -1;
@@ -40,8 +43,8 @@ public final class SyncQueue {
   }
 
   /**
-   * Like {@link #runAfterSync}, but waits only for the engine states, the uncommitted blocks and the
-   * batches up to {@code batchPosition}. It may overtake actions that wait for later batches.
+   * Like {@link #runAfterSync}, but waits only for the engine states, the uncommitted blocks and
+   * the batches up to {@code batchPosition}. It may overtake actions that wait for later batches.
    */
   public void runAfterSafetySync(long batchPosition, Runnable action) {
     long position = store.getAppendedPosition();

@@ -217,7 +217,7 @@ class FencingTest {
     getMachine(4).startProcess();
     waitUntilActive(getMachine(4));
     // Its votes are too late for the certificate of the snapshot.
-    getMachine(4).setExtraSyncMs(100);
+    getMachine(4).setMinSyncMs(100);
     if (endsEpoch) {
       new SimulatedOperators(cluster).changeMembers(List.of());
       waitUntil(() -> cluster.getLatestEpoch().getNumber() == 1);

@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.ordering.block;
 
-import org.zinnia.tierlog.core.port.StoredBatch;
-import org.zinnia.tierlog.core.service.SyncQueue;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -12,8 +10,10 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.core.service.SyncQueue;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;

@@ -116,6 +116,11 @@ public final class SnapshotFetcher {
     verifiedEpoch = currentEpoch;
   }
 
+  /** Reports any message from {@code peer}. */
+  public void onPeerAlive(int peer) {
+    sources.onPeerAlive(peer);
+  }
+
   /** Reports a sign of a later epoch. It proves nothing, and only makes this replica ask. */
   public void onLaterEpoch() {
     laterEpochExpiry.restart(verifiedEpoch.getParameters().blockTimeoutMs());

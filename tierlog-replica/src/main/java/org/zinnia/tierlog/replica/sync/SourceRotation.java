@@ -35,6 +35,7 @@ final class SourceRotation {
   private int sourceIndex;
   private int timeoutCount;
   private long turnStartMs;
+  private int lastAlivePeer = -1;
 
   /** The configuration whose voters are {@link #peers}; null before the first request. */
   private @Nullable Configuration peerConfiguration;
@@ -93,12 +94,21 @@ final class SourceRotation {
     return request != null && sender == getSource() ? request : null;
   }
 
+  void onPeerAlive(int peer) {
+    lastAlivePeer = peer;
+  }
+
   /** Replaces a source whose answer is overdue, and returns whether it did. */
   boolean replaceIfOverdue() {
     boolean isOverdue = request != null && deadline.hasExpired();
     if (isOverdue) {
+      int aliveIndex = lastAlivePeer == getSource() ? -1 : peers.indexOf(lastAlivePeer);
       timeoutCount++;
       startNextTurn(0);
+      // Several dead sources can follow each other. Only once, since a liar is alive too.
+      if (timeoutCount == 1 && aliveIndex >= 0) {
+        Collections.swap(peers, aliveIndex, Math.floorMod(sourceIndex, peers.size()));
+      }
     }
     return isOverdue;
   }

@@ -94,7 +94,8 @@ public final class MarkFile implements MarkStorage {
           .putLong(identity.inode())
           .putLong(identity.creationTimeNs())
           .putLong(mark.id())
-          .putLong(mark.safetyVersion()).putLong(mark.logPosition())
+          .putLong(mark.safetyVersion())
+          .putLong(mark.logPosition())
           .array();
     }
   }

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
-import org.zinnia.tierlog.core.port.SafetySync;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -66,7 +66,7 @@ final class ReplicaProcess implements ReplicaListener {
   private boolean isStopped;
   private boolean isPaused;
   private boolean isDiskFailureExpected;
-  
+
   private boolean isExecuting;
   private boolean isPollQueued;
   private boolean isDiscoveryQueued;
@@ -288,6 +288,10 @@ final class ReplicaProcess implements ReplicaListener {
     isExecuting = false;
     if (executor.executeNextBlock()) {
       requestExecution();
+    }
+    // Execution syncs the log before it stores a snapshot.
+    if (store.isSynced()) {
+      observer.onSynced(machine);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
-import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,10 +17,12 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
