@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -13,8 +14,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * What governance can change: the genesis with every {@link ConfigurationChange} so far applied to
  * it.
  *
- * @param number how many governance records have been applied. A promotion does not count, so that
- *     it voids no signed proposal.
+ * @param number how many governance records have been applied. Promotions and member records do not
+ *     count, so that they void no signed proposal.
  * @param version the {@link ProtocolVersion} in effect
  * @param memberships indexed by member id. A removed member keeps its entry, so ids are never
  *     reused.
@@ -25,7 +26,8 @@ public record Configuration(
     int committeeCount,
     Parameters parameters,
     List<Membership> memberships,
-    ApplicationSpec application) {
+    ApplicationSpec application,
+    ObserverRegistry observers) {
   public Configuration {
     long voterCount =
         memberships.stream().filter(entry -> entry.role() == Membership.Role.VOTER).count();
@@ -52,7 +54,30 @@ public record Configuration(
         "retention_s needs protocol version %d, but the configuration has version %d",
         ProtocolVersion.RETENTION,
         version);
+    Checks.checkArgument(
+        version >= ProtocolVersion.OBSERVERS || observers.descriptions().isEmpty(),
+        "observers and secondary sites need protocol version %d, but the configuration has version %d",
+        ProtocolVersion.OBSERVERS,
+        version);
     memberships = List.copyOf(memberships);
+  }
+
+  /** Creates a configuration without observers. */
+  public Configuration(
+      long number,
+      int version,
+      int committeeCount,
+      Parameters parameters,
+      List<Membership> memberships,
+      ApplicationSpec application) {
+    this(
+        number,
+        version,
+        committeeCount,
+        parameters,
+        memberships,
+        application,
+        ObserverRegistry.EMPTY);
   }
 
   public static Configuration createFirst(Genesis genesis) {
@@ -75,14 +100,47 @@ public record Configuration(
       case null -> this;
       case GovernanceRecord record -> applyProposal(record.proposal());
       case Promotion promotion -> promoteLearner(promotion.member());
+      case MemberRecordBatch batch -> {
+        Configuration next = this;
+        for (MemberRecord record : batch.records()) {
+          next = next.applyMemberRecord(record, checkpoint.timestampMs());
+        }
+        yield next;
+      }
     };
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if {@code record} does not apply to this configuration.
+   */
+  Configuration applyMemberRecord(MemberRecord record, long timestampMs) {
+    checkVoter(record.member());
+    Member description = record.findDescription();
+    if (description != null && record.action() instanceof ObserverChange change) {
+      for (int id : listNodes()) {
+        Checks.checkArgument(
+            id == change.id()
+                || !getMember(id).tlsCertificate().equals(description.tlsCertificate()),
+            "%s already has the observer's TLS certificate",
+            NodeIds.formatNode(id));
+      }
+    }
+    return new Configuration(
+        number,
+        version,
+        committeeCount,
+        parameters,
+        memberships,
+        application,
+        observers.applyRecord(record, timestampMs, parameters));
   }
 
   private Configuration promoteLearner(int id) {
     Checks.checkArgument(isLearner(id), "member %d is not a learner", id);
     List<Membership> next = new ArrayList<>(memberships);
     next.set(id, next.get(id).promoteToVoter());
-    return new Configuration(number, version, committeeCount, parameters, next, application);
+    return new Configuration(
+        number, version, committeeCount, parameters, next, application, observers);
   }
 
   /**
@@ -123,6 +181,11 @@ public record Configuration(
         next.set(change.id(), next.get(change.id()).replaceMember(change.member()));
       }
     }
+    for (ObserverChange change : proposal.listObserverChanges()) {
+      if (NodeIds.isStandby(change.id())) {
+        checkActive(NodeIds.getOwner(change.id()));
+      }
+    }
     for (int id : proposal.removedMembers()) {
       checkActive(id);
       next.set(id, next.get(id).deactivate());
@@ -139,7 +202,8 @@ public record Configuration(
         proposal.committeeCount(),
         proposal.parameters(),
         next,
-        Objects.requireNonNullElse(proposal.application(), application));
+        Objects.requireNonNullElse(proposal.application(), application),
+        observers.applyProposal(proposal));
   }
 
   /** Rejects a proposal that was made for another configuration. */
@@ -189,14 +253,42 @@ public record Configuration(
     return id < memberships.size() && !isActive(id);
   }
 
-  /** Returns the description of a current or removed member. */
+  /**
+   * Returns the description of an observer, or of a current or removed member. A member's has the
+   * keys and addresses of its voting site, and its standby's those of the other site.
+   */
   public Member getMember(int id) {
-    return memberships.get(id).member();
+    int owner = NodeIds.getOwner(id);
+    if ((id == owner || NodeIds.isStandby(id)) && observers.switchedMembers().contains(owner)) {
+      Member primary = memberships.get(owner).member();
+      return id == owner
+          ? primary.moveToSite(Objects.requireNonNull(observers.findSecondarySite(owner)))
+          : primary;
+    }
+    Member observer = observers.descriptions().get(id);
+    return observer == null ? memberships.get(id).member() : observer;
+  }
+
+  /** Returns whether {@code id}, which may be any integer, names a current member or observer. */
+  public boolean hasNode(int id) {
+    return isActive(id) || observers.descriptions().containsKey(id);
+  }
+
+  /** Returns the ids of the current members and observers, in ascending order. */
+  public List<Integer> listNodes() {
+    return Stream.concat(listActiveMembers().stream(), observers.listIds().stream()).toList();
+  }
+
+  /** Returns the node id of one site of {@code member}: the member's own, or its standby's. */
+  public int getSiteId(int member, boolean isSecondary) {
+    return observers.switchedMembers().contains(member) == isSecondary
+        ? member
+        : NodeIds.getStandbyId(member);
   }
 
   /** Returns the descriptions of all current and removed members, indexed by id. */
   public List<Member> listMembers() {
-    return memberships.stream().map(Membership::member).toList();
+    return IntStream.range(0, memberships.size()).mapToObj(this::getMember).toList();
   }
 
   /** Returns the ids of the members that count toward quorums, in ascending order. */
@@ -221,21 +313,30 @@ public record Configuration(
   }
 
   /**
-   * Returns whether the member is current here and in {@code other}, with the same replica keys and
+   * Returns whether the node is current here and in {@code other}, with the same replica keys and
    * peer address.
    */
   public boolean hasSameReplica(int id, Configuration other) {
-    if (!isActive(id) || !other.isActive(id)) {
-      return false;
-    }
-    Member member = getMember(id);
-    return member.listReplicaKeys().equals(other.getMember(id).listReplicaKeys())
-        && member.peerAddress().equals(other.getMember(id).peerAddress());
+    return hasNode(id) && other.hasNode(id) && isSameReplica(getMember(id), other.getMember(id));
+  }
+
+  private static boolean isSameReplica(Member first, @Nullable Member second) {
+    return second != null
+        && first.listReplicaKeys().equals(second.listReplicaKeys())
+        && first.peerAddress().equals(second.peerAddress());
+  }
+
+  /** Compares both sites, so that no site switch can make a signed proposal invalid. */
+  private boolean hasSameSites(int id, Configuration next) {
+    Member secondary = observers.findSecondarySite(id);
+    return next.isActive(id)
+        && isSameReplica(memberships.get(id).member(), next.memberships.get(id).member())
+        && (secondary == null || isSameReplica(secondary, next.observers.findSecondarySite(id)));
   }
 
   /** Returns the voters whose replicas run on unchanged in {@code next}. */
   public List<Integer> listContinuingMembers(Configuration next) {
-    return listVoters().stream().filter(id -> hasSameReplica(id, next)).toList();
+    return listVoters().stream().filter(id -> hasSameSites(id, next)).toList();
   }
 
   /**
@@ -247,7 +348,18 @@ public record Configuration(
     return Quorums.getQuorum(Math.max(listVoters().size(), next.listVoters().size()));
   }
 
+  /**
+   * An observer's keys sign only tokens, since no bundle can name its id. The first is its reply
+   * key, with which the process itself calls replicas. A standby's readers use its member's keys.
+   */
   private List<Bytes> getClientKeySlots(int id) {
+    if (NodeIds.isObserver(id) && hasNode(id)) {
+      Member observer = getMember(id);
+      return Stream.concat(
+              Stream.of(observer.replyKey()),
+              NodeIds.isStandby(id) ? Stream.empty() : observer.clientKeys().stream())
+          .toList();
+    }
     return isActive(id) ? memberships.get(id).clientKeySlots() : List.of();
   }
 }

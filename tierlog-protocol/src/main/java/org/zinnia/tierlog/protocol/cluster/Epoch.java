@@ -79,10 +79,13 @@ public final class Epoch {
     Configuration next = configuration.applyCheckpoint(boundary);
     Set<Integer> barred = new HashSet<>(barredMembers);
     barred.addAll(transition.doubleSigners());
-    barred.removeIf(
-        member ->
-            !next.isActive(member)
-                || !next.getMember(member).voteKey().equals(getMember(member).voteKey()));
+    // A site switch changes the vote key too, but a member must not lift its own bar.
+    if (boundary.getGovernanceRecord() != null) {
+      barred.removeIf(
+          member ->
+              !next.isActive(member)
+                  || !next.getMember(member).voteKey().equals(getMember(member).voteKey()));
+    }
     return new Epoch(genesis, clusterId, crypto, boundary, next, barred);
   }
 

@@ -2,7 +2,10 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -23,6 +26,8 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param removedMembers the ids of the members to remove, in ascending order
  * @param protocolVersion the next protocol version, or null to keep the current one
  * @param application replaces the current one, or is null to keep it
+ * @param changedObservers the secondary sites and independent observers to change, in ascending
+ *     order of id, or null if there are none
  */
 public record GovernanceProposal(
     long configurationNumber,
@@ -32,7 +37,8 @@ public record GovernanceProposal(
     int committeeCount,
     Parameters parameters,
     @JsonSetter(nulls = Nulls.SET) @Nullable Integer protocolVersion,
-    @JsonSetter(nulls = Nulls.SET) @Nullable ApplicationSpec application)
+    @JsonSetter(nulls = Nulls.SET) @Nullable ApplicationSpec application,
+    @JsonSetter(nulls = Nulls.SET) @Nullable List<ObserverChange> changedObservers)
     implements Encodable {
   /** A boundary certificate contains its proposal, and one message holds 64 of them. */
   public static final int MAX_BYTES = 32 << 10;
@@ -44,6 +50,35 @@ public record GovernanceProposal(
     checkAscending("removedMembers", removedMembers);
     changedMembers = List.copyOf(changedMembers);
     removedMembers = List.copyOf(removedMembers);
+    if (changedObservers != null) {
+      Checks.checkRange(
+          "number of changedObservers", changedObservers.size(), 1, Limits.MAX_MEMBERS);
+      checkAscending(
+          "changedObservers", changedObservers.stream().map(ObserverChange::id).toList());
+      changedObservers = List.copyOf(changedObservers);
+    }
+  }
+
+  /** Creates a proposal that changes no observer. */
+  public GovernanceProposal(
+      long configurationNumber,
+      long expiresAtMs,
+      List<MemberChange> changedMembers,
+      List<Integer> removedMembers,
+      int committeeCount,
+      Parameters parameters,
+      @Nullable Integer protocolVersion,
+      @Nullable ApplicationSpec application) {
+    this(
+        configurationNumber,
+        expiresAtMs,
+        changedMembers,
+        removedMembers,
+        committeeCount,
+        parameters,
+        protocolVersion,
+        application,
+        null);
   }
 
   /** Creates a proposal that keeps the application settings. */
@@ -84,6 +119,36 @@ public record GovernanceProposal(
         null);
   }
 
+  /** Returns this proposal with {@code changes}, in any order, as its changed observers. */
+  public GovernanceProposal withObserverChanges(List<ObserverChange> changes) {
+    return new GovernanceProposal(
+        configurationNumber,
+        expiresAtMs,
+        changedMembers,
+        removedMembers,
+        committeeCount,
+        parameters,
+        protocolVersion,
+        application,
+        changes.isEmpty()
+            ? null
+            : changes.stream().sorted(Comparator.comparingInt(ObserverChange::id)).toList());
+  }
+
+  public List<ObserverChange> listObserverChanges() {
+    return changedObservers == null ? List.of() : changedObservers;
+  }
+
+  /** Returns the new descriptions of members, secondary sites and observers. */
+  List<Member> listDescriptions() {
+    return Stream.concat(
+            changedMembers.stream().map(MemberChange::member),
+            listObserverChanges().stream()
+                .map(ObserverChange::description)
+                .filter(Objects::nonNull))
+        .toList();
+  }
+
   private static void checkAscending(String name, List<Integer> ids) {
     Checks.checkArgument(
         ids.equals(ids.stream().distinct().sorted().toList()),
@@ -97,6 +162,8 @@ public record GovernanceProposal(
     Integer protocolVersion = decoder.readExtension(Decoder::readInt);
     long configurationNumber = decoder.readLong();
     long expiresAtMs = decoder.readLong();
+    List<ObserverChange> changedObservers =
+        decoder.readExtension(in -> in.readList(Limits.MAX_MEMBERS, ObserverChange::decode));
     List<MemberChange> changedMembers = decoder.readList(Limits.MAX_MEMBERS, MemberChange::decode);
     List<Integer> removedMembers = decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt);
     int committeeCount = decoder.readInt();
@@ -110,7 +177,8 @@ public record GovernanceProposal(
             committeeCount,
             Parameters.decode(decoder),
             protocolVersion,
-            application);
+            application,
+            changedObservers);
     checkSize(decoder.getOffset() - start);
     return proposal;
   }
@@ -135,6 +203,7 @@ public record GovernanceProposal(
     Configuration next = current.applyProposal(this);
     Checks.checkArgument(
         protocolVersion != null
+            || changedObservers != null
             || !changedMembers.isEmpty()
             || !removedMembers.isEmpty()
             || committeeCount != current.committeeCount()
@@ -151,8 +220,12 @@ public record GovernanceProposal(
         "only %d replicas keep their keys and peer address, expected %d, a quorum before and after the change: split the proposal",
         continuingCount,
         quorum);
-    Member.checkDistinctKeys(next.listMembers());
-    changedMembers.forEach(change -> change.member().verifyPossession(epoch.getCrypto().bls()));
+    Member.checkDistinctKeys(
+        Stream.concat(
+                next.memberships().stream().map(Membership::member),
+                next.observers().listGoverned().stream())
+            .toList());
+    listDescriptions().forEach(member -> member.verifyPossession(epoch.getCrypto().bls()));
   }
 
   @Override
@@ -161,6 +234,7 @@ public record GovernanceProposal(
         .writeExtension(protocolVersion, Encoder::writeInt)
         .writeLong(configurationNumber)
         .writeLong(expiresAtMs)
+        .writeExtension(changedObservers, Encoder::writeList)
         .writeList(changedMembers)
         .writeList(removedMembers, Encoder::writeInt)
         .writeInt(committeeCount)

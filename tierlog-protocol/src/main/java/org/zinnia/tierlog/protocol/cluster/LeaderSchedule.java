@@ -64,6 +64,7 @@ final class LeaderSchedule {
           case GovernanceRecord record ->
               record.proposal().changedMembers().stream().map(MemberChange::id).toList();
           case Promotion promotion -> List.of(promotion.member());
+          case MemberRecordBatch batch -> List.copyOf(batch.getNoncesByPromotedMember().keySet());
         };
     this.rotation = createRotation(busyMembers);
   }

@@ -144,6 +144,26 @@ public record Member(
         governanceKey);
   }
 
+  /**
+   * Returns this member with the region, addresses and replica keys of {@code site}. It keeps its
+   * approval key, so a site switch voids no signature of a proposal.
+   */
+  Member moveToSite(Member site) {
+    return new Member(
+        name,
+        site.region,
+        site.peerAddress,
+        site.clientAddress,
+        site.voteKey,
+        site.possessionProof,
+        site.replyKey,
+        site.tlsCertificate,
+        clientKeys,
+        accountCount,
+        openingBalance,
+        governanceKey == null ? new GovernanceKey(voteKey, possessionProof) : governanceKey);
+  }
+
   /** Returns the key that verifies the member's approval of a proposal. */
   public Bytes selectApprovalKey() {
     return governanceKey == null ? voteKey : governanceKey.publicKey();

@@ -21,6 +21,7 @@ public record NextEpoch(
   private static final int NO_CHANGE = 0;
   private static final int GOVERNANCE_RECORD = 1;
   private static final int PROMOTION = 2;
+  private static final int MEMBER_RECORDS = 3;
 
   public NextEpoch {
     doubleSigners = List.copyOf(doubleSigners);
@@ -50,9 +51,10 @@ public record NextEpoch(
       case NO_CHANGE -> null;
       case GOVERNANCE_RECORD -> GovernanceRecord.decode(decoder);
       case PROMOTION -> Promotion.decode(decoder);
+      case MEMBER_RECORDS -> MemberRecordBatch.decode(decoder);
       default ->
           throw new DecodeException(
-              "configuration change has kind " + kind + ", expected 0 to " + PROMOTION);
+              "configuration change has kind " + kind + ", expected 0 to " + MEMBER_RECORDS);
     };
   }
 
@@ -63,6 +65,7 @@ public record NextEpoch(
       case null -> encoder.writeByte(NO_CHANGE);
       case GovernanceRecord record -> encoder.writeByte(GOVERNANCE_RECORD).write(record);
       case Promotion promotion -> encoder.writeByte(PROMOTION).write(promotion);
+      case MemberRecordBatch batch -> encoder.writeByte(MEMBER_RECORDS).write(batch);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -53,6 +54,11 @@ public record Promotion(int member, long logTimeMs, Nonce nonce, Bytes signature
 
   public boolean hasExpired(Epoch epoch, long timestampMs) {
     return timestampMs - logTimeMs > getLifetimeMs(epoch);
+  }
+
+  @Override
+  public Map<Integer, Nonce> getNoncesByPromotedMember() {
+    return Map.of(member, nonce);
   }
 
   @Override

@@ -15,6 +15,9 @@ public final class ProtocolVersion {
   /** The first version in which a new member is a learner until its {@link Promotion}. */
   public static final int LEARNERS = 4;
 
+  /** The first version with observers, secondary sites and {@link MemberRecord}s. */
+  public static final int OBSERVERS = 4;
+
   /** The first version in which governance can set a retention period. */
   public static final int RETENTION = 4;
 

@@ -36,6 +36,7 @@ public enum Domain {
   START_PROOF,
   ROLL_CALL,
   GROUP_BROADCAST,
+  MEMBER_RECORD,
   PROMOTION;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);

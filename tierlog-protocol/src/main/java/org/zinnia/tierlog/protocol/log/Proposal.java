@@ -12,7 +12,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
-import org.zinnia.tierlog.protocol.cluster.Promotion;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -104,11 +104,13 @@ public final class Proposal implements Encodable {
     return nonces;
   }
 
-  /** Returns {@link #getNonces}, and the nonce of the {@link Promotion} that a block may hold. */
+  /** Returns {@link #getNonces}, and the nonces of the processes that a boundary promotes. */
   public List<Nonce> listNoncesWithPromotion() {
-    return payload instanceof Block block
-            && block.checkpoint().getConfigurationChange() instanceof Promotion promotion
-        ? Stream.concat(nonces.stream(), Stream.of(promotion.nonce())).toList()
+    ConfigurationChange change =
+        payload instanceof Block block ? block.checkpoint().getConfigurationChange() : null;
+    return change != null
+        ? Stream.concat(nonces.stream(), change.getNoncesByPromotedMember().values().stream())
+            .toList()
         : nonces;
   }
 
