@@ -1,12 +1,10 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -17,6 +15,9 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * the oldest to the leader and watches for its commit, so a leader cannot keep a restarted
  * validator from voting.
  *
+ * <p>An omitted nonce reaches the watchers in two hops: from its owner to one group, and from that
+ * group's members to the other groups. A cold start thus stays linear although all owners escalate.
+ *
  * <p>Each sender has one slot for its own nonce and one for a forwarded nonce. A faulty validator
  * can therefore neither displace a nonce nor make a correct leader appear to leave one out.
  */
@@ -25,9 +26,15 @@ final class NoncePool {
   private final Peers peers;
   private final Deadline nextForward;
   private final Deadline watchDeadline;
-  private final SequencedMap<Integer, Nonce> requested = new LinkedHashMap<>();
-  private final Map<Integer, Nonce> forwarded = new HashMap<>();
-  private @Nullable Nonce watched;
+  private final SequencedMap<Slot, Nonce> noncesBySlot = new LinkedHashMap<>();
+  private Map.@Nullable Entry<Slot, Nonce> watched;
+
+  /** How often {@link #watched} has been forwarded to the current leader. */
+  private int forwardCount;
+
+  private int escalationCount;
+
+  private record Slot(int sender, boolean isForwarded) {}
 
   NoncePool(EngineConfig config, Peers peers, StepClock clock) {
     this.config = config;
@@ -36,51 +43,71 @@ final class NoncePool {
     this.watchDeadline = new Deadline(clock);
   }
 
+  /** A request that a validator other than the leader sends to itself is passed on to a group. */
   void onRequest(int sender, EngineMessage.NonceRequest request) {
-    (request.forwarded() ? forwarded : requested).put(sender, request.nonce());
+    noncesBySlot.put(new Slot(sender, request.forwarded()), request.nonce());
   }
 
   void onViewChange() {
+    restartWatch();
+  }
+
+  private void restartWatch() {
     watchDeadline.restart(3L * config.baseTimeoutMs());
     nextForward.expire();
+    forwardCount = 0;
   }
 
   void onCommitted(Proposal proposal) {
     if (!proposal.getNonces().isEmpty()) {
-      requested.values().removeAll(new HashSet<>(proposal.getNonces()));
-      if (watched != null && proposal.getNonces().contains(watched)) {
+      noncesBySlot.values().removeAll(new HashSet<>(proposal.getNonces()));
+      if (watched != null && proposal.getNonces().contains(watched.getValue())) {
         watched = null;
       }
     }
   }
 
   boolean isEmpty() {
-    return requested.isEmpty() && forwarded.isEmpty();
+    return noncesBySlot.isEmpty();
   }
 
   /** Removes and returns the nonces for the leader's next proposal. */
   List<Nonce> takeAll() {
-    List<Nonce> nonces =
-        Stream.concat(requested.values().stream(), forwarded.values().stream()).distinct().toList();
-    requested.clear();
-    forwarded.clear();
+    List<Nonce> nonces = noncesBySlot.values().stream().distinct().toList();
+    noncesBySlot.clear();
     return nonces;
   }
 
   /** Forwards the watched nonce, and returns whether its commit is overdue. */
   boolean pollWatch(int leader) {
-    if (watched == null && !requested.isEmpty() && leader != config.self()) {
-      watched = requested.pollFirstEntry().getValue();
-      watchDeadline.restart(3L * config.baseTimeoutMs());
-      nextForward.expire();
+    if (leader != config.self() && !noncesBySlot.isEmpty()) {
+      Nonce ownNonce = noncesBySlot.remove(new Slot(config.self(), false));
+      if (ownNonce != null) {
+        peers.sendToGroup(escalationCount++, createRequest(ownNonce, false));
+        noncesBySlot.put(new Slot(config.self(), true), ownNonce);
+      }
+      if (watched == null) {
+        watched = noncesBySlot.pollFirstEntry();
+        restartWatch();
+      }
     }
     if (watched == null) {
       return false;
     }
     if (nextForward.restartIfExpired(config.baseTimeoutMs())) {
-      peers.send(
-          leader, new EngineMessage.NonceRequest(config.validators().getEngine(), watched, true));
+      EngineMessage request = createRequest(watched.getValue(), true);
+      peers.send(leader, request);
+      if (forwardCount > 0
+          && !watched.getKey().isForwarded()
+          && config.validators().getSize() > Peers.GROUP_SIZE) {
+        peers.sendToGroup(forwardCount, request);
+      }
+      forwardCount++;
     }
     return watchDeadline.hasExpired();
+  }
+
+  private EngineMessage createRequest(Nonce nonce, boolean isForwarded) {
+    return new EngineMessage.NonceRequest(config.validators().getEngine(), nonce, isForwarded);
   }
 }

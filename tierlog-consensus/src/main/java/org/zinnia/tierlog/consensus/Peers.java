@@ -20,6 +20,9 @@ final class Peers {
   /** Covers the certificates that a full pipeline and a view change refer to at one time. */
   private static final int VERIFIED_CACHE_SIZE = 4 * EngineConfig.PIPELINE_DEPTH;
 
+  /** At least the square root of the largest membership. */
+  static final int GROUP_SIZE = 32;
+
   private final ValidatorSet validators;
   private final int self;
   private final List<Integer> others;
@@ -56,6 +59,18 @@ final class Peers {
   /** Sends to the other validators that {@code filter} accepts. */
   void multicast(Predicate<Integer> filter, EngineMessage message) {
     host.multicast(others.stream().filter(filter).toList(), message);
+  }
+
+  /**
+   * Sends to one group of {@link #GROUP_SIZE} consecutive validators. Consecutive senders, and
+   * consecutive attempts of one sender, address consecutive groups, so two hops reach everyone.
+   */
+  void sendToGroup(int attemptIndex, EngineMessage message) {
+    int groupCount = Math.ceilDiv(validators.getSize(), GROUP_SIZE);
+    int group = Math.floorMod(validators.getIndex(self) + attemptIndex, groupCount);
+    multicast(
+        member -> validators.getIndex(member) * groupCount / validators.getSize() == group,
+        message);
   }
 
   @Nullable EngineMessage takeLoopback() {

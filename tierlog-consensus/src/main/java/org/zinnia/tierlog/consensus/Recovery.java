@@ -280,7 +280,10 @@ final class Recovery {
     nextRequest.expire();
   }
 
-  /** Asks the leader, and all others too if the engine keeps committing without the nonce. */
+  /**
+   * Asks the leader, and escalates through the {@link NoncePool} if commits keep omitting the
+   * nonce.
+   */
   private void requestNonce(int leader, boolean isFollowingCommits) {
     EngineMessage request =
         new EngineMessage.NonceRequest(config.validators().getEngine(), nonce, false);
@@ -290,7 +293,7 @@ final class Recovery {
     if (!isFollowingCommits) {
       nextEscalation.restart(2 * getTimeoutMs(config));
     } else if (nextEscalation.restartIfExpired(2 * getTimeoutMs(config))) {
-      peers.multicast(member -> member != leader, request);
+      peers.send(config.self(), request);
     }
   }
 

@@ -59,8 +59,8 @@ final class NonceRequester {
   }
 
   /**
-   * Repeats the request each timeout. It goes to all validators only if one leader keeps committing
-   * blocks without it, so a slow or stalled log gets no further load.
+   * Repeats the request each timeout. The engine passes it to the other validators only if one
+   * leader keeps committing blocks without it, so a slow or stalled log gets no further load.
    */
   void poll(Epoch epoch, TopLayer topLayer) {
     Engine engine = topLayer.getEngine();
@@ -84,7 +84,7 @@ final class NonceRequester {
     if (omittingBlockCount > MAX_OMITTING_BLOCKS
         && nextEscalation.restartIfExpired(ESCALATION_TIMEOUTS * timeoutMs)) {
       omittingBlockCount = 0;
-      outbox.multicast(validators.getMembers(), request);
+      outbox.send(outbox.getSelf(), request);
     } else if (nextRequest.restartIfExpired(timeoutMs)) {
       outbox.send(engine.getLeader(), request);
     }

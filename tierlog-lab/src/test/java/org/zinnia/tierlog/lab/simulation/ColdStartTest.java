@@ -9,16 +9,17 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.server.ServerHooks;
 
 /**
@@ -34,9 +35,20 @@ class ColdStartTest {
   private static final int MAX_AGGREGATORS = 32;
 
   private boolean areNonceRequestsDropped;
+  private int omittingMember = -1;
 
   private final ServerHooks hooks =
       new ServerHooks() {
+        @Override
+        public Network decorateNetwork(Network network) {
+          return (members, message) ->
+              network.multicast(
+                  message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _)
+                      ? members.stream().filter(member -> member != omittingMember).toList()
+                      : members,
+                  message);
+        }
+
         @Override
         public boolean acceptMessage(int sender, InboundMessage message) {
           return !(areNonceRequestsDropped
@@ -103,13 +115,11 @@ class ColdStartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 454: each replica whose nonce the leader omits sends it to all others",
-      withExceptions = AssertionError.class)
   void aLeaderThatOmitsAllNoncesAfterAPowerCutCausesNoAllToAllTraffic() {
     new ProgressResumes(cluster).waitUntilSaved();
     cluster.getMachines().forEach(Machine::cutPower);
     Set<Machine> broadcasters = new HashSet<>();
+
     cluster.addObserver(
         new Observer() {
           @Override
@@ -126,8 +136,33 @@ class ColdStartTest {
     cluster.getMachines().forEach(Machine::startProcess);
     cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
 
-    System.out.printf("omitted nonces: %d replicas broadcast theirs%n", broadcasters.size());
     assertThat(broadcasters).hasSizeLessThanOrEqualTo(MAX_AGGREGATORS);
+  }
+
+  @Test
+  void aLeaderThatOmitsOneNonceIsReplacedAlthoughAllOthersMustVoteForThat() {
+    new ProgressResumes(cluster).waitUntilSaved();
+    cluster.getScheduler().runFor(ProgressResumes.BOUND_MS);
+    List<Machine> spare = selectSpareMachines();
+    // Exactly a quorum runs beside the leader.
+    spare.stream().skip(1).forEach(Machine::killProcess);
+    new ProgressResumes(cluster).waitUntilSaved();
+    int leader = cluster.getMachines().getFirst().getStatus().topLayerLeader();
+    omittingMember = leader;
+    Machine emptied = spare.getLast();
+    emptied.wipeDisk();
+    emptied.startProcess();
+
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(
+                    () ->
+                        emptied.getStatus() != null
+                            && emptied.getStatus().lifecycle() == ReplicaLifecycle.VOTER,
+                    20_000))
+        .isTrue();
+    assertThat(emptied.getStatus().topLayerLeader()).isNotEqualTo(leader);
   }
 
   /** Returns as many machines as each committee can spare. */
