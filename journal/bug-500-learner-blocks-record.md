@@ -1,4 +1,7 @@
-# Bug 500: a lying learner can block a governance record (open)
+# Bug 500: a lying learner could block a governance record
+
+**How it ended.** Each class of report has its own timer (`InclusionMonitorTest`), which fixes the first case. The second is the fault model: five voters
+tolerate one liar, so the four correct ones can sign. A learner that misstates its progress is such a liar once it votes, whichever time it signs.
 
 An independent model tester found both cases on four real replicas and a learner. Nothing is lost, and payments go on.
 

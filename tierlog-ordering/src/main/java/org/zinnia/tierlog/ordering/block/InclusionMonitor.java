@@ -2,9 +2,13 @@ package org.zinnia.tierlog.ordering.block;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -32,10 +36,13 @@ final class InclusionMonitor {
   private final List<Lane> lanes;
   private final BlockChain chain;
   private final List<LaneQueue> queues;
-  private final Deadline nextReportReminder;
-  private int reportCount;
-  private long reportsSinceMs;
+
+  /** By the class of the reports, so that a liar's reports cannot restart the time of others. */
+  private final Map<Class<?>, ReportTimer> reportTimers = new HashMap<>();
+
   private @Nullable View view;
+
+  private record ReportTimer(int reportCount, long sinceMs, Deadline nextReminder) {}
 
   private record Commit(QuorumCertificate certificate, long sinceMs) {}
 
@@ -54,14 +61,13 @@ final class InclusionMonitor {
         Stream.generate(() -> new LaneQueue(new ArrayDeque<>(), new Deadline(clock)))
             .limit(epoch.getLaneCount())
             .toList();
-    this.nextReportReminder = new Deadline(clock);
   }
 
   /** Starts all times afresh in a new view, whose leader is not blamed for its predecessor. */
   void setView(View currentView) {
     if (!currentView.equals(view)) {
       view = currentView;
-      reportCount = 0;
+      reportTimers.clear();
       resetBatches();
     }
   }
@@ -117,19 +123,34 @@ final class InclusionMonitor {
    * timeout votes.
    */
   boolean pollReports(int leader, List<PeerMessage> reports) {
-    if (reports.size() != reportCount) {
-      reportCount = reports.size();
-      reportsSinceMs = clock.getNowMs();
-      reports.forEach(report -> outbox.send(leader, report));
-    }
     if (reports.isEmpty()) {
+      reportTimers.clear();
       return false;
     }
-    if (takeReminder(reportsSinceMs, nextReportReminder)) {
+    Map<Class<?>, List<PeerMessage>> reportsByClass =
+        reports.stream()
+            .collect(
+                Collectors.groupingBy(Object::getClass, LinkedHashMap::new, Collectors.toList()));
+    reportTimers.keySet().retainAll(reportsByClass.keySet());
+    boolean isOverdue = false;
+    for (List<PeerMessage> group : reportsByClass.values()) {
+      isOverdue |= pollReportClass(leader, group);
+    }
+    return isOverdue;
+  }
+
+  private boolean pollReportClass(int leader, List<PeerMessage> reports) {
+    ReportTimer timer = reportTimers.get(reports.getFirst().getClass());
+    if (timer == null || timer.reportCount() != reports.size()) {
+      timer = new ReportTimer(reports.size(), clock.getNowMs(), new Deadline(clock));
+      reportTimers.put(reports.getFirst().getClass(), timer);
+      reports.forEach(report -> outbox.send(leader, report));
+    }
+    if (takeReminder(timer.sinceMs(), timer.nextReminder())) {
       // A block records one report, so one is enough to judge the leader by.
       outbox.multicast(listRecipients(leader), reports.getFirst());
     }
-    return isOverdue(reportsSinceMs);
+    return isOverdue(timer.sinceMs());
   }
 
   private boolean takeReminder(long sinceMs, Deadline nextReminder) {
