@@ -2,6 +2,9 @@
 
 **Fixed in 0.4.0,** [by a wait before each term](bug-333-plan-ignores-offline-replica.md#leases) and by removing the exemption of `status` and `governance`. Of "What remains" below, only the committing quorum of holders does, as a limit.
 
+`governance show` and `propose` first accepted the answers of a quorum instead of a nonce, because they have no client key. Holders, liars and emptied disks can form such a quorum, so
+replicas now prove freshness without a token (`FreshEpochFetcher`). All such callers share one member's quota, and learn the log's size, as they do from any boundary.
+
 **Found by** an independent model tester, for [replicas](bug-136-new-disk-adopts-discarded-log.md). A model developer showed the client's half on four real replicas:
 over two minutes after its payment was given up, an SDK client still got `settled` for it, and a receipt for its retry, from one cut-off holder.
 

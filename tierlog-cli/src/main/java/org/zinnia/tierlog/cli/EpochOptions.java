@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.client.FreshEpochFetcher;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
 final class EpochOptions {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final String TOO_FEW_ANSWERS =
-      "too few replicas answer to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap";
+      "too few replicas answer or vote to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap";
 
   @Option(
       names = "--bootstrap",
@@ -35,20 +36,16 @@ final class EpochOptions {
     }
   }
 
-  /**
-   * Extends {@code epochs} from a quorum, and returns its latest epoch. Fewer replicas may all hold
-   * a log that a recovery plan has discarded. This serves commands that have no client key, and so
-   * cannot have a nonce committed.
-   */
+  /** Extends {@code epochs}, and returns its latest epoch once that log has committed a nonce. */
   Epoch fetchConfirmedEpoch(EpochChain epochs) throws IOException {
     checkConfirmed(confirmEpochs(epochs));
     return epochs.getLatestEpoch();
   }
 
-  /** Extends {@code epochs}, and returns whether a quorum has answered. */
+  /** Extends {@code epochs}, and returns whether its log has committed a nonce. */
   boolean confirmEpochs(EpochChain epochs) throws IOException {
     bootstrapEpochs(epochs);
-    return BoundaryFetcher.fetchFromQuorum(epochs);
+    return FreshEpochFetcher.fetchCurrent(epochs);
   }
 
   static void checkConfirmed(boolean isConfirmed) throws IOException {
@@ -70,10 +67,10 @@ final class EpochOptions {
   }
 
   /** Like {@link #fetchConfirmedEpoch}, but keeps asking for {@code timeoutS}. */
-  Epoch fetchEpochFromQuorum(EpochChain epochs, int timeoutS) throws IOException {
+  Epoch awaitConfirmedEpoch(EpochChain epochs, int timeoutS) throws IOException {
     bootstrapEpochs(epochs);
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);
-    while (!BoundaryFetcher.fetchFromQuorum(epochs)) {
+    while (!FreshEpochFetcher.fetchCurrent(epochs)) {
       if (System.nanoTime() - deadlineNs > 0) {
         throw new IOException(TOO_FEW_ANSWERS);
       }

@@ -35,7 +35,7 @@ final class GovernanceSubmitCommand extends QuorumSubmitCommand {
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
       EpochChain epochs = context.getEpochs();
-      Epoch epoch = client.epochOptions.fetchEpochFromQuorum(epochs, client.timeoutS);
+      Epoch epoch = client.epochOptions.awaitConfirmedEpoch(epochs, client.timeoutS);
       ProposalFile content = GovernanceCommand.readProposal(proposalFile, epoch);
       GovernanceProposal proposal = content.proposal();
       Checkpoint boundary = epochs.findGovernanceBoundary(proposal);

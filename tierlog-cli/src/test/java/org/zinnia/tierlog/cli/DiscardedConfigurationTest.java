@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 class DiscardedConfigurationTest extends ClientCommandsTestBase {
   private static final int HOLDER_COUNT = 3;
 
+  private FakeLog discardedLog;
   private OrderCertificate discarded;
 
   @Override
@@ -28,7 +29,10 @@ class DiscardedConfigurationTest extends ClientCommandsTestBase {
   void discardRecord() {
     FakeLog backup = cluster.copyLog();
     cluster.replaceClientKey(1, FakeCluster.getClientSecret(9));
-    discarded = cluster.copyLog().getBoundaries().getLast();
+    discardedLog = cluster.copyLog();
+    discarded = discardedLog.getBoundaries().getLast();
+    // The holders are no quorum, so their log commits nothing more.
+    cluster.stopLog();
     cluster.resumeLog(backup, 7, HOLDER_COUNT);
   }
 
@@ -65,6 +69,22 @@ class DiscardedConfigurationTest extends ClientCommandsTestBase {
 
     assertExit(show, 1, "too few replicas answer");
     assertThat(show.parseJson().get("is_confirmed").asBoolean()).isFalse();
+    assertExit(
+        execute(
+            "governance propose --genesis @genesis.json --parameter bundle_linger_ms=51 --out @proposal.json"),
+        1,
+        "too few replicas answer");
+  }
+
+  /**
+   * Liars and emptied disks repeat the holders' boundaries, so a whole quorum announces no plan.
+   */
+  @Test
+  void showAndProposeFailIfAQuorumAnswersFromTheDiscardedLog() {
+    cluster.restoreLog(discardedLog, 0);
+    cluster.stopLog();
+
+    assertExit(execute("governance show --genesis @genesis.json"), 1, "UNCONFIRMED");
     assertExit(
         execute(
             "governance propose --genesis @genesis.json --parameter bundle_linger_ms=51 --out @proposal.json"),

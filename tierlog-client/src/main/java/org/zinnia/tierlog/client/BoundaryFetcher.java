@@ -82,8 +82,8 @@ public final class BoundaryFetcher {
   }
 
   /**
-   * Asks random members until a quorum has answered, and returns false if fewer do. A quorum
-   * includes a correct member that has taken part in the latest recovery plan. An answer counts
+   * Asks random members until a quorum has answered, and returns false if fewer do. They may all
+   * have missed a recovery plan, which only {@link FreshEpochFetcher} rules out. An answer counts
    * only with its member's current TLS certificate.
    */
   public static boolean fetchFromQuorum(EpochChain epochs) {
@@ -200,8 +200,7 @@ public final class BoundaryFetcher {
   }
 
   /** Returns the client addresses of the current members, as a mutable list. */
-  private static List<Address> shuffleAddresses(
-      Configuration configuration, Set<Integer> ignoredMembers) {
+  static List<Address> shuffleAddresses(Configuration configuration, Set<Integer> ignoredMembers) {
     List<Address> addresses =
         configuration.listVoters().stream()
             .filter(id -> !ignoredMembers.contains(id))
@@ -255,7 +254,7 @@ public final class BoundaryFetcher {
     }
   }
 
-  private static ManagedChannel openChannel(Address address, Predicate<Bytes> isTrusted) {
+  static ManagedChannel openChannel(Address address, Predicate<Bytes> isTrusted) {
     ChannelCredentials credentials =
         TlsChannelCredentials.newBuilder().trustManager(new PinnedTrustManager(isTrusted)).build();
     return Grpc.newChannelBuilderForAddress(address.host(), address.port(), credentials)
@@ -269,7 +268,7 @@ public final class BoundaryFetcher {
         .getBoundaries(GetBoundariesRequest.newBuilder().setFirstEpoch(first.getNumber()).build());
   }
 
-  private static LogGrpc.LogBlockingStub createStub(ManagedChannel channel, Epoch epoch) {
+  static LogGrpc.LogBlockingStub createStub(ManagedChannel channel, Epoch epoch) {
     return LogGrpc.newBlockingStub(channel)
         .withDeadlineAfter(Duration.ofMillis(4L * epoch.getParameters().blockTimeoutMs()));
   }

@@ -24,6 +24,7 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -31,7 +32,6 @@ import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -325,9 +325,8 @@ public final class FakeCluster implements AutoCloseable {
       @Override
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        if (!call.getMethodDescriptor()
-            .getFullMethodName()
-            .equals(LogGrpc.getGetBoundariesMethod().getFullMethodName())) {
+        if (!Set.of("GetBoundaries", "ProveFreshness")
+            .contains(call.getMethodDescriptor().getBareMethodName())) {
           Decoder.decodeAll(Bytes.wrap(headers.get(ClientToken.METADATA_KEY)), ClientToken::decode)
               .verify(replica.log.getLatest().epoch, member, System.currentTimeMillis());
         }

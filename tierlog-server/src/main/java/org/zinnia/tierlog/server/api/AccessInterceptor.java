@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -29,6 +28,8 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 /**
  * Admits a call if its token is valid, the replica is active, and the member has quota left.
  * GetBoundaries needs neither of the first two: every receipt shows the same certificates.
+ * ProveFreshness needs no token: its blocks hold no instruction, and governance officers have no
+ * client key.
  */
 final class AccessInterceptor implements ServerInterceptor {
   private static final Context.Key<MemberQuota> CALLER = Context.key("tierlog-caller");
@@ -66,8 +67,7 @@ final class AccessInterceptor implements ServerInterceptor {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     MethodDescriptor<Q, R> method = call.getMethodDescriptor();
-    boolean isPublic =
-        method.getFullMethodName().equals(LogGrpc.getGetBoundariesMethod().getFullMethodName());
+    boolean isBoundaryQuery = isMethod(method, LogGrpc.getGetBoundariesMethod());
     Caller caller;
     try {
       caller = authenticateCaller(headers);
@@ -76,7 +76,7 @@ final class AccessInterceptor implements ServerInterceptor {
         listener.accept(caller.member());
       }
     } catch (DecodeException | InvalidProofException e) {
-      if (!isPublic) {
+      if (!isBoundaryQuery && !isMethod(method, LogGrpc.getProveFreshnessMethod())) {
         return refuseCall(call, Status.UNAUTHENTICATED, "invalid client token: " + e.getMessage());
       }
       caller = new Caller(ANONYMOUS, () -> false);
@@ -84,9 +84,9 @@ final class AccessInterceptor implements ServerInterceptor {
     MemberQuota quota =
         quotas.computeIfAbsent(caller.member(), member -> MemberQuota.create(member, limits));
     boolean isAboutRecovery =
-        Stream.of(LogGrpc.getGetStatusMethod(), LogGrpc.getRecoverMethod())
-            .anyMatch(other -> method.getFullMethodName().equals(other.getFullMethodName()));
-    if (!isAboutRecovery && !isPublic && !isActive.getAsBoolean()) {
+        isMethod(method, LogGrpc.getGetStatusMethod())
+            || isMethod(method, LogGrpc.getRecoverMethod());
+    if (!isAboutRecovery && !isBoundaryQuery && !isActive.getAsBoolean()) {
       return refuseCall(call, Status.UNAVAILABLE, "replica " + ownMember + " is not active");
     }
     boolean isUnary = method.getType() == MethodDescriptor.MethodType.UNARY;
@@ -115,6 +115,10 @@ final class AccessInterceptor implements ServerInterceptor {
         super.onCancel();
       }
     };
+  }
+
+  private static boolean isMethod(MethodDescriptor<?, ?> method, MethodDescriptor<?, ?> expected) {
+    return method.getFullMethodName().equals(expected.getFullMethodName());
   }
 
   private record Caller(int member, BooleanSupplier isAuthorized) {}
