@@ -22,6 +22,7 @@
     <module>tierlog-application</module>
     <module>tierlog-protocol</module>
     <module>tierlog-runtime</module>
+    <module>examples/payment-queue/reactor-pom.xml</module>
     <module>tierlog-consensus</module>
     <module>tierlog-core</module>
     <module>tierlog-dissemination</module>
@@ -30,6 +31,7 @@
     <module>tierlog-execution</module>
     <module>tierlog-replica</module>
     <module>tierlog-storage</module>
+    <module>tierlog-ledger-format</module>
     <module>tierlog-ledger</module>
     <module>tierlog-client</module>
     <module>tierlog-server</module>
@@ -174,6 +176,11 @@
         <artifactId>tierlog-storage</artifactId>
         <version>${project.version}</version>
         <classifier>memory</classifier>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia.tierlog</groupId>
+        <artifactId>tierlog-ledger-format</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.zinnia.tierlog</groupId>

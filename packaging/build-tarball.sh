@@ -31,6 +31,22 @@ tar --create --exclude=node_modules --exclude=target --directory "$root_director
   tierlog-{protocol,gateway}/src/main/proto tierlog-gateway/src/main/resources/openapi.yaml |
   tar --extract --directory "$home_directory"
 
+# A Maven repository with the application interface, its test kit and the SDK.
+for module in parent application protocol runtime ledger-format client; do
+  artifact=tierlog-$module-${version#tierlog-cli-}
+  artifact_directory=$home_directory/maven/org/zinnia/tierlog/tierlog-$module/${version#tierlog-cli-}
+  mkdir -p "$artifact_directory"
+  if [[ $module == parent ]]; then
+    cp "$root_directory/pom.xml" "$artifact_directory/$artifact.pom"
+  else
+    cp "$root_directory/tierlog-$module/pom.xml" "$artifact_directory/$artifact.pom"
+    cp "$lib_directory/$artifact.jar" "$artifact_directory"
+  fi
+  for file in "$artifact_directory"/*; do
+    sha1sum <"$file" | cut -d ' ' -f 1 >"$file.sha1"
+  done
+done
+
 echo "tierlog: linking the Java runtime" >&2
 "$jdk_home/bin/jlink" --add-modules "$MODULES" --no-header-files --no-man-pages \
   --generate-cds-archive --output "$home_directory/runtime" >&2

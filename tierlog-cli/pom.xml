@@ -14,7 +14,7 @@
   <description>The tierlog command.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client,*:tierlog-gateway,*:tierlog-lab</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-ledger-format,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client,*:tierlog-gateway,*:tierlog-lab</allowed.modules>
     <test.concurrent>true</test.concurrent>
     <test.methodMode>same_thread</test.methodMode>
   </properties>

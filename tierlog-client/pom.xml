@@ -14,10 +14,14 @@
   <description>The Java SDK and receipt verifier.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-ledger-format</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-ledger-format</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-protocol</artifactId>

@@ -14,7 +14,7 @@
   <description>Executes committed blocks and proves the results.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core</allowed.modules>
     <test.concurrent>true</test.concurrent>
   </properties>
 
@@ -22,6 +22,10 @@
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>

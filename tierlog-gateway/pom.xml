@@ -14,7 +14,7 @@
   <description>A bank's HTTP and gRPC gateway to the log.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-client</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-ledger-format,*:tierlog-client</allowed.modules>
   </properties>
 
   <dependencies>

@@ -14,7 +14,7 @@
   <description>Cluster launcher, link emulation, load generator, history checker and simulator.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-ledger-format,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-server,*:tierlog-client</allowed.modules>
     <test.concurrent>true</test.concurrent>
   </properties>
 

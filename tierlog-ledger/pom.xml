@@ -14,10 +14,14 @@
   <description>The settlement state machine.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-execution,*:tierlog-storage</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-ledger-format,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-execution,*:tierlog-storage</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>org.zinnia.tierlog</groupId>
+      <artifactId>tierlog-ledger-format</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-runtime</artifactId>

@@ -14,7 +14,7 @@
   <description>One replica as a state machine: epochs, restarts, catch-up and audit.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution</allowed.modules>
     <test.concurrent>true</test.concurrent>
   </properties>
 

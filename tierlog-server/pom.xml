@@ -14,7 +14,7 @@
   <description>The replica process: transport with mutual TLS, gRPC API and wiring.</description>
 
   <properties>
-    <allowed.modules>*:tierlog-protocol,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-client</allowed.modules>
+    <allowed.modules>*:tierlog-protocol,*:tierlog-ledger-format,*:tierlog-runtime,*:tierlog-consensus,*:tierlog-core,*:tierlog-dissemination,*:tierlog-mempool,*:tierlog-ordering,*:tierlog-execution,*:tierlog-replica,*:tierlog-storage,*:tierlog-ledger,*:tierlog-client</allowed.modules>
   </properties>
 
   <dependencies>

@@ -1,5 +1,6 @@
 // The genesis, governance and committees of docs/formats.md.
 
+import { type Application, encodeApplication, readApplication } from "./application.js";
 import {
   check,
   computeSha256,
@@ -33,7 +34,7 @@ export interface Genesis {
   seed: string;
   committee_count: bigint;
   protocol_version?: bigint;
-  application?: { settings: Record<string, string> };
+  application?: Application;
   parameters: Record<(typeof INT32_PARAMETERS)[number] | "epoch_duration_ms", bigint> & {
     leader_region: string;
     retention_s?: bigint;
@@ -95,16 +96,6 @@ const encodeMember = (member: Genesis["members"][number]) =>
     encodeInt64(member.opening_balance),
   ]);
 
-const encodeSettings = (settings: Record<string, string>) =>
-  encodeList(
-    Object.entries(settings)
-      .sort(([first], [second]) => (first < second ? -1 : 1))
-      .map((setting) => Buffer.concat(setting.map(encodeString))),
-  );
-
-const readSettings = (decoder: Decoder) =>
-  decoder.readList(() => [decoder.readBytes(), decoder.readBytes()]);
-
 export function createFirstEpoch(genesis: Genesis): Epoch {
   const seed = parseHex(genesis.seed);
   const version = genesis.protocol_version ?? 1n;
@@ -115,7 +106,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
     encodeString(genesis.name),
     seed,
     encodeInt32(genesis.committee_count),
-    encodeExtension(genesis.application && encodeSettings(genesis.application.settings)),
+    encodeExtension(genesis.application && encodeApplication(genesis.application)),
     ...INT32_PARAMETERS.map((name) => encodeInt32(genesis.parameters[name])),
     encodeInt64(genesis.parameters.epoch_duration_ms),
     encodeExtension(retentionS === undefined ? undefined : encodeInt64(retentionS)),
@@ -161,7 +152,7 @@ const readRecord = (decoder: Decoder) => ({
   changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),
   removedMembers: decoder.readList(decoder.readInt32),
   committeeCount: decoder.readInt32(),
-  settings: decoder.readExtension(readSettings),
+  application: decoder.readExtension(readApplication),
   parameters: [
     INT32_PARAMETERS.map(decoder.readInt32),
     decoder.readInt64(),

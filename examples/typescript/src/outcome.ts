@@ -1,5 +1,6 @@
 // Outcome proofs of docs/formats.md: from an outcome to a checkpoint's state digest.
 
+import { verifyOutcomeNames } from "./application.js";
 import { readOrderCertificate, readProposalRef } from "./certificate.js";
 import { check, computeSha256, type Decoder, hashInDomain } from "./encoding.js";
 import { foldPath, readPath } from "./proof.js";
@@ -52,13 +53,21 @@ export const readOutcomeProof = (decoder: Decoder) => ({
 });
 
 /** Returns the outcome at `index`, or throws. The caller verifies the proof's certificate. */
-export function verifyOutcome(proof: ReturnType<typeof readOutcomeProof>, index: bigint): string {
+export function verifyOutcome(
+  proof: ReturnType<typeof readOutcomeProof>,
+  index: bigint,
+  schemaProof: string | undefined,
+): string {
   const { order, summary, block, path } = proof;
   const stateDigest = hashInDomain("state", summary.encoding);
   check(stateDigest.equals(order.checkpoint.stateDigest), "the state is not the certified one");
   const root = foldPath(path, computeSha256(OUTCOMES_LEAF, block.encoding));
   check(root.equals(summary.outcomeRoot), "the outcomes are not in the state");
-  const outcome = OUTCOME_NAMES[block.codes[Number(index - block.firstIndex)] ?? -1];
+  const names =
+    schemaProof === undefined
+      ? OUTCOME_NAMES
+      : verifyOutcomeNames(schemaProof, summary.applicationDigest);
+  const outcome = names[block.codes[Number(index - block.firstIndex)] ?? -1];
   check(outcome !== undefined, `the proof has no known outcome at index ${index}`);
   return outcome;
 }

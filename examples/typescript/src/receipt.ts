@@ -3,6 +3,7 @@
 import { existsSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { parse } from "lossless-json";
+import { isLedgerIndex } from "./application.js";
 import {
   readOrderCertificate,
   readSavedCheckpoint,
@@ -26,6 +27,7 @@ export interface Receipt {
   epoch_boundaries: string[];
   outcome?: string;
   outcome_proof?: string;
+  schema_proof?: string;
 }
 
 /** Parses every number as a bigint, because indexes and balances have 64 bits. */
@@ -61,11 +63,20 @@ function followEpochs(genesis: Genesis, boundaries: string[], number: bigint) {
   return epoch;
 }
 
+/** The receipt's index, and its boundaries up to epoch `number`, must have been verified. */
+function isLedgerReceipt(genesis: Genesis, receipt: Receipt, number: bigint) {
+  const boundaries = receipt.epoch_boundaries.slice(0, Number(number)).map((encoded) => {
+    const { checkpoint } = Decoder.decodeHex(encoded, readOrderCertificate);
+    return { ...checkpoint, application: checkpoint.nextEpoch?.record?.application };
+  });
+  return isLedgerIndex(genesis.application, boundaries, receipt.index);
+}
+
 /** Returns the instruction, its position and any proven outcome, or throws if it is invalid. */
 export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   const hasOutcome = receipt.format === "tierlog-outcome-receipt/1";
   check(hasOutcome || receipt.format === "tierlog-receipt/1", `format is ${receipt.format}`);
-  const fieldCount = hasOutcome ? 11 : 8;
+  const fieldCount = hasOutcome ? 11 + Number(receipt.schema_proof !== undefined) : 8;
   check(Object.keys(receipt).length === fieldCount, `expected exactly ${fieldCount} fields`);
   const saved = Decoder.decodeHex(receipt.saved_checkpoint, readSavedCheckpoint);
   const epoch = followEpochs(genesis, receipt.epoch_boundaries, saved.order.checkpoint.epoch);
@@ -80,7 +91,8 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   const boundaryCount = BigInt(receipt.epoch_boundaries.length);
   if (!hasOutcome) {
     check(boundaryCount === epoch.number, `it has surplus boundaries for epoch ${epoch.number}`);
-    return { ...entry, outcome: undefined };
+    const isOfLedger = isLedgerReceipt(genesis, receipt, epoch.number);
+    return { ...entry, outcome: undefined, isOfLedger };
   }
   // This example shows no time, so it does not read block_proof, whose epoch may be the latest.
   followEpochs(genesis, receipt.epoch_boundaries, boundaryCount);
@@ -91,7 +103,12 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
     Decoder.decodeHex(encoded, readOrderCertificate),
   );
   check(areOfOneLog([saved.order, order], boundaries), "the outcome is of another log");
-  const outcome = verifyOutcome(outcomeProof, entry.index);
+  const isOfLedger = isLedgerReceipt(genesis, receipt, order.checkpoint.epoch);
+  check(
+    isOfLedger === (receipt.schema_proof === undefined),
+    "expected a schema_proof exactly for the outcome of a jar",
+  );
+  const outcome = verifyOutcome(outcomeProof, entry.index, receipt.schema_proof);
   check(receipt.outcome === outcome, `the proof shows the outcome ${outcome}`);
-  return { ...entry, outcome };
+  return { ...entry, outcome, isOfLedger };
 }

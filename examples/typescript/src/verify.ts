@@ -16,12 +16,13 @@ try {
     genesisFile !== undefined && receiptFile !== undefined,
     "usage: verify.js GENESIS_FILE RECEIPT_FILE",
   );
-  const { id, index, instruction, outcome } = verifyReceipt(
+  const { id, index, instruction, outcome, isOfLedger } = verifyReceipt(
     readJson(genesisFile) as Genesis,
     readReceipt(receiptFile),
   );
   // A saved transfer has moved money only if its outcome is settled.
-  const description = `${describeInstruction(instruction)}, outcome ${outcome ?? "NOT PROVEN"}`;
+  const subject = isOfLedger ? describeInstruction(instruction) : "application_instruction";
+  const description = `${subject}, outcome ${outcome ?? "NOT PROVEN"}`;
   console.log(`valid: ${id} is saved at index ${index}; ${description}`);
 } catch (error) {
   console.log(escapeLine(`invalid: ${error instanceof Error ? error.message : error}`));

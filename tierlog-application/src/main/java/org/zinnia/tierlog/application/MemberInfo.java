@@ -14,6 +14,12 @@ import java.util.TreeMap;
  */
 public record MemberInfo(
     String name, boolean isActive, List<String> clientKeys, Map<String, String> attributes) {
+  /** The attribute with the number of accounts in the member's descriptor. */
+  public static final String ACCOUNT_COUNT = "account_count";
+
+  /** The attribute with the first balance of each of them. */
+  public static final String OPENING_BALANCE = "opening_balance";
+
   public MemberInfo {
     clientKeys = List.copyOf(clientKeys);
     attributes = Collections.unmodifiableSortedMap(new TreeMap<>(attributes));

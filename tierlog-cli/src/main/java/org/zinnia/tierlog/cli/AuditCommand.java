@@ -15,6 +15,7 @@ import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.core.port.BlockSource;
+import org.zinnia.tierlog.execution.ApplicationFailedException;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -25,6 +26,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.audit.AuditReport;
 import org.zinnia.tierlog.replica.audit.Auditor;
+import org.zinnia.tierlog.runtime.jar.MissingJarException;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.LogCursor;
@@ -36,7 +38,7 @@ import picocli.CommandLine.Option;
 /** {@code tierlog audit}. */
 @Command(
     name = "audit",
-    description = "Verify a whole log and re-execute its ledger, trusting only the genesis.",
+    description = "Verify a whole log and re-execute its application, trusting only the genesis.",
     sortOptions = false)
 final class AuditCommand implements Callable<Integer> {
   /** How long the cluster has to show where its log ends. */
@@ -111,13 +113,24 @@ final class AuditCommand implements Callable<Integer> {
         "expected either --replica, or one or both of --data and --archive");
     Epoch epoch = Epoch.createFirst(cluster.readGenesis(), Crypto.createNative());
     Auditor auditor =
-        new Auditor(epoch, new SettlementLedger(epoch.getGenesis()), List::parallelStream);
+        new Auditor(
+            epoch,
+            new SettlementLedger(epoch.getGenesis(), cluster.resolveApplications()),
+            List::parallelStream);
     Optional<AuditStateFile> state =
         stateFile == null ? Optional.empty() : Optional.of(new AuditStateFile(stateFile, auditor));
-    Report report =
-        replica == null
-            ? auditDisk(auditor, state, epoch.getClusterId())
-            : auditReplica(auditor, state, replica);
+    Report report;
+    try {
+      report =
+          replica == null
+              ? auditDisk(auditor, state, epoch.getClusterId())
+              : auditReplica(auditor, state, replica);
+    } catch (ApplicationFailedException e) {
+      throw e.getCause() instanceof MissingJarException missing
+          ? missing
+          : new IllegalStateException(
+              "the application has failed on this machine: " + e.getMessage(), e);
+    }
     if (report.passed()) {
       state.ifPresent(AuditStateFile::saveState);
     }

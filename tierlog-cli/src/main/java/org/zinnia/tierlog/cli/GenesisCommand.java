@@ -23,6 +23,9 @@ import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
+import org.zinnia.tierlog.runtime.jar.ApplicationJar;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.server.config.GenesisBuilder;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -113,10 +116,17 @@ final class GenesisCommand implements Callable<Integer> {
   String leaderRegion = "";
 
   @Option(
+      names = "--application",
+      paramLabel = "JAR",
+      description =
+          "Pin this application instead of the built-in ledger. It is run to check its settings, and installed beside the genesis.")
+  @Nullable Path applicationJar;
+
+  @Option(
       names = "--app-setting",
       paramLabel = "NAME=VALUE",
       description =
-          "A setting of the ledger, such as default_currency=EUR or issuer.EUR=0. Members are numbered in the order of their names. Repeatable.")
+          "A setting of the application, such as default_currency=EUR or issuer.EUR=0. Members are numbered in the order of their names. Repeatable.")
   Map<String, String> applicationSettings = new TreeMap<>();
 
   @Override
@@ -138,21 +148,31 @@ final class GenesisCommand implements Callable<Integer> {
       output.printPeriodicProgress(
           () -> "verified %d of %d descriptors".formatted(descriptors.size(), memberCount));
     }
+    ApplicationJar jar = applicationJar == null ? null : ApplicationJar.readFile(applicationJar);
     Genesis genesis =
         GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls)
-            .withApplication(new ApplicationSpec(applicationSettings));
-    SettlementLedger.checkSettings(null, Configuration.createFirst(genesis));
+            .withApplication(
+                new ApplicationSpec(
+                    applicationSettings, jar == null ? null : jar.getHash(), false));
+    SettlementLedger.checkSettings(
+        null,
+        Configuration.createFirst(genesis),
+        jar == null ? ApplicationLoader.NONE : _ -> jar.loadFactory());
     Checks.checkArgument(
         leaderRegion.isEmpty()
             || genesis.members().stream().anyMatch(member -> member.region().equals(leaderRegion)),
         "--leader-region is \"%s\", but no founder has that region",
         leaderRegion);
     Checks.checkArgument(
-        applicationSettings.keySet().stream().anyMatch(key -> key.startsWith("issuer."))
+        jar != null
+            || applicationSettings.keySet().stream().anyMatch(key -> key.startsWith("issuer."))
             || genesis.members().stream()
                 .anyMatch(member -> member.accountCount() > 0 && member.openingBalance() > 0),
         "no founder has an opening balance, so no payment could settle; run keygen with --opening-balance, or name an issuer with --app-setting");
     GenesisFile.write(genesisFile, genesis);
+    if (jar != null) {
+      ApplicationDirectory.resolveBeside(genesisFile).installJar(jar);
+    }
 
     List<Founder> founders = new ArrayList<>();
     for (Member member : genesis.members()) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import picocli.CommandLine.Option;
 
 /** A mixin that names the cluster: its genesis file, or a lab that has one. */
@@ -35,11 +36,19 @@ final class GenesisOptions {
   }
 
   Genesis readGenesis() throws IOException {
+    return GenesisFile.read(resolveGenesisFile());
+  }
+
+  ApplicationDirectory resolveApplications() throws IOException {
+    return ApplicationDirectory.resolveBeside(resolveGenesisFile());
+  }
+
+  private Path resolveGenesisFile() throws IOException {
     if (genesisFile != null && labDirectory == null) {
-      return GenesisFile.read(genesisFile);
+      return genesisFile;
     }
     if (labDirectory != null && genesisFile == null) {
-      return getLab().readGenesis(labDirectory);
+      return getLab().resolveGenesisFile(labDirectory);
     }
     throw new IllegalArgumentException("expected exactly one of --genesis and --lab");
   }

@@ -13,6 +13,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.Schema;
+import org.zinnia.tierlog.execution.ApplicationMachine;
+import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
@@ -22,9 +25,13 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.state.SchemaTable;
+import org.zinnia.tierlog.runtime.jar.ApplicationJar;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,8 +85,24 @@ final class GovernanceProposeCommand implements Callable<Integer> {
       names = "--app-setting",
       paramLabel = "NAME=VALUE",
       description =
-          "Change a setting of the ledger, such as issuer.EUR=0. An empty value removes it. Repeatable.")
+          "Change a setting of the application, such as issuer.EUR=0. An empty value removes it. Repeatable.")
   Map<String, String> applicationSettings = new TreeMap<>();
+
+  @Option(
+      names = "--application",
+      paramLabel = "JAR",
+      description =
+          "Upgrade to this application, which is run to check its settings and installed beside the genesis.")
+  @Nullable Path applicationJar;
+
+  @Option(names = "--built-in-ledger", description = "Return from a jar to the built-in ledger.")
+  boolean selectsBuiltInLedger;
+
+  @Option(
+      names = "--retroactive",
+      description =
+          "Also apply the application to every block whose execution is not certified yet, to replace one that has stopped execution.")
+  boolean isRetroactive;
 
   @Option(
       names = "--protocol-version",
@@ -110,6 +133,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
         Limits.MIN_MEMBERS);
     // Proposals expire by the log's time. A jump of that time starts an epoch.
     long nowMs = Math.max(System.currentTimeMillis(), epoch.getStartCheckpoint().timestampMs());
+    ApplicationJar jar = applicationJar == null ? null : ApplicationJar.readFile(applicationJar);
+    ApplicationLoader loader = jar == null ? cluster.resolveApplications() : _ -> jar.loadFactory();
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,
@@ -121,7 +146,16 @@ final class GovernanceProposeCommand implements Callable<Integer> {
                 Math.min(current.committeeCount(), voterCount / Limits.MIN_MEMBERS)),
             ParameterNames.replaceValues(current.parameters(), parameters),
             protocolVersion,
-            applySettings(current.application()));
+            createApplication(current.application(), jar));
+    if (proposal.application() != null) {
+      SettlementLedger.checkSettings(current, current.applyProposal(proposal), loader);
+    }
+    // An application that has stopped execution may fail or hang here too.
+    if (proposal.application() != null && !isRetroactive) {
+      SchemaTable.checkUpgrade(
+          loadSchema(current, cluster.resolveApplications()),
+          loadSchema(current.applyProposal(proposal), loader));
+    }
     ProposalFile content =
         new ProposalFile(
             epoch.getClusterId(),
@@ -130,16 +164,36 @@ final class GovernanceProposeCommand implements Callable<Integer> {
                 .map(OrderCertificate::toBytes)
                 .toList());
     ProposalSummary summary = ProposalSummary.create(content, epoch);
+    if (jar != null) {
+      cluster.resolveApplications().installJar(jar);
+    }
     ProposalFile.FORMAT.write(proposalFile, content);
     output.printResult(summary, summary::formatText);
     return ExitCodes.SUCCESS;
   }
 
-  private @Nullable ApplicationSpec applySettings(ApplicationSpec current) {
+  private @Nullable ApplicationSpec createApplication(
+      ApplicationSpec current, @Nullable ApplicationJar jar) {
+    Checks.checkArgument(
+        jar == null || !selectsBuiltInLedger,
+        "expected only one of --application and --built-in-ledger");
     Map<String, String> settings = new TreeMap<>(current.settings());
     settings.putAll(applicationSettings);
     settings.values().removeIf(String::isEmpty);
-    return applicationSettings.isEmpty() ? null : new ApplicationSpec(settings);
+    if (applicationSettings.isEmpty() && jar == null && !selectsBuiltInLedger) {
+      Checks.checkArgument(
+          !isRetroactive, "--retroactive needs --application, --built-in-ledger or --app-setting");
+      return null;
+    }
+    Hash jarSha256 = jar == null ? current.jarSha256() : jar.getHash();
+    return new ApplicationSpec(settings, selectsBuiltInLedger ? null : jarSha256, isRetroactive);
+  }
+
+  private static Schema loadSchema(Configuration configuration, ApplicationLoader loader) {
+    return SettlementLedger.loadFactory(configuration.application(), loader)
+        .createApplication(
+            ApplicationMachine.convertConfiguration(configuration, configuration.application()))
+        .getSchema();
   }
 
   private List<MemberChange> readChanges(Epoch epoch) throws IOException {

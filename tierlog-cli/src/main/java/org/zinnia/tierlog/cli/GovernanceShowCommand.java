@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Command;
@@ -50,6 +52,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
       int quorum,
       int committeeCount,
       Map<String, Object> parameters,
+      @Nullable String applicationJarSha256,
       Map<String, String> applicationSettings,
       List<MemberRow> members) {}
 
@@ -83,6 +86,9 @@ final class GovernanceShowCommand implements Callable<Integer> {
             epoch.getValidators().getQuorum(),
             epoch.getLaneCount(),
             ParameterNames.toMap(epoch.getConfiguration().parameters()),
+            Optional.ofNullable(epoch.getConfiguration().application().jarSha256())
+                .map(Hash::toHex)
+                .orElse(null),
             epoch.getConfiguration().application().settings(),
             IntStream.range(0, epoch.getMembers().size())
                 .mapToObj(id -> createRow(epoch, id))
@@ -125,6 +131,9 @@ final class GovernanceShowCommand implements Callable<Integer> {
                 result.quorum(),
                 result.committeeCount(),
                 PrintableText.escapeLine(result.parameters().toString()))
+        + (result.applicationJarSha256() == null
+            ? ""
+            : "application jar " + result.applicationJarSha256() + "\n")
         + (result.applicationSettings().isEmpty()
             ? ""
             : "application settings " + result.applicationSettings() + "\n")

@@ -17,6 +17,10 @@ record InstructionFields(
     @Nullable String currency,
     @Nullable Long reservation,
     List<LegFields> legs) {
+  /** Only the application knows what its instructions mean. */
+  static final InstructionFields OF_JAR =
+      new InstructionFields("application_instruction", null, null, null, List.of());
+
   record LegFields(String payer, String payee, long amount, String currency) {
     static List<LegFields> convertLegs(List<Leg> legs) {
       return legs.stream()

@@ -9,10 +9,10 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.SmallFiles;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** The result of {@code read --ids}. */
 record InstructionStatuses(List<Row> instructions) {
@@ -24,9 +24,9 @@ record InstructionStatuses(List<Row> instructions) {
   static InstructionStatuses readStatuses(TierlogClient client, Path idFile) throws IOException {
     List<InstructionId> ids = readIds(idFile);
     List<OptionalLong> indexes = client.findIndexes(ids).join();
-    Iterator<Outcome> outcomes =
+    Iterator<OutcomeCode> outcomes =
         client
-            .getOutcomes(indexes.stream().flatMapToLong(OptionalLong::stream).boxed().toList())
+            .getOutcomeCodes(indexes.stream().flatMapToLong(OptionalLong::stream).boxed().toList())
             .join()
             .iterator();
     List<Row> rows = new ArrayList<>();
@@ -35,7 +35,7 @@ record InstructionStatuses(List<Row> instructions) {
       rows.add(
           index.isEmpty()
               ? new Row(id, null, null)
-              : new Row(id, index.getAsLong(), outcomes.next().formatName()));
+              : new Row(id, index.getAsLong(), outcomes.next().name()));
     }
     return new InstructionStatuses(rows);
   }

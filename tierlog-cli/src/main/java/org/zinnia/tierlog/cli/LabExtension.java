@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
 
 /** What the lab adds to the command line if its jars are on the class path. */
 public interface LabExtension {
@@ -15,7 +14,7 @@ public interface LabExtension {
 
   List<Class<?>> listCommands();
 
-  Genesis readGenesis(Path labDirectory) throws IOException;
+  Path resolveGenesisFile(Path labDirectory) throws IOException;
 
   Path resolveKeyDirectory(Path labDirectory, int member);
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.PrintableText;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.server.config.MemberChecks;
 
 /**
@@ -48,8 +50,11 @@ record ProposalSummary(
     proposal.verify(epoch);
     MemberChecks.checkChanges(
         listCurrentMembers(current), listCurrentMembers(current.applyProposal(proposal)));
-    if (proposal.application() != null) {
-      SettlementLedger.checkSettings(current, current.applyProposal(proposal));
+    ApplicationSpec application = proposal.application();
+    // A proposer's jar never runs in a process that can read a signer's key.
+    if (application != null && application.jarSha256() == null) {
+      SettlementLedger.checkSettings(
+          current, current.applyProposal(proposal), ApplicationLoader.NONE);
     }
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {
@@ -92,6 +97,13 @@ record ProposalSummary(
               "every replica permanently deletes history that is older than %.2f days, from its archive too",
               retentionS / (double) Duration.ofDays(1).toSeconds()));
     }
+    if (application != null) {
+      listDifferences("", describeJar(current.application()), describeJar(application), changes);
+      if (application.retroactive()) {
+        changes.add(
+            "retroactive: the application also executes every instruction whose outcome is not certified yet");
+      }
+    }
     Map<String, String> settings =
         new TreeMap<>(current.applyProposal(proposal).application().settings());
     current.application().settings().keySet().forEach(name -> settings.putIfAbsent(name, ""));
@@ -102,6 +114,10 @@ record ProposalSummary(
         Instant.ofEpochMilli(proposal.expiresAtMs()).toString(),
         epoch.getValidators().getQuorum(),
         changes);
+  }
+
+  private static Map<String, String> describeJar(ApplicationSpec application) {
+    return Map.of("application", application.formatJar());
   }
 
   private static List<Member> listCurrentMembers(Configuration configuration) {

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -26,7 +27,6 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -190,7 +190,7 @@ final class ReadCommand implements Callable<Integer> {
         InstructionStatuses statuses = InstructionStatuses.readStatuses(client, idFile);
         output.printResult(statuses, statuses::formatCsv);
       } else if (outcomeIndex != null) {
-        String outcome = client.getOutcome(outcomeIndex).join().formatName();
+        String outcome = client.getOutcomeCode(outcomeIndex).join().name();
         output.printResult(new OutcomeReport(outcomeIndex, outcome), () -> outcome);
       } else if (account != null) {
         printBalance(client, AccountId.parse(account));
@@ -221,14 +221,15 @@ final class ReadCommand implements Callable<Integer> {
           receiptFile,
           instructionId);
     }
-    Optional<Outcome> outcome = receipt.getOutcome();
-    outcome.ifPresent(
-        proven -> output.printProgress("The outcome is " + proven.formatName() + "."));
+    Optional<OutcomeCode> outcome = receipt.getOutcomeCode();
+    outcome.ifPresent(proven -> output.printProgress("The outcome is " + proven.name() + "."));
     Row row = new Row(receipt.getEntry());
     output.printResult(
-        new LookUpReport(row, client.getFloor(), outcome.map(Outcome::formatName).orElse(null)),
+        new LookUpReport(row, client.getFloor(), outcome.map(OutcomeCode::name).orElse(null)),
         () -> CSV_HEADER + "\n" + row.formatCsv());
-    return outcome.filter(Outcome::isRejection).isPresent() ? ExitCodes.FAILURE : ExitCodes.SUCCESS;
+    return outcome.filter(OutcomeCode::isRejection).isPresent()
+        ? ExitCodes.FAILURE
+        : ExitCodes.SUCCESS;
   }
 
   private void printBalance(TierlogClient client, AccountId accountId) {

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -32,9 +32,10 @@ record ReceiptResult(
     @Nullable String outcome) {
   record TransferFields(String payer, String payee, long amount) {}
 
-  static ReceiptResult createValid(Path file, Receipt receipt) {
-    Transfer header = Transfer.parseHeader(receipt.getInstruction());
-    LedgerInstruction instruction = LedgerInstruction.tryParse(receipt.getInstruction());
+  static ReceiptResult createValid(Path file, Receipt receipt, boolean isOfLedger) {
+    Transfer header = isOfLedger ? Transfer.parseHeader(receipt.getInstruction()) : null;
+    LedgerInstruction instruction =
+        isOfLedger ? LedgerInstruction.tryParse(receipt.getInstruction()) : null;
     return new ReceiptResult(
         file.toString(),
         true,
@@ -47,14 +48,14 @@ record ReceiptResult(
             : new TransferFields(
                 header.payer().toString(), header.payee().toString(), header.amount()),
         instruction == null
-            ? null
+            ? (isOfLedger ? null : InstructionFields.OF_JAR)
             : InstructionFields.create(instruction, receipt.getId().member()),
         Instant.ofEpochMilli(receipt.getCheckpoint().timestampMs()).toString(),
         receipt
             .getBlock()
             .map(block -> Instant.ofEpochMilli(block.timestampMs()).toString())
             .orElse(null),
-        receipt.getOutcome().map(Outcome::formatName).orElse(null));
+        receipt.getOutcomeCode().map(OutcomeCode::name).orElse(null));
   }
 
   static ReceiptResult createInvalid(Path file, @Nullable String cause) {

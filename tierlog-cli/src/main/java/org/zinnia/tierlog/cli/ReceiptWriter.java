@@ -62,7 +62,7 @@ final class ReceiptWriter {
           || !existing.getRetryToken().equals(receipt.getRetryToken())) {
         return false;
       }
-      if (existing.getOutcome().isPresent() || receipt.getOutcome().isEmpty()) {
+      if (existing.getOutcomeCode().isPresent() || receipt.getOutcomeCode().isEmpty()) {
         content = isSelfContained ? existing.toFile() : existingContent;
       } else if (!existingContent.epochBoundaries().isEmpty()) {
         content = receipt.toFile();

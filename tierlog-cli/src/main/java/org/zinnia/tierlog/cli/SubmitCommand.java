@@ -14,6 +14,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
@@ -28,7 +29,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,6 +65,12 @@ final class SubmitCommand implements Callable<Integer> {
   @Mixin Output output = new Output();
 
   @Mixin TransferOptions transferOptions = new TransferOptions();
+
+  @Option(
+      names = "--hex",
+      paramLabel = "HEX",
+      description = "The bytes of an instruction, instead of a file. Repeatable.")
+  List<String> hexInstructions = new ArrayList<>();
 
   @Option(
       names = "--stream",
@@ -117,6 +123,8 @@ final class SubmitCommand implements Callable<Integer> {
       description = "Files that each hold the bytes of one instruction.")
   List<Path> files = new ArrayList<>();
 
+  private boolean hasRejection;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Checks.checkArgument(
@@ -124,7 +132,9 @@ final class SubmitCommand implements Callable<Integer> {
         "--retry names the stream, so --stream is not allowed");
     RetryToken firstToken = readEarlierToken();
     Encodable fromOptions =
-        files.isEmpty() ? transferOptions.createInstruction(clientOptions.member) : null;
+        files.isEmpty() && hexInstructions.isEmpty()
+            ? transferOptions.createInstruction(clientOptions.member)
+            : null;
     List<Bytes> instructions =
         fromOptions == null ? readInstructions() : List.of(fromOptions.toBytes());
     // The lock precedes the query for the stream's next sequence, and outlasts the client.
@@ -174,7 +184,9 @@ final class SubmitCommand implements Callable<Integer> {
               "Cannot delete this run's record, so an equal payment stays refused: " + e);
         }
       }
-      return results.stream().allMatch(this::isSuccess) ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+      return !hasRejection && results.stream().allMatch(this::isSuccess)
+          ? ExitCodes.SUCCESS
+          : ExitCodes.FAILURE;
     }
   }
 
@@ -217,19 +229,35 @@ final class SubmitCommand implements Callable<Integer> {
         transferOptions.isEmpty(),
         "expected either instruction files or the options of a transfer, not both");
     List<Bytes> instructions = new ArrayList<>();
+    Checks.checkArgument(
+        files.isEmpty() || hexInstructions.isEmpty(),
+        "expected either instruction files or --hex, not both");
+    for (String hex : hexInstructions) {
+      instructions.add(InstructionFiles.parseHex("--hex", hex));
+      Checks.checkRange(
+          "size in bytes of --hex",
+          instructions.getLast().getLength(),
+          1,
+          Limits.MAX_INSTRUCTION_BYTES);
+      checkTransferAllowed("--hex " + hex, instructions.getLast());
+    }
     long totalBytes = 0;
     for (Path file : files) {
       instructions.add(InstructionFiles.readFile(file));
-      Checks.checkArgument(
-          allowsTransfers || !Transfer.isPaymentBy(clientOptions.member, instructions.getLast()),
-          "%s decodes as a transfer from member %d, and would move money. Pass --allow-transfers if it is one, or else put a zero byte before it",
-          file,
-          clientOptions.member);
+      checkTransferAllowed(file.toString(), instructions.getLast());
       totalBytes += instructions.getLast().getLength();
       Checks.checkRange(
           "total size in bytes of the instruction files", totalBytes, 0, MAX_TOTAL_BYTES);
     }
     return instructions;
+  }
+
+  private void checkTransferAllowed(String source, Bytes instruction) {
+    Checks.checkArgument(
+        allowsTransfers || !Transfer.isPaymentBy(clientOptions.member, instruction),
+        "%s decodes as a transfer from member %d, and would move money. Pass --allow-transfers if it is one, or else put a zero byte before it",
+        source,
+        clientOptions.member);
   }
 
   /** Nothing is sent before the token that repeats the run is stored and printed. */
@@ -293,7 +321,9 @@ final class SubmitCommand implements Callable<Integer> {
     if (executed == null) {
       return new Result(id, "saved", receipt.getIndex(), null, file);
     }
-    String outcome = executed.getOutcome().orElseThrow().formatName();
+    OutcomeCode code = executed.getOutcomeCode().orElseThrow();
+    hasRejection |= code.isRejection();
+    String outcome = code.name();
     return new Result(id, "saved", receipt.getIndex(), outcome, writeReceipt(writer, executed, ""));
   }
 
@@ -328,8 +358,7 @@ final class SubmitCommand implements Callable<Integer> {
   private boolean isSuccess(Result result) {
     return result.status().equals("saved")
         && result.receipt() != null
-        && (!waitsForOutcome
-            || (result.outcome() != null && !Outcome.parseName(result.outcome()).isRejection()));
+        && (!waitsForOutcome || result.outcome() != null);
   }
 
   private static String formatResult(Result result) {

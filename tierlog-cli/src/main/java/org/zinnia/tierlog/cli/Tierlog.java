@@ -33,6 +33,8 @@ public final class Tierlog {
           StatusCommand.class,
           SubmitCommand.class,
           ReadCommand.class,
+          QueryCommand.class,
+          EventsCommand.class,
           StatementCommand.class,
           VerifyCommand.class,
           AuditCommand.class,

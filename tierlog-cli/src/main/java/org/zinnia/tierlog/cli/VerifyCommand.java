@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -160,7 +161,11 @@ final class VerifyCommand implements Callable<Integer> {
             .addToDirectory(
                 Files.createDirectories(exportDirectory), "", receipt, /* isSelfContained= */ true);
       }
-      return ReceiptResult.createValid(file, receipt);
+      return ReceiptResult.createValid(
+          file,
+          receipt,
+          new ApplicationHistory(verifier.getEpoch(0).getGenesis(), content.epochBoundaries())
+              .isLedgerIndex(receipt.getIndex()));
     } catch (InvalidProofException e) {
       return ReceiptResult.createInvalid(file, e.getMessage());
     }

@@ -8,16 +8,21 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
-import org.zinnia.tierlog.protocol.proof.OutcomeProof;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
+import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 
 /**
@@ -90,13 +95,39 @@ final class LogReader {
     return startRead(0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
   }
 
-  CompletableFuture<OutcomeProof> proveOutcome(long index) {
+  CompletableFuture<ProvenOutcomes> proveOutcome(long index) {
     return startRead(
         executionWaitMs, attempt -> queries.proveOutcome(attempt.withMinIndex(0), index));
   }
 
   CompletableFuture<BlockOutcomes> getBlockOutcomes(long index) {
-    return proveOutcome(index).thenApply(proof -> proof.block().outcomes());
+    return proveOutcome(index)
+        .thenApply(
+            outcomes -> {
+              checkLedger(outcomes.schemaProof() == null);
+              BlockCodes block = outcomes.proof().block().outcomes();
+              return new BlockOutcomes(block.firstIndex(), block.codes());
+            });
+  }
+
+  /** A jar may give the ledger's codes and tables any other meaning. */
+  static void checkLedger(boolean isLedger) {
+    Checks.checkArgument(
+        isLedger,
+        "this read needs the built-in ledger, but the cluster has pinned an application jar");
+  }
+
+  CompletableFuture<List<OutcomeCode>> getOutcomeCodes(List<Long> indexes) {
+    return BulkRead.readValues(
+        indexes,
+        Comparator.naturalOrder(),
+        index ->
+            proveOutcome(index)
+                .thenApply(
+                    outcomes ->
+                        new BulkRead.Answer<>(
+                            outcomes.proof().block().outcomes()::containsIndex,
+                            outcomes::getOutcome)));
   }
 
   CompletableFuture<List<Outcome>> getOutcomes(List<Long> indexes) {
@@ -162,16 +193,44 @@ final class LogReader {
   }
 
   CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range) {
-    return startRead(executionWaitMs, attempt -> queries.getAccounts(attempt, range));
+    return readLedger(attempt -> queries.getAccounts(attempt, range));
+  }
+
+  private <T> CompletableFuture<Proven<T>> readLedger(
+      Function<Attempt, CompletableFuture<Proven<T>>> query) {
+    checkLedger(cluster.getConfiguration().application().jarSha256() == null);
+    return startRead(executionWaitMs, query)
+        .thenApply(
+            proven -> {
+              ApplicationHistory history = ApplicationHistory.create(cluster.getEpochs());
+              checkLedger(
+                  history.isLedgerIndex(proven.logSize() - 1)
+                      && history.isLedgerIndex(proven.logSize()));
+              return proven;
+            });
   }
 
   CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range, long minIndex) {
-    return startRead(
-        executionWaitMs, attempt -> queries.getAccounts(attempt.withMinIndex(minIndex), range));
+    return readLedger(attempt -> queries.getAccounts(attempt.withMinIndex(minIndex), range));
   }
 
   CompletableFuture<Proven<QueryResult>> queryState(Query query) {
+    checkApplicationVersion();
     return startRead(executionWaitMs, attempt -> queries.queryState(attempt, query));
+  }
+
+  CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {
+    checkApplicationVersion();
+    return startRead(executionWaitMs, attempt -> queries.readEvents(attempt, member, firstBatch));
+  }
+
+  private void checkApplicationVersion() {
+    int version = cluster.getConfiguration().version();
+    Checks.checkArgument(
+        version >= ProtocolVersion.APPLICATIONS,
+        "a query needs protocol version %d, but the cluster has version %d",
+        ProtocolVersion.APPLICATIONS,
+        version);
   }
 
   CompletableFuture<Checkpoint> proveFreshness() {

@@ -6,11 +6,11 @@ import java.util.function.Supplier;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.OutcomeProof;
@@ -46,7 +46,7 @@ record OutcomeDownload(
                   WireBytes.decodeField(firstPage.getOrderCertificate(), OrderCertificate::decode),
                   WireBytes.decodeField(firstPage.getStateSummary(), StateSummary::decode),
                   new BlockOutcomesProof(
-                      new BlockOutcomes(partial.outcomes().firstIndex(), codes), partial.path()));
+                      new BlockCodes(partial.outcomes().firstIndex(), codes), partial.path()));
           proof.verifyOutcome(index);
           return proof;
         });

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -88,8 +89,24 @@ public final class Receipt {
   }
 
   /** Returns the outcome, if this receipt {@link TierlogClient#proveOutcome proves} it. */
+  public Optional<OutcomeCode> getOutcomeCode() {
+    return Optional.ofNullable(executionProof)
+        .map(execution -> execution.getOutcomes().getOutcome(getIndex()));
+  }
+
+  /** Returns whether this receipt proves the outcome of a jar, and not of the built-in ledger. */
+  public boolean hasJarOutcome() {
+    return executionProof != null && executionProof.schemaProof() != null;
+  }
+
+  /**
+   * Like {@link #getOutcomeCode}, for the built-in ledger.
+   *
+   * @throws IllegalArgumentException if {@link #hasJarOutcome}
+   */
   public Optional<Outcome> getOutcome() {
-    return Optional.ofNullable(executionProof).map(ExecutionProof::outcome);
+    LogReader.checkLedger(!hasJarOutcome());
+    return getOutcomeCode().map(outcome -> Outcome.fromCode((byte) outcome.code()));
   }
 
   /** Returns the block that ordered the instruction, if this receipt proves the outcome. */

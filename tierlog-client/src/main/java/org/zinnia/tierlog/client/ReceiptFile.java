@@ -3,7 +3,9 @@ package org.zinnia.tierlog.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -11,6 +13,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.OutcomeProof;
+import org.zinnia.tierlog.protocol.state.StateProof;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,6 +40,7 @@ public record ReceiptFile(
   private static final int FIELD_COUNT = 8;
   private static final String OUTCOME_FORMAT = "tierlog-outcome-receipt/1";
   private static final int OUTCOME_FIELD_COUNT = FIELD_COUNT + 3;
+  private static final String SCHEMA_FIELD = "schema_proof";
 
   public ReceiptFile {
     epochBoundaries = List.copyOf(epochBoundaries);
@@ -118,15 +122,28 @@ public record ReceiptFile(
             ProofJson.decodeField(root, "saved_checkpoint", SavedCheckpoint::decode),
             ProofJson.decodeBoundaries(root),
             hasOutcome ? parseExecution(root) : null);
-    ProofJson.checkFieldCount(root, hasOutcome ? OUTCOME_FIELD_COUNT : FIELD_COUNT, format);
+    ProofJson.checkFieldCount(
+        root,
+        hasOutcome ? OUTCOME_FIELD_COUNT + (root.has(SCHEMA_FIELD) ? 1 : 0) : FIELD_COUNT,
+        format);
     return file;
   }
 
   private static ExecutionProof parseExecution(JsonNode root) {
     return new ExecutionProof(
-        ProofJson.parseField(root, "outcome", node -> Outcome.parseName(node.stringValue())),
+        ProofJson.parseField(
+            root, "outcome", node -> parseOutcomeName(node.stringValue(), root.has(SCHEMA_FIELD))),
         ProofJson.decodeField(root, "outcome_proof", OutcomeProof::decode),
-        ProofJson.decodeField(root, "block_proof", BlockBoundsProof::decode));
+        ProofJson.decodeField(root, "block_proof", BlockBoundsProof::decode),
+        root.has(SCHEMA_FIELD)
+            ? ProofJson.decodeField(root, SCHEMA_FIELD, StateProof::decode)
+            : null);
+  }
+
+  private static String parseOutcomeName(String name, boolean isOfJar) {
+    return isOfJar
+        ? OutcomeCode.createSuccess(0, name.toLowerCase(Locale.ROOT)).name()
+        : Outcome.parseName(name).formatName();
   }
 
   @Override
@@ -139,9 +156,12 @@ public record ReceiptFile(
             .put("instruction_proof", instructionProof.toBytes().toHex())
             .put("saved_checkpoint", savedCheckpoint.toBytes().toHex());
     if (execution != null) {
-      root.put("outcome", execution.outcome().formatName())
+      root.put("outcome", execution.outcome())
           .put("outcome_proof", execution.outcomeProof().toBytes().toHex())
           .put("block_proof", execution.blockProof().toBytes().toHex());
+      if (execution.schemaProof() != null) {
+        root.put(SCHEMA_FIELD, execution.schemaProof().toBytes().toHex());
+      }
     }
     return ProofJson.finishDocument(root, epochBoundaries);
   }

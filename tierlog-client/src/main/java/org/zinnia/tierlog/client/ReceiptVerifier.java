@@ -81,7 +81,9 @@ public final class ReceiptVerifier {
       getCachedCertificate(order, chain).verifyOrder();
     }
     checkClaim(
-        "outcome", execution.outcome(), execution.outcomeProof().verifyOutcome(file.index()));
+        "outcome",
+        execution.outcome(),
+        execution.getOutcomes().verifyOutcome(file.index(), chain).name());
     execution.blockProof().verifyBounds(bounds -> bounds.containsIndex(file.index()));
     return receipt.withExecution(execution, chain.copyUntil(file.getEpoch()));
   }

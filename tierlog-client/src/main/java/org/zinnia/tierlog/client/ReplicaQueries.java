@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -34,6 +35,7 @@ import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
@@ -43,6 +45,8 @@ import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.EventPage;
+import org.zinnia.tierlog.protocol.state.FeedProof;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
@@ -278,7 +282,7 @@ final class ReplicaQueries {
                 attempt.replica(), checkpoint, response.getSlicesList(), firstIndex, maxCount));
   }
 
-  CompletableFuture<OutcomeProof> proveOutcome(Attempt attempt, long index) {
+  CompletableFuture<ProvenOutcomes> proveOutcome(Attempt attempt, long index) {
     GetOutcomesRequest request =
         GetOutcomesRequest.newBuilder().setIndex(index).setMinIndex(attempt.minIndex()).build();
     OutcomeDownload download =
@@ -298,7 +302,22 @@ final class ReplicaQueries {
             request,
             StateResponse::getOrderCertificate,
             (response, _) -> response)
-        .thenCompose(download::completeProof);
+        .thenCompose(
+            response ->
+                download
+                    .completeProof(response)
+                    .thenApply(
+                        proof -> {
+                          ProvenOutcomes outcomes =
+                              new ProvenOutcomes(
+                                  proof,
+                                  response.getSchemaProof().isEmpty()
+                                      ? null
+                                      : WireBytes.decodeField(
+                                          response.getSchemaProof(), StateProof::decode));
+                          outcomes.verifyOutcome(index, cluster.getEpochs());
+                          return outcomes;
+                        }));
   }
 
   /** A proof whose certificates have been verified, and what it shows. */
@@ -352,6 +371,7 @@ final class ReplicaQueries {
   }
 
   CompletableFuture<Proven<QueryResult>> queryState(Attempt attempt, Query query) {
+    long changeHeight = ApplicationHistory.create(cluster.getEpochs()).findLastChangeHeight();
     QueryStateRequest request =
         QueryStateRequest.newBuilder()
             .setTableId(query.getTable().id())
@@ -363,9 +383,32 @@ final class ReplicaQueries {
         attempt,
         LogGrpc.getQueryStateMethod(),
         request,
+        (proof, summary) -> {
+          // An upgrade changes rows without an instruction, so the floor does not cover it.
+          InvalidProofException.checkProof(
+              summary.block().height() >= changeHeight,
+              "the answer is stale: its state has height %d, but the application changed at height %d",
+              summary.block().height(),
+              changeHeight);
+          return WireBytes.decodeField(proof, StateProof::decode)
+              .verifyQuery(query, summary.applicationDigest());
+        });
+  }
+
+  CompletableFuture<Proven<EventPage>> readEvents(Attempt attempt, int member, long firstBatch) {
+    ReadEventsRequest request =
+        ReadEventsRequest.newBuilder()
+            .setMember(member)
+            .setFirstBatch(firstBatch)
+            .setMinIndex(attempt.minIndex())
+            .build();
+    return readState(
+        attempt,
+        LogGrpc.getReadEventsMethod(),
+        request,
         (proof, summary) ->
-            WireBytes.decodeField(proof, StateProof::decode)
-                .verifyQuery(query, summary.applicationDigest()));
+            WireBytes.decodeField(proof, FeedProof::decode)
+                .verifyBatches(member, firstBatch, summary.applicationDigest()));
   }
 
   /** {@code verifyProof} receives the answer's proof and the certified summary. */

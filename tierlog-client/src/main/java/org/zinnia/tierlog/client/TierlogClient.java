@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,8 +12,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
@@ -25,7 +28,6 @@ import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -36,7 +38,9 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.QueryResult;
+import org.zinnia.tierlog.protocol.state.SchemaTable;
 
 /**
  * A member's connection to the log. It trusts no replica: every receipt and every read is verified,
@@ -261,6 +265,20 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /** Waits until the outcome of the instruction at {@code index} is certified, and thus final. */
+  public CompletableFuture<OutcomeCode> getOutcomeCode(long index) {
+    return getOutcomeCodes(List.of(index)).thenApply(List::getFirst);
+  }
+
+  /** Like {@link #getOutcomeCode} for each index, with one call for all that share a block. */
+  public CompletableFuture<List<OutcomeCode>> getOutcomeCodes(List<Long> indexes) {
+    List<Long> copy = List.copyOf(indexes);
+    copy.forEach(index -> Checks.checkRange("index", index, 0, Limits.MAX_COUNTER));
+    return runOnLoop(() -> reader.getOutcomeCodes(copy));
+  }
+
+  /**
+   * Like {@link #getOutcomeCode}, for the built-in ledger. The future fails for a jar's outcome.
+   */
   public CompletableFuture<Outcome> getOutcome(long index) {
     return getBlockOutcomes(index).thenApply(outcomes -> outcomes.getOutcome(index));
   }
@@ -293,7 +311,10 @@ public final class TierlogClient implements AutoCloseable {
                         reader.findBlock(request),
                         (outcome, block) ->
                             new ExecutionProof(
-                                outcome.verifyOutcome(index), outcome, block.proof())))
+                                outcome.getOutcome(index).name(),
+                                outcome.proof(),
+                                block.proof(),
+                                outcome.schemaProof())))
         .thenApply(execution -> receipt.withExecution(execution, cluster.getEpochs().copy()));
   }
 
@@ -368,16 +389,35 @@ public final class TierlogClient implements AutoCloseable {
    * reflect every receipt and read that this client has had.
    */
   public CompletableFuture<Proven<QueryResult>> queryState(Query query) {
-    return runOnLoop(
-        () -> {
-          int version = cluster.getConfiguration().version();
-          Checks.checkArgument(
-              version >= ProtocolVersion.APPLICATIONS,
-              "a query needs protocol version %d, but the cluster has version %d",
-              ProtocolVersion.APPLICATIONS,
-              version);
-          return reader.queryState(query);
-        });
+    return runOnLoop(() -> reader.queryState(query));
+  }
+
+  /**
+   * Returns the outcome codes, event types and tables that any version of the application has
+   * declared.
+   */
+  public CompletableFuture<Schema> getSchema() {
+    return queryState(Query.selectAll(SchemaTable.TABLE))
+        .thenCompose(first -> readRemainingRows(first.value(), new ArrayList<>()))
+        .thenApply(SchemaTable::decodeRows);
+  }
+
+  private CompletableFuture<List<Row>> readRemainingRows(QueryResult result, List<Row> rows) {
+    rows.addAll(result.rows());
+    Query remainder = result.remainder();
+    return remainder == null
+        ? CompletableFuture.completedFuture(rows)
+        : queryState(remainder).thenCompose(next -> readRemainingRows(next.value(), rows));
+  }
+
+  /**
+   * Reads a member's events from the batch number {@code firstBatch} on, about 1 MiB at most, with
+   * a proof that none is missing. It does not wait for new ones.
+   */
+  public CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {
+    Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
+    Checks.checkRange("firstBatch", firstBatch, 0, Limits.MAX_COUNTER);
+    return runForMember(member, () -> reader.readEvents(member, firstBatch));
   }
 
   CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range, long minIndex) {

@@ -25,11 +25,10 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.BalancePage;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.proof.BalancePageProof;
 import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -43,6 +42,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
+import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.CheckpointProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
@@ -295,7 +295,7 @@ public final class FakeLog {
       byte[] codes = new byte[(int) Math.max(1, logSize)];
       Arrays.fill(codes, outcome.getCode());
       return new BlockOutcomesProof(
-          new BlockOutcomes(0, Bytes.wrap(codes)), new MerkleProof(0, 1, List.of()));
+          new BlockCodes(0, Bytes.wrap(codes)), new MerkleProof(0, 1, List.of()));
     }
 
     /**

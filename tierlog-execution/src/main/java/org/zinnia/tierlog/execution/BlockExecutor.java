@@ -1,10 +1,14 @@
 package org.zinnia.tierlog.execution;
 
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Span;
@@ -17,7 +21,9 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
 /**
  * Feeds one {@link Span} of the committed log to a state machine, block by block. One thread
@@ -44,6 +50,21 @@ public final class BlockExecutor {
   private final Consumer<StateSummary> summaryListener;
   private final UncertifiedStates uncertifiedStates = new UncertifiedStates();
 
+  private final BlockRunner runner;
+  private final List<RetroactiveUpgrade> upgrades;
+
+  /** By height. They stay out of the store while a retroactive upgrade could change them. */
+  private final NavigableMap<Long, ExecutionState.HashedOutcomes> uncertifiedOutcomes =
+      new TreeMap<>();
+
+  /** By height. */
+  private final NavigableMap<Long, List<FeedLeaf>> uncertifiedEvents = new TreeMap<>();
+
+  /** Null while blocks below the stored snapshot are repeated. */
+  private EventStore.@Nullable Writer eventWriter;
+
+  private int checkedBoundaryCount;
+  private long certifiedHeight;
   private boolean isStarted;
   private long executedHeight;
   private long storedHeight;
@@ -61,12 +82,26 @@ public final class BlockExecutor {
       ExecutionStore store,
       StateMachine machine,
       Consumer<StateSummary> summaryListener) {
+    this(genesis, baseHeight, log, store, machine, summaryListener, BlockRunner.DIRECT);
+  }
+
+  BlockExecutor(
+      Genesis genesis,
+      long baseHeight,
+      LogStore log,
+      ExecutionStore store,
+      StateMachine machine,
+      Consumer<StateSummary> summaryListener,
+      BlockRunner runner) {
     this.firstConfiguration = Configuration.createFirst(genesis);
     this.baseHeight = baseHeight;
     this.log = log;
     this.store = store;
     this.state = new ExecutionState(genesis, machine);
     this.summaryListener = summaryListener;
+    this.runner = runner;
+    this.upgrades = RetroactiveUpgrade.listUpgrades(log.getBoundaries());
+    state.setUpgrades(upgrades);
   }
 
   /**
@@ -84,15 +119,23 @@ public final class BlockExecutor {
       }
       isStarted = true;
       resumeFromSnapshot();
+      eventWriter = store.getEventStore().openWriter(executedHeight);
     }
     if (executedHeight >= log.getContiguousHeight(executedHeight)) {
       return false;
     }
     CommittedBlock block = log.readBlock(executedHeight + 1);
-    executeInstructions(block);
+    RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(block.getCheckpoint());
+    if (upgrade != null && !upgrades.contains(upgrade)) {
+      // The block was committed after the caller's check of isObsolete.
+      return false;
+    }
+    (state.mayRunJar(block.getCheckpoint()) ? runner : BlockRunner.DIRECT)
+        .runBlock(block.getHeight(), () -> executeInstructions(block), this::isObsolete);
     executedHeight = block.getHeight();
+    storeOutcomes(block.getCheckpoint().executedHeight());
     store.recordExecutedHeight(executedHeight);
-    if (executedHeight % StateSummary.INTERVAL_BLOCKS == 0) {
+    if (state.isSummaryDue(executedHeight)) {
       storeIfSpanEnds(publishSnapshot(block.proposal().getRef()));
     }
     applyCertification(block);
@@ -102,6 +145,30 @@ public final class BlockExecutor {
   /** Returns the latest certified state that this replica holds, or null if there is none yet. */
   public @Nullable CertifiedState getCertifiedState() {
     return certifiedState;
+  }
+
+  /**
+   * Returns whether the log has a later span, or a retroactive upgrade that this executor lacks.
+   */
+  boolean isObsolete() {
+    List<OrderCertificate> boundaries = log.getBoundaries();
+    if (boundaries.size() != checkedBoundaryCount
+        && !RetroactiveUpgrade.listUpgrades(boundaries).equals(upgrades)) {
+      return true;
+    }
+    checkedBoundaryCount = boundaries.size();
+    return baseHeight != log.getSpans().getLast().baseHeight();
+  }
+
+  /** Stores the outcomes up to {@code height}, which is certified, now and as they are computed. */
+  void storeOutcomes(long height) {
+    certifiedHeight = Math.max(certifiedHeight, height);
+    Map<Long, ExecutionState.HashedOutcomes> certified =
+        uncertifiedOutcomes.headMap(certifiedHeight, true);
+    certified.forEach(
+        (blockHeight, outcomes) ->
+            store.writeOutcomes(blockHeight, outcomes.codes(), outcomes.leaf()));
+    certified.clear();
   }
 
   long getFirstSkippedHeight() {
@@ -137,6 +204,7 @@ public final class BlockExecutor {
           "execution diverged: backfill computed %s, expected %s",
           snapshot.summary(),
           expected);
+      storeEvents(snapshot);
       storeSnapshot(snapshot);
     }
   }
@@ -145,8 +213,11 @@ public final class BlockExecutor {
     bytesSinceStored += block.runs().stream().mapToLong(StoredRun::length).sum();
     ExecutionState.HashedOutcomes outcomes =
         state.executeBlock(block.getCheckpoint(), new BlockContents(log, block)::forEachRun);
+    if (eventWriter != null && !state.getEvents().isEmpty()) {
+      uncertifiedEvents.put(block.getHeight(), state.getEvents());
+    }
     if (outcomes != null) {
-      store.writeOutcomes(block.getHeight(), outcomes.codes(), outcomes.leaf());
+      uncertifiedOutcomes.put(block.getHeight(), outcomes);
     }
   }
 
@@ -162,6 +233,7 @@ public final class BlockExecutor {
     if (snapshot == null) {
       return;
     }
+    storeEvents(snapshot);
     OrderCertificate certificate = block.getOrderCertificate();
     if (certificate != null) {
       uncertifiedStates.onServed(snapshot.getHeight());
@@ -186,6 +258,19 @@ public final class BlockExecutor {
     // A snapshot whose own block is lost may lack its resume point.
     return store.getExecutableHeight(Math.max(baseHeight, storedHeight - 1))
         < snapshot.getHeight() - 1;
+  }
+
+  /** The end of a span is stored before the earlier state that its last block certifies. */
+  private void storeEvents(ExecutionSnapshot certified) {
+    if (eventWriter != null && certified.getHeight() > storedHeight) {
+      Map<Long, List<FeedLeaf>> events = uncertifiedEvents.headMap(certified.getHeight(), true);
+      eventWriter.appendEvents(
+          certified.getHeight(),
+          events.values().stream().flatMap(List::stream).toList(),
+          certified.streams().members().size(),
+          member -> certified.application().getFeed(member).leafCount());
+      events.clear();
+    }
   }
 
   private void storeSnapshot(ExecutionSnapshot snapshot) {

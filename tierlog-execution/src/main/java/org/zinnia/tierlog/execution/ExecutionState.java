@@ -5,20 +5,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
 /**
  * Everything that a {@link StateSummary} covers, after a prefix of the log. It has no store. One
@@ -37,6 +41,8 @@ public final class ExecutionState {
   private final StateMachine machine;
   private Configuration configuration;
   private long logSize;
+  private List<FeedLeaf> events = List.of();
+  private List<RetroactiveUpgrade> upgrades = List.of();
   private MerkleAccumulator outcomes = MerkleAccumulator.EMPTY;
   private ExecutedCounters streams;
 
@@ -47,6 +53,27 @@ public final class ExecutionState {
     this.streams = new ExecutedCounters(genesis.members().size());
   }
 
+  /** Sets the log's retroactive upgrades. None may cover a block that was executed without it. */
+  public void setUpgrades(List<RetroactiveUpgrade> allUpgrades) {
+    upgrades = List.copyOf(allUpgrades);
+  }
+
+  /** Returns whether the block that leads to {@code checkpoint} can run code from a jar. */
+  boolean mayRunJar(Checkpoint checkpoint) {
+    GovernanceRecord record = checkpoint.getGovernanceRecord();
+    return Stream.of(
+            configuration.application(),
+            record == null ? null : record.proposal().application(),
+            RetroactiveUpgrade.findApplication(upgrades, checkpoint.height()))
+        .anyMatch(application -> application != null && application.jarSha256() != null);
+  }
+
+  /** Returns whether a checkpoint can certify the state at {@code height}. */
+  public boolean isSummaryDue(long height) {
+    return height % StateSummary.INTERVAL_BLOCKS == 0
+        && upgrades.stream().noneMatch(upgrade -> upgrade.excludesState(height));
+  }
+
   /**
    * Executes the block that leads to {@code checkpoint}, and then its governance record. Returns
    * null if it has no instruction.
@@ -55,6 +82,7 @@ public final class ExecutionState {
     long endIndex = checkpoint.logSize();
     long firstIndex = logSize;
     byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
+    machine.overrideApplication(RetroactiveUpgrade.findApplication(upgrades, checkpoint.height()));
     machine.beginBlock(checkpoint.timestampMs());
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
@@ -65,13 +93,19 @@ public final class ExecutionState {
       streams = streams.extendTo(configuration.memberships().size());
       machine.applyConfiguration(configuration);
     }
+    events = machine.takeEvents();
     if (codes.length == 0) {
       return null;
     }
-    BlockOutcomes blockOutcomes = new BlockOutcomes(firstIndex, Bytes.wrap(codes));
+    BlockCodes blockOutcomes = new BlockCodes(firstIndex, Bytes.wrap(codes));
     Hash leaf = blockOutcomes.computeLeafHash();
     outcomes = outcomes.appendLeaf(leaf);
     return new HashedOutcomes(blockOutcomes.codes(), leaf);
+  }
+
+  /** Returns the events of the last executed block. */
+  List<FeedLeaf> getEvents() {
+    return events;
   }
 
   /** Returns the summary of the current state, which is the one after {@code block}. */

@@ -23,6 +23,9 @@ final class HistoryExecutor {
    */
   static final int CALLS_PER_RETRY = 16;
 
+  /** A quorum has executed these blocks, so the cause is local, such as a deleted jar. */
+  private static final int CALLS_PER_APPLICATION_RETRY = 1024;
+
   private record LeafRange(long firstIndex, long endIndex) {
     boolean overlapsRange(MissingOutcomes other) {
       return Math.max(firstIndex, other.firstIndex()) < Math.min(endIndex, other.endIndex());
@@ -79,6 +82,12 @@ final class HistoryExecutor {
         store.syncOutcomes();
       }
       return hasExecuted;
+    } catch (ApplicationFailedException e) {
+      executor = null;
+      callsUntilRetry = CALLS_PER_APPLICATION_RETRY;
+      System.getLogger(HistoryExecutor.class.getName())
+          .log(System.Logger.Level.ERROR, "cannot execute old blocks: " + e.getMessage());
+      return false;
     } catch (HistoryUnavailableException _) {
       // The state is that of half a block. A later call starts again from a stored one.
       executor = null;
@@ -141,6 +150,7 @@ final class HistoryExecutor {
     // Releases the earlier state before the next one is allocated.
     executor = null;
     executor = new BlockExecutor(genesis, baseHeight, log, store, machineFactory.get(), _ -> {});
+    executor.storeOutcomes(lastHeight);
     isRepairing = isRepair;
     endHeight = lastHeight;
     if (isRepair) {

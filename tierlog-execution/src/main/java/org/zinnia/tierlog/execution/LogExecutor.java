@@ -28,7 +28,9 @@ public final class LogExecutor implements StateTransfer {
   private final Supplier<StateMachine> machineFactory;
   private final Consumer<StateSummary> summaryListener;
 
+  private final BlockRunner runner;
   private volatile BlockExecutor live;
+  private volatile @Nullable ExecutionFailure failure;
   private final HistoryExecutor history;
   private int callsUntilRetry;
   private long reportedHeight;
@@ -46,13 +48,25 @@ public final class LogExecutor implements StateTransfer {
       ExecutionStore store,
       Supplier<StateMachine> machineFactory,
       Consumer<StateSummary> summaryListener) {
+    this(genesis, log, store, machineFactory, summaryListener, BlockRunner.DIRECT);
+  }
+
+  /** Creates an executor whose {@code runner} runs the blocks of the last span. */
+  public LogExecutor(
+      Genesis genesis,
+      LogStore log,
+      ExecutionStore store,
+      Supplier<StateMachine> machineFactory,
+      Consumer<StateSummary> summaryListener,
+      BlockRunner runner) {
     this.genesis = genesis;
+    this.runner = runner;
     this.log = log;
     this.store = store;
     this.machineFactory = machineFactory;
     this.summaryListener = summaryListener;
     this.history = new HistoryExecutor(genesis, log, store, machineFactory);
-    this.live = createExecutor(log.getSpans().getLast());
+    this.live = createExecutor(log.getSpans().getLast().baseHeight());
   }
 
   /**
@@ -67,12 +81,30 @@ public final class LogExecutor implements StateTransfer {
       storeCertifiedState();
       store.syncOutcomes();
       certifiedState = null;
-      live = createExecutor(spans.getLast());
+      failure = null;
+      live = createExecutor(spans.getLast().baseHeight());
+    } else if (live.isObsolete()) {
+      restartExecution();
     }
-    return executeLatestBlock(spans.getLast()) || history.executeNextBlock();
+    return executeLatestBlock() || history.executeNextBlock();
   }
 
-  private boolean executeLatestBlock(Span span) {
+  /** Returns why execution has stopped, or null. Any thread may call it. */
+  public @Nullable ExecutionFailure getFailure() {
+    return failure;
+  }
+
+  /** Discards every uncertified result and any failure, and continues from the certified state. */
+  public void restartExecution() {
+    storeCertifiedState();
+    live = createExecutor(live.getBaseHeight());
+    failure = null;
+  }
+
+  private boolean executeLatestBlock() {
+    if (failure != null) {
+      return false;
+    }
     if (callsUntilRetry > 0) {
       callsUntilRetry--;
       return false;
@@ -86,9 +118,15 @@ public final class LogExecutor implements StateTransfer {
       return hasExecuted;
     } catch (HistoryUnavailableException _) {
       // The archive is down, and the state may be that of half a block.
-      storeCertifiedState();
-      live = createExecutor(span);
+      restartExecution();
       callsUntilRetry = HistoryExecutor.CALLS_PER_RETRY;
+      return false;
+    } catch (ApplicationFailedException e) {
+      if (live.isObsolete()) {
+        // The next call starts another executor.
+        return true;
+      }
+      failure = new ExecutionFailure(live.getExecutedHeight() + 1, e);
       return false;
     }
   }
@@ -148,8 +186,8 @@ public final class LogExecutor implements StateTransfer {
     return ExecutionSnapshot.Header.parse(chunks).summary();
   }
 
-  private BlockExecutor createExecutor(Span span) {
+  private BlockExecutor createExecutor(long baseHeight) {
     return new BlockExecutor(
-        genesis, span.baseHeight(), log, store, machineFactory.get(), this::reportSummary);
+        genesis, baseHeight, log, store, machineFactory.get(), this::reportSummary, runner);
   }
 }

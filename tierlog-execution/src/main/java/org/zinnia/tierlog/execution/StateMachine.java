@@ -2,12 +2,17 @@ package org.zinnia.tierlog.execution;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
@@ -15,6 +20,12 @@ import org.zinnia.tierlog.protocol.state.StateProof;
  * configurations, the timestamps and the instructions alone. One thread makes every call.
  */
 public interface StateMachine {
+  /**
+   * Makes the following blocks run {@code application} instead of what their configuration pins, or
+   * ends that if it is null. See {@link RetroactiveUpgrade}.
+   */
+  void overrideApplication(@Nullable ApplicationSpec application);
+
   /** Sets the Unix time of the block whose instructions follow. */
   void beginBlock(long timestampMs);
 
@@ -32,6 +43,9 @@ public interface StateMachine {
 
   /** Follows a governance record, after the end of the block that records it. */
   void applyConfiguration(Configuration configuration);
+
+  /** Returns the events since the last call, in order. */
+  List<FeedLeaf> takeEvents();
 
   /** Captures the current state, at a cost proportional to what changed since the last call. */
   Snapshot createSnapshot();
@@ -64,19 +78,16 @@ public interface StateMachine {
     long getEncodedBytes();
 
     /**
-     * Returns an answer that carries its own proof against the digest.
-     *
-     * @throws IllegalArgumentException if the state has nothing that {@code query} names
-     * @throws DecodeException if {@code query} is malformed
-     */
-    Bytes answerQuery(Bytes query);
-
-    /**
      * Returns an encoded {@link StateProof} against the digest.
      *
      * @throws IllegalArgumentException if the state is of a protocol version without tables
      */
     Bytes proveRows(Query query);
+
+    /** Returns the accumulator of a member's events. */
+    default MerkleAccumulator getFeed(int member) {
+      return MerkleAccumulator.EMPTY;
+    }
 
     /** Serialises the state. */
     List<Bytes> toChunks();

@@ -68,10 +68,8 @@ record LedgerSnapshot(AccountLayout layout, PageTree tree, long changedBytes)
             + ProtocolVersion.APPLICATIONS);
   }
 
-  /** Answers an encoded {@link AccountRange} with an encoded {@link BalancePageProof}. */
-  @Override
-  public Bytes answerQuery(Bytes query) {
-    AccountRange range = Decoder.decodeAll(query, AccountRange::decode);
+  /** Returns an encoded {@link BalancePageProof}. */
+  Bytes proveAccounts(AccountRange range) {
     AccountId account = new AccountId(range.member(), range.firstIndex());
     int page = layout.findPage(account.member(), account.index());
     Checks.checkArgument(page != AccountLayout.NO_PAGE, "the ledger has no account %s", account);

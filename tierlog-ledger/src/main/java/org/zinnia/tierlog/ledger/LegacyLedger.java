@@ -13,7 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.application.LongCodec;
-import org.zinnia.tierlog.execution.StateMachine.Snapshot;
+import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.ledger.settlement.SettlementFactory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -27,6 +29,7 @@ import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.state.SchemaTable;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
@@ -38,7 +41,7 @@ import org.zinnia.tierlog.runtime.state.StateSnapshot;
  * stored as it is. A snapshot owns the pages that it covers: the first write to a page after a
  * snapshot copies it. See journal/state-digest.md for the costs.
  */
-final class LegacyLedger implements VersionedLedger {
+final class LegacyLedger {
   private static final VarHandle BALANCE =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -67,8 +70,7 @@ final class LegacyLedger implements VersionedLedger {
   }
 
   /** Opens the accounts of new members, and closes those of removed ones with their balances. */
-  @Override
-  public void applyConfiguration(Configuration configuration) {
+  void applyConfiguration(Configuration configuration) {
     List<byte[]> opened = createOpeningPages(configuration.listMembers(), layout.getMemberCount());
     layout = new AccountLayout(configuration);
     this.configuration = configuration;
@@ -94,16 +96,11 @@ final class LegacyLedger implements VersionedLedger {
     return pages;
   }
 
-  @Override
-  public void beginBlock(long timestampMs) {
+  void beginBlock(long timestampMs) {
     blockTimestampMs = timestampMs;
   }
 
-  @Override
-  public void endBlock() {}
-
-  @Override
-  public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
+  byte[] executeInstructions(int member, List<Bytes> instructions) {
     byte[] codes = new byte[instructions.size()];
     for (int index = 0; index < codes.length; index++) {
       Bytes instruction = instructions.get(index);
@@ -189,8 +186,7 @@ final class LegacyLedger implements VersionedLedger {
     BALANCE.set(pages[page], AccountLayout.getBalanceOffset(index), balance);
   }
 
-  @Override
-  public Snapshot createSnapshot() {
+  StateMachine.Snapshot createSnapshot() {
     long changedBytes = dirtyPages.stream().mapToLong(page -> pages[page].length).sum();
     tree = tree.replacePages(pages, dirtyPages);
     dirtyPages.clear();
@@ -212,6 +208,10 @@ final class LegacyLedger implements VersionedLedger {
             LongCodec.encodeValue(
                 new AccountRow(false, AccountRow.DEFAULT_CURRENCY, balance).encodeAmount()));
       }
+    }
+    // The old outcomes keep their names, also if a jar takes over at once.
+    for (Row row : SchemaTable.encodeRows(SettlementFactory.getSchema())) {
+      state.replaceValue(SchemaTable.TABLE, row.getKey(), row.getValue());
     }
     return state.createSnapshot();
   }

@@ -3,104 +3,176 @@ package org.zinnia.tierlog.ledger;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationFactory;
+import org.zinnia.tierlog.execution.ApplicationMachine;
 import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.ledger.settlement.SettlementFactory;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.runtime.state.ChunkVerifier;
+import org.zinnia.tierlog.protocol.ledger.AccountRange;
+import org.zinnia.tierlog.protocol.ledger.proof.AccountRowsProof;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
 /**
  * The state machine of a replica. It runs the {@link LegacyLedger} before {@link
- * ProtocolVersion#APPLICATIONS}, and the settlement application from the boundary that activates
- * that version.
+ * ProtocolVersion#APPLICATIONS}. From the boundary that activates that version it runs the pinned
+ * jar, or the settlement application if none is pinned.
  */
 public final class SettlementLedger implements StateMachine {
   private final Configuration firstConfiguration;
+  private final ApplicationLoader loader;
 
   /** Null until it is used, so that a restore does not create the genesis accounts first. */
-  private @Nullable VersionedLedger ledger;
+  private @Nullable LegacyLedger legacy;
 
+  /** Null under a legacy version. */
+  private @Nullable ApplicationMachine machine;
+
+  private @Nullable ApplicationSpec override;
   private long blockTimestampMs;
 
+  /** Creates the state machine of a cluster that pins no jar. */
   public SettlementLedger(Genesis genesis) {
-    firstConfiguration = Configuration.createFirst(genesis);
+    this(genesis, ApplicationLoader.NONE);
+  }
+
+  public SettlementLedger(Genesis genesis, ApplicationLoader loader) {
+    this.firstConfiguration = Configuration.createFirst(genesis);
+    this.loader = loader;
+    this.machine =
+        isLegacy(firstConfiguration)
+            ? null
+            : createMachine(firstConfiguration, StateSnapshot.EMPTY);
   }
 
   /**
-   * Rejects application settings that the ledger would ignore.
+   * Has the application of {@code proposed} reject settings that it would ignore.
    *
    * @param current null if {@code proposed} is that of a genesis
    */
-  public static void checkSettings(@Nullable Configuration current, Configuration proposed) {
-    new SettlementFactory()
+  public static void checkSettings(
+      @Nullable Configuration current, Configuration proposed, ApplicationLoader loader) {
+    loadFactory(proposed.application(), loader)
         .checkConfiguration(
-            current == null ? null : ApplicationMachine.convertConfiguration(current),
-            ApplicationMachine.convertConfiguration(proposed));
+            current == null
+                ? null
+                : ApplicationMachine.convertConfiguration(current, current.application()),
+            ApplicationMachine.convertConfiguration(proposed, proposed.application()));
+  }
+
+  /**
+   * Returns an encoded {@code AccountsProof} against the digest of {@code state}.
+   *
+   * @throws IllegalArgumentException if a legacy state lacks the first account
+   */
+  public static Bytes proveAccounts(Snapshot state, AccountRange range) {
+    return state instanceof LedgerSnapshot legacy
+        ? legacy.proveAccounts(range)
+        : AccountRowsProof.encodeProof(range, state::proveRows);
+  }
+
+  public static ApplicationFactory loadFactory(ApplicationSpec spec, ApplicationLoader loader) {
+    Hash jarSha256 = spec.jarSha256();
+    return jarSha256 == null ? new SettlementFactory() : loader.loadFactory(jarSha256);
   }
 
   private static boolean isLegacy(Configuration configuration) {
     return configuration.version() < ProtocolVersion.APPLICATIONS;
   }
 
-  private VersionedLedger getLedger() {
-    if (ledger == null) {
-      ledger =
-          isLegacy(firstConfiguration)
-              ? new LegacyLedger(firstConfiguration)
-              : new ApplicationMachine(firstConfiguration, StateSnapshot.EMPTY);
-      ledger.applyConfiguration(firstConfiguration);
+  private ApplicationMachine createMachine(Configuration configuration, StateSnapshot state) {
+    return new ApplicationMachine(spec -> loadFactory(spec, loader), configuration, state);
+  }
+
+  private LegacyLedger getLegacy() {
+    if (legacy == null) {
+      legacy = new LegacyLedger(firstConfiguration);
     }
-    return ledger;
+    return legacy;
+  }
+
+  /** It takes effect only under a version with applications. */
+  @Override
+  public void overrideApplication(@Nullable ApplicationSpec application) {
+    override = application;
+    if (machine != null) {
+      machine.overrideApplication(application);
+    }
   }
 
   @Override
   public void beginBlock(long timestampMs) {
     blockTimestampMs = timestampMs;
-    getLedger().beginBlock(timestampMs);
+    if (machine == null) {
+      getLegacy().beginBlock(timestampMs);
+    } else {
+      machine.beginBlock(timestampMs);
+    }
   }
 
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
-    return getLedger().executeInstructions(firstIndex, member, instructions);
+    return machine == null
+        ? getLegacy().executeInstructions(member, instructions)
+        : machine.executeInstructions(firstIndex, member, instructions);
   }
 
   @Override
   public void endBlock() {
-    getLedger().endBlock();
+    if (machine != null) {
+      machine.endBlock();
+    }
   }
 
   @Override
   public void applyConfiguration(Configuration configuration) {
-    if (getLedger() instanceof LegacyLedger legacy && !isLegacy(configuration)) {
-      ledger = new ApplicationMachine(configuration, legacy.migrateBalances());
-      ledger.beginBlock(blockTimestampMs);
+    if (isLegacy(configuration)) {
+      getLegacy().applyConfiguration(configuration);
+      return;
     }
-    getLedger().applyConfiguration(configuration);
+    if (machine == null) {
+      machine = createMachine(configuration, getLegacy().migrateBalances());
+      machine.overrideApplication(override);
+      legacy = null;
+    }
+    machine.applyConfiguration(configuration, blockTimestampMs);
+  }
+
+  @Override
+  public List<FeedLeaf> takeEvents() {
+    return machine == null ? List.of() : machine.takeEvents();
   }
 
   @Override
   public Snapshot createSnapshot() {
-    return getLedger().createSnapshot();
+    return machine == null ? getLegacy().createSnapshot() : machine.createSnapshot();
   }
 
   @Override
   public void restoreSnapshot(
       List<Bytes> chunks, Hash expectedDigest, Configuration configuration) {
-    ledger =
-        isLegacy(configuration)
-            ? LegacyLedger.restoreChunks(chunks, expectedDigest, configuration)
-            : new ApplicationMachine(
-                configuration, StateSnapshot.loadChunks(chunks.iterator(), expectedDigest));
+    if (isLegacy(configuration)) {
+      legacy = LegacyLedger.restoreChunks(chunks, expectedDigest, configuration);
+      machine = null;
+    } else {
+      ApplicationMachine restored = createMachine(configuration, StateSnapshot.EMPTY);
+      restored.restoreSnapshot(chunks, expectedDigest, configuration);
+      machine = restored;
+      legacy = null;
+    }
   }
 
   @Override
   public Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration) {
     return isLegacy(configuration)
         ? LegacyLedger.createChunkCheck(configuration)
-        : new ChunkVerifier(expectedDigest)::verifyChunk;
+        : createMachine(configuration, StateSnapshot.EMPTY)
+            .createChunkCheck(expectedDigest, configuration);
   }
 }

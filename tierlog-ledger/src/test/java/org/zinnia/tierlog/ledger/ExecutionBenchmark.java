@@ -88,7 +88,8 @@ public final class ExecutionBenchmark {
         if (block >= WARM_UP_BLOCKS) {
           cpuNs += thread.getCurrentThreadCpuTime() - startNs;
           allocatedBytes += thread.getCurrentThreadAllocatedBytes() - startBytes;
-          for (byte code : store.readOutcomes(block + 1L).toArray()) {
+          for (byte code :
+              store.readOutcomes(block - 2L * StateSummary.INTERVAL_BLOCKS).toArray()) {
             outcomeCounts.merge(Outcome.fromCode(code), 1, Integer::sum);
           }
         }

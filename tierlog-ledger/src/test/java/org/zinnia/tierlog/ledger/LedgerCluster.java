@@ -89,7 +89,7 @@ public final class LedgerCluster {
   public static long readProvenBalance(StateMachine.Snapshot snapshot, String account) {
     AccountRange range = AccountRange.selectAccount(AccountId.parse(account));
     List<Account> accounts =
-        Decoder.decodeAll(snapshot.answerQuery(range.toBytes()), AccountsProof::decode)
+        Decoder.decodeAll(SettlementLedger.proveAccounts(snapshot, range), AccountsProof::decode)
             .verifyAccounts(range, snapshot.getDigest())
             .accounts();
     Checks.checkArgument(!accounts.isEmpty(), "the ledger has no account %s", account);

@@ -20,11 +20,12 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Tests {@link BlockExecutor} with the real ledger on a real store. */
@@ -100,8 +101,10 @@ class LedgerExecutionTest {
     executeAllBlocks();
     certifyState(summaries.getLast(), true);
 
-    BlockOutcomes outcomes = new BlockOutcomes(1, log.getStore().readOutcomes(3));
-    assertThat(LongStream.range(1, 5).mapToObj(outcomes::getOutcome))
+    BlockCodes outcomes = new BlockCodes(1, log.getStore().readOutcomes(3));
+    assertThat(
+            LongStream.range(1, 5)
+                .mapToObj(new BlockOutcomes(outcomes.firstIndex(), outcomes.codes())::getOutcome))
         .containsExactly(
             Outcome.NOT_PAYER_MEMBER,
             Outcome.MALFORMED,
@@ -324,7 +327,7 @@ class LedgerExecutionTest {
       assertThat(summaries.getLast())
           .as("cut after %d operations", operationCount)
           .isEqualTo(expected);
-      BlockOutcomes first = new BlockOutcomes(0, log.getStore().readOutcomes(1));
+      BlockCodes first = new BlockCodes(0, log.getStore().readOutcomes(1));
       assertThat(
               new BlockOutcomesProof(first, log.getStore().proveOutcomes(1, LONG_LOG_BLOCKS))
                   .computeOutcomeRoot())

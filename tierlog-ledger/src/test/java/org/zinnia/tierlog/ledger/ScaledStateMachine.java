@@ -4,12 +4,25 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
 /** Stands for a large ledger: each snapshot of {@code delegate} reports {@code changedBytes}. */
 public record ScaledStateMachine(StateMachine delegate, long changedBytes) implements StateMachine {
+  @Override
+  public void overrideApplication(ApplicationSpec application) {
+    delegate.overrideApplication(application);
+  }
+
+  @Override
+  public List<FeedLeaf> takeEvents() {
+    return delegate.takeEvents();
+  }
+
   @Override
   public void beginBlock(long timestampMs) {
     delegate.beginBlock(timestampMs);
@@ -48,6 +61,11 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
 
   private record ScaledSnapshot(Snapshot delegate, long changedBytes) implements Snapshot {
     @Override
+    public MerkleAccumulator getFeed(int member) {
+      return delegate.getFeed(member);
+    }
+
+    @Override
     public Hash getDigest() {
       return delegate.getDigest();
     }
@@ -65,11 +83,6 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
     @Override
     public Bytes proveRows(Query query) {
       return delegate.proveRows(query);
-    }
-
-    @Override
-    public Bytes answerQuery(Bytes query) {
-      return delegate.answerQuery(query);
     }
 
     @Override

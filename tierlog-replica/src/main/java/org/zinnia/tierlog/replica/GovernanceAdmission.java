@@ -10,6 +10,7 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -18,8 +19,9 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /**
  * Passes a client's governance record to tier 2 only if a quorum of the next configuration is up
- * and can run its protocol version. Members sign days ahead, so their signatures do not show that.
- * A new member is a learner and raises no quorum, so one member that stays silent blocks no record.
+ * and can run its protocol version and application. Members sign days ahead, so their signatures do
+ * not show that. A new member is a learner and raises no quorum, so one member that stays silent
+ * blocks no record.
  */
 final class GovernanceAdmission {
   /** {@code unreadyMembers} are the remaining voters that have not confirmed yet. */
@@ -66,7 +68,9 @@ final class GovernanceAdmission {
             remainingVoters.size() - Quorums.getQuorum(next.listVoters().size()),
             resultListener);
     deadline.restart(epoch.getParameters().blockTimeoutMs());
-    outbox.multicast(remainingVoters, new PeerMessage.ReadinessQuery(epoch.getNumber()));
+    outbox.multicast(
+        remainingVoters,
+        new PeerMessage.ReadinessQuery(epoch.getNumber(), next.application().jarSha256()));
   }
 
   /** The caller has checked that this replica votes in the query's epoch. */
@@ -102,7 +106,12 @@ final class GovernanceAdmission {
         failed.protocolVersion() > ProtocolVersion.LATEST
             ? " or have staged no build for protocol version " + failed.protocolVersion()
             : "";
+    ApplicationSpec application = failed.report().record().proposal().application();
+    String jarCause =
+        application == null || application.jarSha256() == null
+            ? ""
+            : " or have not installed " + application.formatJar();
     return "the change could leave the log without a quorum: members %s are not active%s, expected at most %d such members"
-        .formatted(failed.unreadyMembers(), versionCause, failed.maxUnreadyCount());
+        .formatted(failed.unreadyMembers(), versionCause + jarCause, failed.maxUnreadyCount());
   }
 }

@@ -192,6 +192,7 @@ public final class Replica {
     runtime.restore(recovered);
     terms.onRestored(runtime.getTopLayer(), recovered.tip().lastBlock());
     startRegistry.checkSkippedBlocks(random);
+    store.getBoundaries().forEach(boundary -> executedStates.onCommitted(boundary.checkpoint()));
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(
@@ -640,7 +641,8 @@ public final class Replica {
       case PeerMessage.ClockReply reply -> clockMonitor.onReply(sender, reply);
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
       case PeerMessage.ReadinessQuery query -> {
-        if (isVotingIn(query.epoch())) {
+        if (isVotingIn(query.epoch())
+            && (query.jarSha256() == null || listener.hasApplicationJar(query.jarSha256()))) {
           governance.answerQuery(sender, query);
         }
       }

@@ -8,9 +8,10 @@ import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Prefetcher;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
-import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.protocol.state.SchemaTable;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
@@ -83,16 +84,20 @@ public final class ApplicationRuntime {
   }
 
   /** Puts a configuration into effect at the latest block's time, and returns its events. */
-  public List<FeedBatch> applyConfiguration(ApplicationConfiguration configuration) {
+  public List<FeedLeaf> applyConfiguration(ApplicationConfiguration configuration) {
     beginCall();
     instance = createInstance(configuration);
+    SchemaTable.checkUpgrade(
+        SchemaTable.decodeRows(
+            state.listRows(Query.selectAll(SchemaTable.TABLE), Integer.MAX_VALUE)),
+        instance.application.getSchema());
     for (Row row : SchemaTable.encodeRows(instance.application.getSchema())) {
       state.replaceValue(SchemaTable.TABLE, row.getKey(), row.getValue());
     }
     instance.context.beginTransaction(timestampMs, FeedEvent.NO_INDEX, /* canRollBack= */ false);
     instance.application.applyConfiguration(instance.context);
     instance.context.commitTransaction();
-    List<FeedBatch> batches = instance.feeds.flushBatches(timestampMs, state);
+    List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, state);
     endCall();
     return batches;
   }
@@ -149,7 +154,7 @@ public final class ApplicationRuntime {
   }
 
   /** Runs the end-of-block hook as one transaction, and returns the events of the block. */
-  public List<FeedBatch> endBlock() {
+  public List<FeedLeaf> endBlock() {
     beginCall();
     TransactionContext context = instance.context;
     context.beginTransaction(timestampMs, FeedEvent.NO_INDEX, /* canRollBack= */ true);
@@ -160,7 +165,7 @@ public final class ApplicationRuntime {
       reportException(FeedEvent.NO_INDEX, e);
       context.rollBackTransaction();
     }
-    List<FeedBatch> batches = instance.feeds.flushBatches(timestampMs, state);
+    List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, state);
     endCall();
     return batches;
   }

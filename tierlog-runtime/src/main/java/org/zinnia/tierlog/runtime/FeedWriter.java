@@ -10,10 +10,10 @@ import org.zinnia.tierlog.application.BlockContext;
 import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 
 /** Collects events by member, and appends them to the feed accumulators in the state. */
@@ -70,29 +70,40 @@ final class FeedWriter {
   }
 
   /** Ends the batch of each member that has events, and returns the batches in member order. */
-  List<FeedBatch> flushBatches(long timestampMs, MerkleState state) {
-    List<FeedBatch> batches = new ArrayList<>();
+  List<FeedLeaf> flushBatches(long timestampMs, MerkleState state) {
+    List<FeedLeaf> leaves = new ArrayList<>();
     for (int member = 0; member < buffers.length; member++) {
       ByteBuffer buffer = buffers[member];
-      if (buffer != null && buffer.position() > 0) {
-        byte[] events = new byte[buffer.position()];
-        buffer.get(0, events).clear();
-        buffers[member] = buffer.capacity() <= MAX_REUSED_BUFFER_BYTES ? buffer : null;
-        batches.add(new FeedBatch(member, timestampMs, Bytes.wrap(events)));
-        appendBatch(batches.getLast(), state);
+      if (buffer == null || buffer.position() == 0) {
+        continue;
       }
+      byte[] key = FeedBatch.createAccumulatorKey(member);
+      MerkleAccumulator feed =
+          FeedBatch.decodeAccumulator(state.getValue(FeedBatch.ACCUMULATORS, key));
+      for (int start = 0; start < buffer.position(); ) {
+        int end = findBatchEnd(buffer, start);
+        byte[] events = new byte[end - start];
+        buffer.get(start, events);
+        FeedBatch batch = new FeedBatch(member, timestampMs, Bytes.wrap(events));
+        leaves.add(new FeedLeaf(feed, batch, batch.computeLeafHash()));
+        feed = feed.appendLeaf(leaves.getLast().hash());
+        start = end;
+      }
+      state.replaceValue(FeedBatch.ACCUMULATORS, key, feed.toBytes().toArray());
+      buffers[member] = buffer.capacity() <= MAX_REUSED_BUFFER_BYTES ? buffer.clear() : null;
     }
-    return batches;
+    return leaves;
   }
 
-  private static void appendBatch(FeedBatch batch, MerkleState state) {
-    byte[] key = FeedBatch.createAccumulatorKey(batch.member());
-    byte[] value = state.getValue(FeedBatch.ACCUMULATORS, key);
-    MerkleAccumulator previous =
-        value == null
-            ? MerkleAccumulator.EMPTY
-            : Decoder.decodeAll(Bytes.wrap(value), MerkleAccumulator::decode);
-    MerkleAccumulator next = previous.appendLeaf(batch.computeLeafHash());
-    state.replaceValue(FeedBatch.ACCUMULATORS, key, next.toBytes().toArray());
+  /** Returns the end of the last event that fits into a batch from the offset {@code start}. */
+  private static int findBatchEnd(ByteBuffer buffer, int start) {
+    if (buffer.position() - start <= FeedBatch.MAX_BYTES) {
+      return buffer.position();
+    }
+    int end = start;
+    while (FeedEvent.readEndOffset(buffer, end) - start <= FeedBatch.MAX_BYTES) {
+      end = FeedEvent.readEndOffset(buffer, end);
+    }
+    return end;
   }
 }

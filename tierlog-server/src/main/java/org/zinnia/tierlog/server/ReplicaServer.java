@@ -121,6 +121,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
               Runtime.getRuntime().maxMemory());
       EventLoops loops = addResource(new EventLoops(coreCount));
       protocol = new ProtocolThread(loops.getControlLoop(), lifecycle, hooks);
+      ExecutionSupervisor execution =
+          new ExecutionSupervisor(config, epochs, store, protocol, lifecycle);
       transport = new Transport(epochs, self, identity, settings, loops, protocol, hooks);
       // Clients have their own pool, so that they cannot delay a peer that catches up.
       WorkerPool clientReads =
@@ -129,7 +131,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       workers =
           addResource(
               new ReplicaWorkers(
-                  firstEpoch.getGenesis(),
+                  execution,
                   store,
                   protocol,
                   service,
@@ -155,6 +157,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   wallClockMs));
 
       workers.requestExecution();
+      addResource(new BackgroundTask("the application watch", lifecycle, execution::watchJars));
       addResource(
           new BackgroundTask(
               "saving the clock reference",
@@ -244,6 +247,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   @Override
   public Optional<String> findArchiveFailure() {
     return fileCheck.findArchiveFailure();
+  }
+
+  @Override
+  public Optional<String> findApplicationFault() {
+    return workers.findApplicationFault();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
@@ -10,10 +11,8 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.execution.CertifiedState;
-import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.execution.StateTransfer;
-import org.zinnia.tierlog.ledger.SettlementLedger;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
@@ -37,13 +36,13 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final LogService service;
   private final ServerHooks hooks;
   private final IntConsumer misbehaviorPenalty;
-  private final LogExecutor executor;
+  private final ExecutionSupervisor execution;
   private final CoalescingTask syncTask;
   private final CoalescingTask safetySyncTask;
   private final CoalescingTask executionTask;
 
   ReplicaWorkers(
-      Genesis genesis,
+      ExecutionSupervisor execution,
       SegmentStore store,
       ProtocolThread protocol,
       LogService service,
@@ -56,13 +55,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     this.service = service;
     this.hooks = hooks;
     this.misbehaviorPenalty = misbehaviorPenalty;
-    this.executor =
-        new LogExecutor(
-            genesis,
-            store,
-            store,
-            () -> new SettlementLedger(genesis),
-            summary -> protocol.queueEvent(replica -> replica.onExecuted(summary)));
+    this.execution = execution;
     Runnable sync =
         () -> {
           long position = store.sync();
@@ -87,7 +80,16 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   StateTransfer getStateTransfer() {
-    return executor;
+    return execution.getExecutor();
+  }
+
+  Optional<String> findApplicationFault() {
+    return execution.findFault();
+  }
+
+  @Override
+  public boolean hasApplicationJar(Hash jarSha256) {
+    return execution.hasJar(jarSha256);
   }
 
   long getMisbehaviorCount() {
@@ -159,14 +161,14 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     executionThread.close();
     syncThread.close();
     safetySyncThread.close();
-    executor.storeCertifiedState();
+    execution.close();
   }
 
   private void executeBlocks() {
     boolean hasExecuted;
     do {
-      hasExecuted = executor.executeNextBlock();
-      CertifiedState state = executor.getCertifiedState();
+      hasExecuted = execution.executeNextBlock();
+      CertifiedState state = execution.getExecutor().getCertifiedState();
       if (state != null) {
         service.onCertified(state);
       }

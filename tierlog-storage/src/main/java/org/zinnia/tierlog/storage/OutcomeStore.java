@@ -19,7 +19,7 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
@@ -101,7 +101,7 @@ final class OutcomeStore implements OutcomeTransfer {
   public void writeLeaves(MerkleAccumulator previous, List<OutcomeLeaf> leaves) {
     MerkleAccumulator accumulator = previous;
     for (OutcomeLeaf leaf : leaves) {
-      BlockOutcomes block = leaf.outcomes();
+      BlockCodes block = leaf.outcomes();
       SpanOutcomes outcomes = findWritableOutcomes(accumulator.leafCount());
       if (outcomes == null && block != null) {
         outcomes = startOutcomesAt(block.firstIndex(), accumulator);
@@ -260,7 +260,7 @@ final class OutcomeStore implements OutcomeTransfer {
   public List<OutcomeLeaf> readLeaves(long firstIndex, long endIndex, int maxBytes) {
     List<OutcomeLeaf> leaves = new ArrayList<>();
     MerkleNodes nodes = getNodes();
-    BlockOutcomes previous = null;
+    BlockCodes previous = null;
     long byteCount = 0;
     try {
       for (long leafIndex = firstIndex; leafIndex < endIndex; leafIndex++) {
@@ -272,7 +272,7 @@ final class OutcomeStore implements OutcomeTransfer {
         previous =
             codes == null
                 ? null
-                : new BlockOutcomes(
+                : new BlockCodes(
                     previous == null ? readLogSize(leafIndex) : previous.getEndIndex(), codes);
         leaves.add(new OutcomeLeaf(nodes.getNode(0, leafIndex), previous));
       }

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogLeaves;
@@ -60,6 +61,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final List<String> findings;
   private final OutcomeStore outcomes;
   private final SnapshotStore snapshots;
+  private final EventFiles events;
   private final CommittedLog log;
   private final DamageIsolator isolator;
   private final SegmentCheck segmentCheck;
@@ -100,6 +102,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     findings.addAll(new LogRepair(disk, scan).repairLog(options.indexBufferBytes()));
     state = scan.getState();
     startProofs = new StartProofFile(disk);
+    events = new EventFiles(disk);
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex(), scan.getPosition());
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
@@ -425,6 +428,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public EventStore getEventStore() {
+    return events;
+  }
+
+  @Override
   public void appendEngineState(EngineState engineState) {
     appendRecord(new SafetyEntry(state.getSafetyState().withEngineState(engineState)));
   }
@@ -637,6 +645,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public void writeSnapshot(long height, List<Bytes> chunks) {
     sync();
+    events.sync();
     snapshots.writeSnapshot(height, chunks);
     // Opening must not replay the blocks below: damage there would detach all later ones.
     requestCheckpoint();

@@ -13,7 +13,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
@@ -379,7 +379,7 @@ final class SpanOutcomes {
       Hash computed =
           codes == null || logIndex == UNKNOWN_INDEX
               ? null
-              : new BlockOutcomes(logIndex, codes).computeLeafHash();
+              : new BlockCodes(logIndex, codes).computeLeafHash();
       Hash recorded = nodes.findIntactLeaf(leafIndex);
       Hash leaf = recorded == null && entry != null ? computed : recorded;
       nodes.repairNodes(leafIndex, leaf);

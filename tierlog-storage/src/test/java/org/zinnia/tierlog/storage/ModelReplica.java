@@ -30,9 +30,9 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -91,7 +91,7 @@ final class ModelReplica {
   }
 
   static Hash computeOutcomeLeaf(CommittedBlock block) {
-    return new BlockOutcomes(block.runs().getFirst().run().firstIndex(), computeOutcomes(block))
+    return new BlockCodes(block.runs().getFirst().run().firstIndex(), computeOutcomes(block))
         .computeLeafHash();
   }
 

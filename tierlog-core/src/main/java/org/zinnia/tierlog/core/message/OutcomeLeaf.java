@@ -5,12 +5,12 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 
 /** A leaf of the outcome accumulator, with its {@code outcomes} unless they are lost. */
-public record OutcomeLeaf(Hash hash, @Nullable BlockOutcomes outcomes) implements Encodable {
+public record OutcomeLeaf(Hash hash, @Nullable BlockCodes outcomes) implements Encodable {
   public static OutcomeLeaf decode(Decoder in) {
-    BlockOutcomes outcomes = in.readOptional(BlockOutcomes::decode);
+    BlockCodes outcomes = in.readOptional(BlockCodes::decode);
     return new OutcomeLeaf(
         outcomes == null ? Hash.decode(in) : outcomes.computeLeafHash(), outcomes);
   }

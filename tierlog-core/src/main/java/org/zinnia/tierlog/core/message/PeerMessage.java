@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
@@ -383,7 +384,7 @@ public sealed interface PeerMessage extends Encodable {
   record ReplyDelivery(long height, Bytes signature) implements PeerMessage {}
 
   /** Asks a replica to confirm that it votes in {@code epoch}. One that does not stays silent. */
-  record ReadinessQuery(long epoch) implements PeerMessage {}
+  record ReadinessQuery(long epoch, @Nullable Hash jarSha256) implements PeerMessage {}
 
   /**
    * Answers a {@link ReadinessQuery}. Nothing proves it.

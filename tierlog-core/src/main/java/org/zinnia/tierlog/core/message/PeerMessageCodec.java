@@ -29,6 +29,7 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -101,7 +102,8 @@ public final class PeerMessageCodec {
           out.writeByte(GOVERNANCE_REPORT).write(m.engine()).write(m.record());
       case PeerMessage.PromotionRequest m ->
           out.writeByte(PROMOTION_REQUEST).write(m.engine()).write(m.promotion());
-      case PeerMessage.ReadinessQuery m -> out.writeByte(READINESS_QUERY).writeLong(m.epoch());
+      case PeerMessage.ReadinessQuery m ->
+          out.writeByte(READINESS_QUERY).writeLong(m.epoch()).writeOptional(m.jarSha256());
       case PeerMessage.ReadinessReply m ->
           out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
       case PeerMessage.ClockQuery m -> out.writeByte(CLOCK_QUERY).writeLong(m.sentAtMs());
@@ -194,7 +196,8 @@ public final class PeerMessageCodec {
           new PeerMessage.GovernanceReport(EngineId.decode(in), GovernanceRecord.decode(in));
       case PROMOTION_REQUEST ->
           new PeerMessage.PromotionRequest(EngineId.decode(in), Promotion.decode(in));
-      case READINESS_QUERY -> new PeerMessage.ReadinessQuery(in.readLong());
+      case READINESS_QUERY ->
+          new PeerMessage.ReadinessQuery(in.readLong(), in.readOptional(Hash::decode));
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
       case CLOCK_QUERY -> new PeerMessage.ClockQuery(in.readLong());
       case CLOCK_REPLY -> new PeerMessage.ClockReply(in.readLong(), in.readLong());

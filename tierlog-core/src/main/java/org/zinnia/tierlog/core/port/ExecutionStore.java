@@ -62,6 +62,8 @@ public interface ExecutionStore {
 
   OutcomeTransfer getOutcomeTransfer();
 
+  EventStore getEventStore();
+
   /** Makes all recorded outcomes durable. */
   void syncOutcomes();
 

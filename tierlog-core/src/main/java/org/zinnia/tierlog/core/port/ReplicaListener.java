@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
 /**
@@ -59,6 +60,11 @@ public interface ReplicaListener {
   /** Returns a meter of the percentage of the CPUs' time that was busy since its own last call. */
   default Supplier<OptionalInt> createCpuMeter() {
     return OptionalInt::empty;
+  }
+
+  /** Returns whether the application jar with that hash is installed. */
+  default boolean hasApplicationJar(Hash jarSha256) {
+    return true;
   }
 
   /** Reports that {@code evidence} has shown a trusted data directory to be old. */

@@ -16,14 +16,14 @@ import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
+import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.CheckpointProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
@@ -145,7 +145,7 @@ public final class ProofBuilder {
   public BlockOutcomesProof proveOutcomes(long index, StateSummary summary) {
     long height = findHeight(index);
     return new BlockOutcomesProof(
-        new BlockOutcomes(
+        new BlockCodes(
             blocks.getBlock(height).getRun(0).firstIndex(), executionStore.readOutcomes(height)),
         executionStore.proveOutcomes(height, summary.block().height()));
   }

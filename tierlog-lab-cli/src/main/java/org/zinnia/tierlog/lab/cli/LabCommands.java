@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.zinnia.tierlog.cli.LabExtension;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
-import org.zinnia.tierlog.protocol.cluster.Genesis;
 
 /** The lab's part of the command line, which {@code tierlog} loads as a service. */
 public final class LabCommands implements LabExtension {
@@ -21,8 +20,8 @@ public final class LabCommands implements LabExtension {
   }
 
   @Override
-  public Genesis readGenesis(Path labDirectory) throws IOException {
-    return LabDirectory.open(labDirectory).getGenesis();
+  public Path resolveGenesisFile(Path labDirectory) throws IOException {
+    return LabDirectory.open(labDirectory).getGenesisFile();
   }
 
   @Override

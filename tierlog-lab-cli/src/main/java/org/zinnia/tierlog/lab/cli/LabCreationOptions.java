@@ -3,12 +3,10 @@ package org.zinnia.tierlog.lab.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
-import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -67,11 +65,7 @@ final class LabCreationOptions {
       description = "Ledger accounts (default: 1000, but 100000 in all at most).")
   @Nullable Integer accountsPerMember;
 
-  @Option(
-      names = "--app-setting",
-      paramLabel = "NAME=VALUE",
-      description = "A setting of the ledger, such as default_currency=EUR. Repeatable.")
-  Map<String, String> applicationSettings = new TreeMap<>();
+  @Mixin ApplicationOptions application = new ApplicationOptions();
 
   @Option(
       names = "--cores-per-replica",
@@ -101,6 +95,6 @@ final class LabCreationOptions {
         coresPerReplica,
         basePort,
         hosts,
-        applicationSettings.isEmpty() ? null : new ApplicationSpec(applicationSettings));
+        application.readApplication());
   }
 }

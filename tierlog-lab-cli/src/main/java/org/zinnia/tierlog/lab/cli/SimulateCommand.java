@@ -7,8 +7,11 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.cli.ExitCodes;
 import org.zinnia.tierlog.cli.Output;
+import org.zinnia.tierlog.lab.cluster.LabApplication;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.Campaign;
 import org.zinnia.tierlog.lab.simulation.RunResult;
@@ -78,6 +81,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Print every event of one run to standard error.")
   boolean isTraced;
 
+  @Mixin ApplicationOptions applicationOptions = new ApplicationOptions();
   @Mixin Output output;
 
   @Override
@@ -95,7 +99,7 @@ final class SimulateCommand implements Callable<Integer> {
             hasGovernance,
             hasDiskLoss);
     Campaign.Summary summary =
-        new Campaign(overrides, isTraced ? output::printProgress : null)
+        new Campaign(overrides, isTraced ? output::printProgress : null, loadApplication())
             .runSeeds(
                 firstSeed,
                 runCount,
@@ -105,6 +109,18 @@ final class SimulateCommand implements Callable<Integer> {
                         () -> "finished %,d of %,d runs".formatted(count, runCount)));
     output.printResult(summary, () -> formatSummary(summary));
     return summary.failures().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  private @Nullable ApplicationFactory loadApplication() throws IOException {
+    LabApplication application = applicationOptions.readApplication();
+    if (application == null) {
+      return null;
+    }
+    ApplicationFactory factory =
+        application.loadFactory(Objects.requireNonNullElse(memberCount, Limits.MIN_MEMBERS));
+    return configuration ->
+        factory.createApplication(
+            new ApplicationConfiguration(configuration.members(), application.settings()));
   }
 
   private String formatSummary(Campaign.Summary summary) {
@@ -129,7 +145,7 @@ final class SimulateCommand implements Callable<Integer> {
     RunResult.Failure failure = Objects.requireNonNull(result.failure());
     return String.format(
         Locale.ROOT,
-        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s%s --trace%n",
+        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s%s%s --trace%n",
         result.seed(),
         failure.invariant(),
         result.simulatedMs(),
@@ -140,7 +156,8 @@ final class SimulateCommand implements Callable<Integer> {
         committeeCount == null ? "" : " --committees " + committeeCount,
         networkFile == null ? "" : " --network " + networkFile,
         hasGovernance ? " --governance" : "",
-        hasDiskLoss ? " --disk-loss" : "");
+        hasDiskLoss ? " --disk-loss" : "",
+        applicationOptions.formatOptions());
   }
 
   private static String formatDistribution(String label, Campaign.Distribution times) {

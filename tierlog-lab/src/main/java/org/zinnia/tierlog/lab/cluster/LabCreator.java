@@ -11,18 +11,12 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.application.ApplicationConfiguration;
-import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
-import org.zinnia.tierlog.ledger.settlement.SettlementFactory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
-import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
@@ -32,6 +26,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -53,7 +48,7 @@ public final class LabCreator {
   private final int memberCount;
   private final int committeeCount;
   private final int accountCount;
-  private final ApplicationSpec application;
+  private final LabApplication application;
   private final LabSettings settings;
   private final Parameters parameters;
 
@@ -76,13 +71,8 @@ public final class LabCreator {
             options.accountsPerMember(),
             Math.min(MAX_DEFAULT_ACCOUNTS_PER_MEMBER, DEFAULT_TOTAL_ACCOUNTS / memberCount));
     Checks.checkRange("--accounts-per-member", accountCount, 1, 1 << 24);
-    application = requireNonNullElse(options.application(), ApplicationSpec.DEFAULT);
-    MemberInfo anyMember = new MemberInfo("lab", true, List.of(), Map.of());
-    new SettlementFactory()
-        .checkConfiguration(
-            null,
-            new ApplicationConfiguration(
-                Collections.nCopies(memberCount, anyMember), application.settings()));
+    application = requireNonNullElse(options.application(), LabApplication.DEFAULT);
+    application.loadFactory(memberCount);
     if (options.basePort() != null) {
       Checks.checkRange(
           "--base-port", options.basePort(), 1024, 65_536 - PORTS_PER_MEMBER * memberCount);
@@ -162,7 +152,12 @@ public final class LabCreator {
     Hash seed = Hash.compute(Bytes.encodeUtf8("lab seed " + settings.seed()));
     GenesisFile.write(
         root.resolve(LabDirectory.GENESIS_FILE),
-        new Genesis("lab", seed, committeeCount, parameters, members).withApplication(application));
+        new Genesis("lab", seed, committeeCount, parameters, members)
+            .withApplication(application.createSpec()));
+    if (application.jar() != null) {
+      ApplicationDirectory.resolveBeside(root.resolve(LabDirectory.GENESIS_FILE))
+          .installJar(application.jar());
+    }
     Json.writeFile(root.resolve(LabDirectory.SETTINGS_FILE), settings);
   }
 

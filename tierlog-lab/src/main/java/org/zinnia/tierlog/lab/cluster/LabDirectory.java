@@ -16,7 +16,7 @@ import org.zinnia.tierlog.protocol.json.Json;
 /** An existing lab: its settings, its genesis and the paths of its files. Immutable. */
 public final class LabDirectory {
   static final String SETTINGS_FILE = "lab.json";
-  static final String GENESIS_FILE = "genesis.json";
+  public static final String GENESIS_FILE = "genesis.json";
 
   private final Path root;
   private final LabSettings settings;

@@ -28,7 +28,7 @@ public record LabOptions(
     @Nullable Double coresPerReplica,
     @Nullable Integer basePort,
     List<String> hosts,
-    @Nullable ApplicationSpec application) {
+    @Nullable LabApplication application) {
   /** Returns the options of a lab on this machine with all other defaults. */
   public static LabOptions createLocal(
       int memberCount, int committeeCount, NetworkProfile network) {
@@ -68,8 +68,19 @@ public record LabOptions(
         "--accounts-per-member",
         accountsPerMember,
         genesis.members().getFirst().accountCount());
-    checkOption(
-        lab, "--app-setting", application, Configuration.createFirst(genesis).application());
+    if (application != null) {
+      ApplicationSpec pinned = Configuration.createFirst(genesis).application();
+      checkOption(
+          lab,
+          "--application",
+          application.jar() == null ? null : application.createSpec().formatJar(),
+          pinned.formatJar());
+      checkOption(
+          lab,
+          "--app-setting",
+          application.settings().isEmpty() ? null : application.settings(),
+          pinned.settings());
+    }
     checkOption(lab, "--cores-per-replica", coresPerReplica, settings.coresPerReplica());
     checkOption(lab, "--base-port", basePort, genesis.members().getFirst().peerAddress().port());
     Checks.checkArgument(

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.liar;
 import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.storage.Disk;
 
 /** What differs between a liar in a lab process and one in the simulator. */
@@ -15,6 +16,10 @@ public interface LiarEnvironment {
 
   /** Returns an empty disk, and discards the one returned before. */
   Disk createTwinDisk();
+
+  default ApplicationLoader createApplicationLoader() {
+    return ApplicationLoader.NONE;
+  }
 
   /** Called on any thread. */
   void onDeviation(Deviation deviation);

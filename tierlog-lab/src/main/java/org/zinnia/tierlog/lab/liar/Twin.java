@@ -23,6 +23,7 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
@@ -57,10 +58,15 @@ final class Twin extends Behavior implements ReplicaListener {
     Disk disk = context.getEnvironment().createTwinDisk();
     SegmentStore.format(disk, firstEpoch.getClusterId(), self);
     this.store = SegmentStore.open(disk, firstEpoch.getClusterId(), self, StoreOptions.DEFAULT);
+    ApplicationLoader applications = context.getEnvironment().createApplicationLoader();
     StepClock clock = context.getClock();
     this.executor =
         new LogExecutor(
-            genesis, store, store, () -> new SettlementLedger(genesis), this::onExecuted);
+            genesis,
+            store,
+            store,
+            () -> new SettlementLedger(genesis, applications),
+            this::onExecuted);
     Network secondSide = (members, message) -> sendToSide(true, members, message);
     this.second =
         new Replica(

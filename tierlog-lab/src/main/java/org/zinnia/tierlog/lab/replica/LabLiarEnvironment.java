@@ -17,6 +17,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 
@@ -54,6 +56,11 @@ final class LabLiarEnvironment implements LiarEnvironment {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public ApplicationLoader createApplicationLoader() {
+    return ApplicationDirectory.resolveBeside(labRoot.resolve(LabDirectory.GENESIS_FILE));
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 
 /** Runs a range of seeds on several threads. Its summary does not depend on the thread count. */
@@ -25,6 +26,7 @@ public final class Campaign {
 
   private final Scenario.Overrides overrides;
   private final @Nullable Consumer<String> trace;
+  private final @Nullable ApplicationFactory application;
 
   // Guarded by this.
   private final NavigableMap<Long, RunResult> failures = new TreeMap<>();
@@ -94,6 +96,15 @@ public final class Campaign {
   }
 
   public Campaign(Scenario.Overrides overrides, @Nullable Consumer<String> trace) {
+    this(overrides, trace, null);
+  }
+
+  /** Runs {@code application}, unless it is null, instead of the built-in ledger. */
+  public Campaign(
+      Scenario.Overrides overrides,
+      @Nullable Consumer<String> trace,
+      @Nullable ApplicationFactory application) {
+    this.application = application;
     this.overrides = overrides;
     this.trace = trace;
   }
@@ -113,8 +124,12 @@ public final class Campaign {
           for (long offset = startedCount.getAndIncrement();
               offset < seedCount;
               offset = startedCount.getAndIncrement()) {
-            addResult(
-                new Simulation(Scenario.draw(firstSeed + offset, overrides), trace).runScenario());
+            Simulation simulation =
+                new Simulation(Scenario.draw(firstSeed + offset, overrides), trace);
+            if (application != null) {
+              simulation.setApplication(application);
+            }
+            addResult(simulation.runScenario());
             progress.accept(finishedCount.incrementAndGet());
           }
           return true;

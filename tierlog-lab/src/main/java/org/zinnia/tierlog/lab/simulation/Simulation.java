@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationFactory;
+import org.zinnia.tierlog.execution.ApplicationMachine;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
@@ -16,6 +18,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.InvariantViolation;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
 /**
  * Runs one scenario: a cold start, a period of faults, healing, and then the demand for progress.
@@ -48,6 +51,14 @@ public final class Simulation {
         && !scenario.cluster().hasGovernance()) {
       cluster.addObserver(new NoViewChange());
     }
+  }
+
+  /** Makes every replica run {@code application} instead of the built-in ledger. */
+  void setApplication(ApplicationFactory application) {
+    cluster.setLedgerDecorator(
+        _ ->
+            new ApplicationMachine(
+                _ -> application, cluster.getEpoch(0).getConfiguration(), StateSnapshot.EMPTY));
   }
 
   public RunResult runScenario() {

@@ -39,7 +39,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 import org.zinnia.tierlog.replica.Replica;
@@ -182,15 +182,15 @@ final class RepairCluster {
 
   /** Keeps the true hash, and changes either the codes or their log index. */
   private static OutcomeLeaf forgeOutcomes(OutcomeLeaf leaf, RandomGenerator random) {
-    BlockOutcomes outcomes = leaf.outcomes();
+    BlockCodes outcomes = leaf.outcomes();
     if (outcomes == null) {
       return leaf;
     }
     return new OutcomeLeaf(
         leaf.hash(),
         random.nextBoolean()
-            ? new BlockOutcomes(outcomes.firstIndex() + 1, outcomes.codes())
-            : new BlockOutcomes(outcomes.firstIndex(), forgeCodes(outcomes.codes())));
+            ? new BlockCodes(outcomes.firstIndex() + 1, outcomes.codes())
+            : new BlockCodes(outcomes.firstIndex(), forgeCodes(outcomes.codes())));
   }
 
   private static Bytes forgeCodes(Bytes codes) {

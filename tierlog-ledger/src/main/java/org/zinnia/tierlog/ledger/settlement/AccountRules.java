@@ -29,9 +29,8 @@ final class AccountRules {
     }
     state.putLong(LedgerTables.MEMBERS, member, 0);
     Map<String, String> attributes = info.attributes();
-    int accountCount =
-        Integer.parseInt(attributes.getOrDefault(SettlementFactory.ACCOUNT_COUNT, "0"));
-    long balance = Long.parseLong(attributes.getOrDefault(SettlementFactory.OPENING_BALANCE, "0"));
+    int accountCount = Integer.parseInt(attributes.getOrDefault(MemberInfo.ACCOUNT_COUNT, "0"));
+    long balance = Long.parseLong(attributes.getOrDefault(MemberInfo.OPENING_BALANCE, "0"));
     AccountRow account = new AccountRow(false, AccountRow.DEFAULT_CURRENCY, balance);
     for (int index = 0; index < accountCount; index++) {
       Balances.writeAccount(state, LedgerTables.createAccountKey(member, index), account);

@@ -27,12 +27,11 @@ final class SettlementApplication implements Application {
 
   static {
     for (Outcome outcome : EnumSet.complementOf(EnumSet.of(Outcome.APPLICATION_ERROR))) {
-      OUTCOME_CODES[outcome.getCode()] =
-          new OutcomeCode(outcome.getCode(), outcome.formatName(), outcome.isRejection());
+      OUTCOME_CODES[outcome.getCode()] = outcome.toOutcomeCode();
     }
   }
 
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       new Schema(
           Stream.of(OUTCOME_CODES).filter(Objects::nonNull).toList(),
           List.of(LedgerEvents.EXECUTED, LedgerEvents.RESERVATION_EXPIRED),

@@ -4,16 +4,16 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Application;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
+import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 
 /** The entry point of the settlement application. */
 public final class SettlementFactory implements ApplicationFactory {
-  /** The member attribute with the number of accounts that the member gets when it joins. */
-  public static final String ACCOUNT_COUNT = "account_count";
 
-  /** The member attribute with the first balance of each, in the default currency. */
-  public static final String OPENING_BALANCE = "opening_balance";
+  public static Schema getSchema() {
+    return SettlementApplication.SCHEMA;
+  }
 
   @Override
   public Application createApplication(ApplicationConfiguration configuration) {

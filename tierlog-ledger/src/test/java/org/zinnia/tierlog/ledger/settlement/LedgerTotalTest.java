@@ -25,7 +25,7 @@ import org.zinnia.tierlog.runtime.state.StateSnapshot;
 class LedgerTotalTest {
   private static final CurrencyCode EUR = CurrencyCode.parse("EUR");
   private static final Map<String, String> ATTRIBUTES =
-      Map.of(SettlementFactory.ACCOUNT_COUNT, "1", SettlementFactory.OPENING_BALANCE, "9000000");
+      Map.of(MemberInfo.ACCOUNT_COUNT, "1", MemberInfo.OPENING_BALANCE, "9000000");
   private static final ApplicationConfiguration CONFIGURATION =
       new ApplicationConfiguration(
           Collections.nCopies(4, new MemberInfo("bank", true, List.of(), ATTRIBUTES)),

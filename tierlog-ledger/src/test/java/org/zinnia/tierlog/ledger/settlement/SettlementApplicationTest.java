@@ -51,7 +51,7 @@ class SettlementApplicationTest {
 
   private static ApplicationConfiguration createConfiguration(Map<String, String> settings) {
     Map<String, String> attributes =
-        Map.of(SettlementFactory.ACCOUNT_COUNT, "1", SettlementFactory.OPENING_BALANCE, "100000");
+        Map.of(MemberInfo.ACCOUNT_COUNT, "1", MemberInfo.OPENING_BALANCE, "100000");
     return new ApplicationConfiguration(
         Collections.nCopies(2, new MemberInfo("bank", true, List.of(), attributes)), settings);
   }

@@ -64,8 +64,8 @@ class SettlementPropertyTest {
   private ApplicationConfiguration createConfiguration() {
     Map<String, String> attributes =
         Map.of(
-            SettlementFactory.ACCOUNT_COUNT, Integer.toString(OPENING_ACCOUNT_COUNT),
-            SettlementFactory.OPENING_BALANCE, Long.toString(OPENING_BALANCE));
+            MemberInfo.ACCOUNT_COUNT, Integer.toString(OPENING_ACCOUNT_COUNT),
+            MemberInfo.OPENING_BALANCE, Long.toString(OPENING_BALANCE));
     return new ApplicationConfiguration(
         IntStream.range(0, memberCount)
             .mapToObj(

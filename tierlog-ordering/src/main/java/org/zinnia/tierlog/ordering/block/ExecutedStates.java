@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
@@ -21,6 +22,11 @@ public final class ExecutedStates {
 
   private long firstSkippedHeight;
 
+  /**
+   * Below this, a digest may be of an application that a {@link RetroactiveUpgrade} has replaced.
+   */
+  private long minValidHeight;
+
   /** Takes the value of {@code StateTransfer.getFirstSkippedHeight}. */
   public void setFirstSkippedHeight(long height) {
     firstSkippedHeight = height;
@@ -35,7 +41,7 @@ public final class ExecutedStates {
       resumedHeight = summary.block().height();
     }
     executedHeight = summary.block().height();
-    if (executedHeight > certifiedHeight) {
+    if (executedHeight > certifiedHeight && executedHeight >= minValidHeight) {
       digestsByHeight.put(executedHeight, summary.computeDigest());
     }
   }
@@ -43,6 +49,10 @@ public final class ExecutedStates {
   public void onCommitted(Checkpoint checkpoint) {
     certifiedHeight = checkpoint.executedHeight();
     digestsByHeight.headMap(certifiedHeight, true).clear();
+    if (RetroactiveUpgrade.findIn(checkpoint) != null) {
+      minValidHeight = checkpoint.height();
+      digestsByHeight.headMap(minValidHeight).clear();
+    }
   }
 
   /** Returns the height of the latest summary. */

@@ -1,14 +1,19 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * What the genesis or a governance record fixes for the application, from {@link
@@ -16,8 +21,16 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param settings text that only the application interprets. It is printable ASCII, so that members
  *     can read what they sign without the application's code.
+ * @param jarSha256 the hash of the application's jar, or null for the built-in ledger
+ * @param retroactive whether its governance record also applies it to every block whose execution
+ *     is not certified yet. That replaces an application which has stopped execution.
  */
-public record ApplicationSpec(Map<String, String> settings) implements Encodable {
+public record ApplicationSpec(
+    Map<String, String> settings,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Hash jarSha256,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean retroactive)
+    implements Encodable {
   private static final int MAX_SETTING_COUNT = 1024;
   private static final int MAX_TEXT_BYTES = 1024;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
@@ -42,7 +55,34 @@ public record ApplicationSpec(Map<String, String> settings) implements Encodable
         });
   }
 
+  /** Creates a spec of the built-in ledger. */
+  public ApplicationSpec(Map<String, String> settings) {
+    this(settings, null, false);
+  }
+
   static ApplicationSpec decode(Decoder decoder) {
+    ApplicationSpec extended =
+        decoder.readExtension(
+            in -> {
+              Hash jarSha256 = in.readOptional(Hash::decode);
+              boolean retroactive = in.readBoolean();
+              return new ApplicationSpec(decodeSettings(in), jarSha256, retroactive);
+            });
+    Checks.checkArgument(
+        extended == null || extended.hasExtension(), "the application's extension is empty");
+    return extended == null ? new ApplicationSpec(decodeSettings(decoder)) : extended;
+  }
+
+  /** Names the application for an operator. */
+  public String formatJar() {
+    return jarSha256 == null ? "the built-in ledger" : "the jar with SHA-256 " + jarSha256.toHex();
+  }
+
+  private boolean hasExtension() {
+    return jarSha256 != null || retroactive;
+  }
+
+  private static Map<String, String> decodeSettings(Decoder decoder) {
     NavigableMap<String, String> settings = new TreeMap<>();
     for (int count = decoder.readLength("setting count", MAX_SETTING_COUNT); count > 0; count--) {
       String name = decoder.readString(MAX_TEXT_BYTES);
@@ -50,11 +90,14 @@ public record ApplicationSpec(Map<String, String> settings) implements Encodable
           settings.ceilingKey(name) == null, "the setting names are not in ascending order");
       settings.put(name, decoder.readString(MAX_TEXT_BYTES));
     }
-    return new ApplicationSpec(settings);
+    return settings;
   }
 
   @Override
   public void encode(Encoder encoder) {
+    encoder.writeExtension(
+        hasExtension() ? this : null,
+        (out, _) -> out.writeOptional(jarSha256).writeBoolean(retroactive));
     encoder.writeList(
         settings.entrySet(),
         (out, setting) -> out.writeString(setting.getKey()).writeString(setting.getValue()));

@@ -3,8 +3,7 @@ package org.zinnia.tierlog.protocol.proof;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 
 /**
  * Splits a block's outcomes into answers of {@code GetOutcomes}, since they may exceed a message.
@@ -25,8 +24,8 @@ public final class OutcomePages {
     Bytes codes = proof.outcomes().codes();
     Checks.checkRange("code_offset", codeOffset, 0, codes.getLength() - 1L);
     int remainingCount = codes.getLength() - codeOffset;
-    BlockOutcomes page =
-        new BlockOutcomes(
+    BlockCodes page =
+        new BlockCodes(
             proof.outcomes().firstIndex(),
             codes.slice(codeOffset, Math.min(remainingCount, CODES_PER_PAGE)));
     return state.toBuilder()

@@ -4,8 +4,6 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
@@ -20,18 +18,19 @@ public record OutcomeProof(OrderCertificate order, StateSummary summary, BlockOu
   }
 
   /**
-   * Returns the outcome of the instruction at {@code index}. The caller verifies {@code order}.
+   * Returns the outcome code of the instruction at {@code index}. The caller verifies {@code
+   * order}.
    *
    * @throws InvalidProofException if this proof does not show it
    */
-  public Outcome verifyOutcome(long index) {
+  public int verifyOutcome(long index) {
     checkSummary(summary, order.checkpoint());
     InvalidProofException.checkProof(
         block.computeOutcomeRoot().equals(summary.outcomeRoot()),
         "the outcomes do not lead to the certified outcome root");
     InvalidProofException.checkProof(
         block.outcomes().containsIndex(index), "the outcomes omit index %d", index);
-    return block.outcomes().getOutcome(index);
+    return block.outcomes().getCode(index);
   }
 
   /** Throws {@link InvalidProofException} unless {@code checkpoint} certifies {@code summary}. */

@@ -3,6 +3,8 @@ package org.zinnia.tierlog.protocol.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -23,12 +25,30 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * @param encodedEvents the concatenated {@link FeedEvent}s
  */
 public record FeedBatch(int member, long timestampMs, Bytes encodedEvents) implements Encodable {
+  /** The limit on {@code encodedEvents}. A block with more has several batches for the member. */
+  public static final int MAX_BYTES = 256 << 10;
+
   /** Each member's encoded accumulator. A member without events has no row. */
   public static final Table ACCUMULATORS = new Table(Schema.MAX_ID + 2, "feeds", Integer.BYTES + 1);
 
   /** The constant last byte gives each accumulator a page of its own. */
   public static byte[] createAccumulatorKey(int member) {
     return ByteBuffer.allocate(ACCUMULATORS.keyBytes()).putInt(member).array();
+  }
+
+  public static Query selectAccumulator(int member) {
+    return Query.selectKey(ACCUMULATORS, createAccumulatorKey(member));
+  }
+
+  /** Decodes the value of a member's row, which is null if there is none. */
+  public static MerkleAccumulator decodeAccumulator(byte @Nullable [] value) {
+    return value == null
+        ? MerkleAccumulator.EMPTY
+        : Decoder.decodeAll(Bytes.wrap(value), MerkleAccumulator::decode);
+  }
+
+  public static FeedBatch decode(Decoder decoder) {
+    return new FeedBatch(decoder.readInt(), decoder.readLong(), decoder.readBytes(MAX_BYTES));
   }
 
   public List<FeedEvent> decodeEvents() {

@@ -25,6 +25,13 @@ public record FeedEvent(long index, int typeId, Bytes payload) {
     }
   }
 
+  /** Returns the offset that follows the event at {@code offset}. */
+  public static int readEndOffset(ByteBuffer buffer, int offset) {
+    return offset
+        + HEADER_BYTES
+        + Short.toUnsignedInt(buffer.getShort(offset + HEADER_BYTES - Short.BYTES));
+  }
+
   static FeedEvent decode(Decoder decoder) {
     ByteBuffer header = decoder.readFixedBytes(HEADER_BYTES).asByteBuffer();
     return new FeedEvent(

@@ -3,18 +3,24 @@ package org.zinnia.tierlog.protocol.state;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.application.OutcomeCode;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /**
- * The table in which the runtime certifies an application's {@link Schema}. An upgrade adds and
- * replaces rows but removes none, so old outcomes and events keep their names.
+ * The table in which the runtime certifies an application's {@link Schema}. An upgrade adds rows
+ * but changes none, so old outcomes and events keep their names.
  *
  * <pre>
  * key:   kind (1) | id (1)
@@ -49,6 +55,49 @@ public final class SchemaTable {
     Bytes value =
         new Encoder().writeByte(parameter).writeFixedBytes(Bytes.encodeUtf8(name)).toBytes();
     return new Row(new byte[] {kind, (byte) id}, value.toArray());
+  }
+
+  /** Rejects a schema that would give old receipts, events or rows another meaning. */
+  public static void checkUpgrade(Schema earlier, Schema next) {
+    checkDeclarations(earlier.outcomes(), next.outcomes(), OutcomeCode::code, OutcomeCode::name);
+    checkDeclarations(earlier.eventTypes(), next.eventTypes(), EventType::id, EventType::name);
+    checkDeclarations(earlier.tables(), next.tables(), Table::id, Table::name);
+  }
+
+  private static <T> void checkDeclarations(
+      List<T> earlier, List<T> next, ToIntFunction<T> getId, Function<T, String> getName) {
+    for (T before : earlier) {
+      for (T after : next) {
+        Checks.checkArgument(
+            after.equals(before)
+                || (getId.applyAsInt(after) != getId.applyAsInt(before)
+                    && !getName.apply(after).equals(getName.apply(before))),
+            "the schema declares %s, but an earlier version declared %s; expected a new id and a new name",
+            after,
+            before);
+      }
+    }
+  }
+
+  /** Returns the query whose proof {@link #verifyOutcome} takes. */
+  public static Query selectOutcomes() {
+    return Query.selectPrefix(TABLE, new byte[] {OUTCOME_KIND});
+  }
+
+  /**
+   * Returns the declaration of {@code code} in the state with {@code applicationDigest}.
+   *
+   * @throws InvalidProofException if {@code proof} does not show one
+   */
+  public static OutcomeCode verifyOutcome(StateProof proof, int code, Hash applicationDigest) {
+    if (code == OutcomeCode.APPLICATION_ERROR.code()) {
+      return OutcomeCode.APPLICATION_ERROR;
+    }
+    List<Row> rows =
+        proof.verifyAllRows(
+            Query.selectKey(TABLE, new byte[] {OUTCOME_KIND, (byte) code}), applicationDigest);
+    InvalidProofException.checkProof(!rows.isEmpty(), "the schema has no outcome code %d", code);
+    return decodeRows(rows).outcomes().getFirst();
   }
 
   /** Decodes all rows of the table, which the caller has verified. */

@@ -18,12 +18,8 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.BalancePage;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
-import org.zinnia.tierlog.protocol.ledger.proof.BalancePageProof;
 import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -113,13 +109,11 @@ class ProofFuzzTest {
   @Test
   void stateProofsAndBundlesDecodeCanonicallyOrNotAtAll() {
     MerkleProof path = runTree.proveLeaf(2);
-    BalancePage page = new BalancePage(new AccountId(1, 0), List.of(5L, 0L, 7L));
-    BlockOutcomes outcomes = new BlockOutcomes(9, Bytes.wrap(new byte[6]));
+
+    BlockCodes outcomes = new BlockCodes(9, Bytes.wrap(new byte[6]));
     StateSummary summary =
         new StateSummary(new ProposalRef(4, Hash.ZERO), 9, 1, Hash.ZERO, Hash.ZERO, Hash.ZERO);
 
-    MutationFuzzer.assertDecoderIsTotal(
-        List.of(new BalancePageProof(page, path)), BalancePageProof::decode);
     MutationFuzzer.assertDecoderIsTotal(
         List.of(new BlockOutcomesProof(outcomes, path)), BlockOutcomesProof::decode);
     MutationFuzzer.assertDecoderIsTotal(List.of(summary), StateSummary::decode);

@@ -3,7 +3,6 @@ package org.zinnia.tierlog.replica.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -32,14 +31,13 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
  * Recomputes a log from its batches and compares it with what quorums have certified: each block's
@@ -61,13 +59,15 @@ public final class Auditor {
     }
   }
 
+  /** While execution was stopped for longer, a waiting block retains only its checkpoint. */
+  private static final int MAX_RESUMABLE_LAG_BLOCKS = 64;
+
   private final Function<List<Bytes>, Stream<Bytes>> batchStreamer;
   private final Epoch firstEpoch;
   private final ExecutionState state;
   private final StreamCounters counters = new StreamCounters(Map.of());
 
-  /** The computed digests from the last certified one on, by height. */
-  private final NavigableMap<Long, Hash> stateDigests = new TreeMap<>();
+  private final CertifiedExecution execution;
 
   private final List<Checkpoint> boundaries = new ArrayList<>();
   private @Nullable AuditState lastState;
@@ -86,6 +86,7 @@ public final class Auditor {
     this.batchStreamer = batchStreamer;
     this.firstEpoch = firstEpoch;
     this.state = new ExecutionState(firstEpoch.getGenesis(), machine);
+    this.execution = new CertifiedExecution(state);
     this.end = EpochStart.createAtTip(firstEpoch, RecoveredState.EMPTY.tip(), List.of());
   }
 
@@ -105,7 +106,7 @@ public final class Auditor {
       epoch = epoch.createNext(boundary);
     }
     boundaries.addAll(saved.boundaries());
-    stateDigests.putAll(saved.stateDigests());
+    execution.getStateDigests().putAll(saved.stateDigests());
     counters.advance(state.restoreChunks(saved.executedState().get(), epoch.getConfiguration()));
     end =
         EpochStart.createAtTip(
@@ -228,16 +229,6 @@ public final class Auditor {
       if (missingCheckpoint != null && checkpoint.height() >= missingCheckpoint.height()) {
         missingCheckpoint = null;
       }
-      if (block.getHeight() % StateSummary.INTERVAL_BLOCKS == 0) {
-        lastState =
-            new AuditState(
-                epoch.getClusterId(),
-                List.copyOf(boundaries),
-                block,
-                log.accumulator(),
-                new TreeMap<>(stateDigests),
-                state.captureChunks(block.proposal().getRef()));
-      }
     }
     end =
         EpochStart.createAtTip(
@@ -351,25 +342,35 @@ public final class Auditor {
                                 VerifiedBundle::getBundle,
                                 (first, _) -> first)))
             .toList();
-    state.executeBlock(
-        checkpoint,
-        visitor -> {
-          for (StoredRun run : log.runs()) {
-            int batchIndex = getSourceIndex(log, run);
-            visitor.accept(
-                run.run(),
-                Objects.requireNonNull(bundlesByBatch.get(batchIndex).get(run.run().bundle())));
-          }
-        });
-    if (block.getHeight() % StateSummary.INTERVAL_BLOCKS == 0) {
-      stateDigests.put(
-          block.getHeight(), state.computeSummary(block.proposal().getRef()).computeDigest());
-    }
+    ExecutionState.RunSource runs =
+        log.runs().isEmpty()
+            ? _ -> {}
+            : visitor -> {
+              for (StoredRun run : log.runs()) {
+                int batchIndex = getSourceIndex(log, run);
+                visitor.accept(
+                    run.run(),
+                    Objects.requireNonNull(bundlesByBatch.get(batchIndex).get(run.run().bundle())));
+              }
+            };
     long height = checkpoint.executedHeight();
+    boolean isResumable =
+        block.certificate() != null && block.getHeight() - height <= MAX_RESUMABLE_LAG_BLOCKS;
     checkCondition(
-        height == 0 || checkpoint.stateDigest().equals(stateDigests.get(height)),
+        execution.addBlock(
+            block, runs, isResumable ? () -> captureState(block, log.accumulator()) : null),
         "execution up to height " + height + " gives another state than the block's checkpoint");
-    stateDigests.headMap(height).clear();
+  }
+
+  private void captureState(CommittedBlock block, MerkleAccumulator logAccumulator) {
+    lastState =
+        new AuditState(
+            firstEpoch.getClusterId(),
+            boundaries.stream().filter(boundary -> boundary.height() <= block.getHeight()).toList(),
+            block,
+            logAccumulator,
+            new TreeMap<>(execution.getStateDigests()),
+            state.captureChunks(block.proposal().getRef()));
   }
 
   private long getNextHeight() {

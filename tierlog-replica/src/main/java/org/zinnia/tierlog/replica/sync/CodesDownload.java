@@ -8,7 +8,7 @@ import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
@@ -32,8 +32,8 @@ record CodesDownload(MerkleAccumulator previous, Hash leaf, List<StoredRun> runs
 
   /** Returns null unless the codes are those of {@code leaf}. */
   @Nullable OutcomeLeaf verifyCodes() {
-    BlockOutcomes outcomes =
-        codes.getLength() == 0 ? null : new BlockOutcomes(getFirstIndex(), codes.toBytes());
+    BlockCodes outcomes =
+        codes.getLength() == 0 ? null : new BlockCodes(getFirstIndex(), codes.toBytes());
     return outcomes != null && outcomes.computeLeafHash().equals(leaf)
         ? new OutcomeLeaf(leaf, outcomes)
         : null;

@@ -35,7 +35,7 @@ import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -122,7 +122,7 @@ class TransferLimitsTest {
   private void checkOutcomeTransfer(int instructionCount, int expectedAnswerCount) {
     byte[] codes = new byte[instructionCount];
     new SplittableRandom(1).nextBytes(codes);
-    BlockOutcomes block = new BlockOutcomes(0, Bytes.wrap(codes));
+    BlockCodes block = new BlockCodes(0, Bytes.wrap(codes));
     OutcomeLeaf leaf = new OutcomeLeaf(block.computeLeafHash(), block);
     OutcomeTransfer outcomes =
         createStub(

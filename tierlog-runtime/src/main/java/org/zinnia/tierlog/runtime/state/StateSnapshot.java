@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -74,6 +75,12 @@ public final class StateSnapshot {
   /** Returns the total size of the chunks, without the paths that link each to the root. */
   public long getEncodedBytes() {
     return root == null ? 0 : root.getEncodedBytes();
+  }
+
+  /** Returns a copy of the value of {@code key}, or null if there is none. */
+  public byte @Nullable [] getValue(Table table, byte[] key) {
+    RowPage page = PageTrie.findPage(root, RowPage.createStem(table, key));
+    return page == null ? null : page.getValue(RowPage.getSlot(key));
   }
 
   /** Returns an encoded {@link StateProof} of the query's key range, or of a prefix of it. */

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.StateProof;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
@@ -122,8 +123,11 @@ public final class ApplicationTester {
   }
 
   private static StepResult finishStep(
-      ApplicationRuntime target, byte[] codes, List<FeedBatch> events) {
-    return new StepResult(Bytes.wrap(codes), events, target.createSnapshot().getDigest());
+      ApplicationRuntime target, byte[] codes, List<FeedLeaf> events) {
+    return new StepResult(
+        Bytes.wrap(codes),
+        events.stream().map(FeedLeaf::batch).toList(),
+        target.createSnapshot().getDigest());
   }
 
   private StepResult runTwice(String stepName, Function<ApplicationRuntime, StepResult> step) {

@@ -31,6 +31,7 @@ import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
@@ -135,6 +136,11 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   @Override
   public void queryState(QueryStateRequest request, StreamObserver<StateResponse> response) {
     startUnaryRead(handlers::queryState, request, response);
+  }
+
+  @Override
+  public void readEvents(ReadEventsRequest request, StreamObserver<StateResponse> response) {
+    startUnaryRead(handlers::readEvents, request, response);
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.query.BlockCache;
+import org.zinnia.tierlog.execution.query.FeedProver;
 import org.zinnia.tierlog.execution.query.ProofBuilder;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -108,7 +109,13 @@ public final class LogService implements BindableService, AutoCloseable {
             proofs);
 
     freshness = new FreshnessProver(epochs, replica);
-    ReadHandlers handlers = new ReadHandlers(epochs, proofs, new BlockPages(log), freshness);
+    ReadHandlers handlers =
+        new ReadHandlers(
+            epochs,
+            proofs,
+            new BlockPages(log),
+            new FeedProver(executionStore.getEventStore()),
+            freshness);
     definition =
         ServerInterceptors.intercept(
             LogGrpc.bindService(

@@ -18,8 +18,10 @@ import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.execution.query.FeedProver;
 import org.zinnia.tierlog.execution.query.LocatedRun;
 import org.zinnia.tierlog.execution.query.ProofBuilder;
+import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -40,6 +42,7 @@ import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -48,18 +51,20 @@ import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
+import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.SchemaTable;
 import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
 
 /**
@@ -69,13 +74,19 @@ final class ReadHandlers {
   private final EpochChain epochs;
   private final ProofBuilder proofs;
   private final BlockPages pages;
+  private final FeedProver feeds;
   private final FreshnessProver freshness;
 
   ReadHandlers(
-      EpochChain epochs, ProofBuilder proofs, BlockPages pages, FreshnessProver freshness) {
+      EpochChain epochs,
+      ProofBuilder proofs,
+      BlockPages pages,
+      FeedProver feeds,
+      FreshnessProver freshness) {
     this.epochs = epochs;
     this.proofs = proofs;
     this.pages = pages;
+    this.feeds = feeds;
     this.freshness = freshness;
   }
 
@@ -241,7 +252,16 @@ final class ReadHandlers {
     BlockOutcomesProof proof = scope.readStore(() -> proofs.proveOutcomes(index, state.summary()));
     checkField(
         "code_offset", request.getCodeOffset(), 0, proof.outcomes().codes().getLength() - 1L);
-    return OutcomePages.addPage(encodeState(state, Bytes.EMPTY), proof, request.getCodeOffset());
+    StateResponse.Builder response = encodeState(state, Bytes.EMPTY).toBuilder();
+    if (!ApplicationHistory.create(epochs.copyUntil(state.certificate().checkpoint().epoch()))
+        .isLedgerIndex(index)) {
+      response.setSchemaProof(
+          ByteString.copyFrom(
+              scope
+                  .readStore(() -> state.application().proveRows(SchemaTable.selectOutcomes()))
+                  .asByteBuffer()));
+    }
+    return OutcomePages.addPage(response.build(), proof, request.getCodeOffset());
   }
 
   FindBlockResponse findBlock(FindBlockRequest request, Scope scope)
@@ -277,14 +297,25 @@ final class ReadHandlers {
     int lastAccount = Math.max(request.getAccount(), request.getLastAccount());
     AccountRange range = new AccountRange(request.getMember(), request.getAccount(), lastAccount);
     scope.awaitStateHeight(epochs.findJoiningBoundary(range.member()).height());
-    return proveState(scope, minIndex, snapshot -> snapshot.answerQuery(range.toBytes()));
+    return proveState(scope, minIndex, snapshot -> SettlementLedger.proveAccounts(snapshot, range));
   }
 
   StateResponse queryState(QueryStateRequest request, Scope scope)
       throws InterruptedException, StatusException {
     long minIndex = checkCounter("min_index", request.getMinIndex());
     Query query = parseQuery(request);
+    scope.awaitStateHeight(ApplicationHistory.create(epochs).findLastChangeHeight());
     return proveState(scope, minIndex, snapshot -> snapshot.proveRows(query));
+  }
+
+  StateResponse readEvents(ReadEventsRequest request, Scope scope)
+      throws InterruptedException, StatusException {
+    findMember(request.getMember());
+    long firstBatch = checkCounter("first_batch", request.getFirstBatch());
+    return proveState(
+        scope,
+        checkCounter("min_index", request.getMinIndex()),
+        snapshot -> feeds.proveBatches(snapshot, request.getMember(), firstBatch).toBytes());
   }
 
   /** A proof may have megabytes, so it counts toward the caller's limit on concurrent reads. */

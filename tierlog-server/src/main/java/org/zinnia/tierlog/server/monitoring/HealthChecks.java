@@ -47,7 +47,11 @@ public final class HealthChecks {
       return failure;
     }
     ReplicaStatus status = replica.getStatus();
-    return checkHistory(status).or(replica::findArchiveFailure).or(() -> checkDiskLatency(status));
+    return replica
+        .findApplicationFault()
+        .or(() -> checkHistory(status))
+        .or(replica::findArchiveFailure)
+        .or(() -> checkDiskLatency(status));
   }
 
   /**

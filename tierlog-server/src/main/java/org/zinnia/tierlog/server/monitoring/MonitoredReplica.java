@@ -20,6 +20,9 @@ public interface MonitoredReplica {
   /** Returns why archived history cannot be read, if that is so. */
   Optional<String> findArchiveFailure();
 
+  /** Returns why the application has stopped execution, if it has. */
+  Optional<String> findApplicationFault();
+
   /** Returns the bytes of all messages that wait to be sent to peers. */
   long getQueuedBytes();
 

@@ -108,6 +108,10 @@ final class ReplicaMetrics {
         status -> status.checkpoint().height());
     addStatusMetric(
         "executed_height", "Height of the last executed block.", ReplicaStatus::executedHeight);
+    addReplicaMetric(
+        "execution_stopped",
+        "1 while the application keeps execution from advancing.",
+        (source, sink) -> sink.addSample(toNumber(source.findApplicationFault().isPresent())));
     addStatusMetric(
         "instructions_total",
         "Instructions in the committed log.",

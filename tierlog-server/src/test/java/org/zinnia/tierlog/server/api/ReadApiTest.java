@@ -40,7 +40,6 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
-import org.zinnia.tierlog.protocol.ledger.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -50,6 +49,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
+import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
@@ -261,8 +261,8 @@ class ReadApiTest {
         decodeField(outcomes.get().getProof(), BlockOutcomesProof::decode);
     assertThat(outcomesProof.computeOutcomeRoot())
         .isEqualTo(verifySummary(outcomes.get()).outcomeRoot());
-    assertThat(outcomesProof.outcomes().getOutcome(5)).isEqualTo(Outcome.MALFORMED);
-    assertThat(outcomesProof.outcomes().getOutcome(6)).isEqualTo(Outcome.NOT_PAYER_MEMBER);
+    assertThat(outcomesProof.outcomes().getCode(5)).isEqualTo(Outcome.MALFORMED.getCode());
+    assertThat(outcomesProof.outcomes().getCode(6)).isEqualTo(Outcome.NOT_PAYER_MEMBER.getCode());
     GetOutcomesRequest.Builder pageRequest = GetOutcomesRequest.newBuilder().setIndex(6);
     StateResponse page = stub.getOutcomes(pageRequest.setCodeOffset(1).build());
     assertThat(

@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.application.OutcomeCode;
 
 /**
  * What executing an instruction did. Only {@link #SETTLED} changes balances. Where several causes
@@ -93,6 +94,10 @@ public enum Outcome {
   /** Returns the byte that {@link BlockOutcomes} records. */
   public byte getCode() {
     return code;
+  }
+
+  public OutcomeCode toOutcomeCode() {
+    return new OutcomeCode(Byte.toUnsignedInt(code), formatName(), isRejection());
   }
 
   /** Returns whether the instruction has had no effect. */

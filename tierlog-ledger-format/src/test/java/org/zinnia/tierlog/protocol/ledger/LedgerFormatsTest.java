@@ -10,8 +10,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
+import org.zinnia.tierlog.protocol.ledger.proof.BalancePageProof;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 class LedgerFormatsTest {
   private static final AccountId PAYER = new AccountId(1, 2);
@@ -93,12 +98,15 @@ class LedgerFormatsTest {
 
   @Test
   void outcomeLeafBindsItsIndexes() {
-    BlockOutcomes outcomes = new BlockOutcomes(10, Bytes.parseHex("0004"));
+    BlockCodes outcomes = new BlockCodes(10, Bytes.parseHex("0004"));
 
-    assertThat(outcomes.getOutcome(11)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
-    assertThatThrownBy(() -> outcomes.getOutcome(12)).hasMessageContaining("index is 12");
+    assertThat(new BlockOutcomes(outcomes.firstIndex(), outcomes.codes()).getOutcome(11))
+        .isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+    assertThatThrownBy(
+            () -> new BlockOutcomes(outcomes.firstIndex(), outcomes.codes()).getOutcome(12))
+        .hasMessageContaining("index is 12");
     assertThat(outcomes.computeLeafHash())
-        .isNotEqualTo(new BlockOutcomes(11, outcomes.codes()).computeLeafHash());
+        .isNotEqualTo(new BlockCodes(11, outcomes.codes()).computeLeafHash());
   }
 
   @Test
@@ -110,5 +118,15 @@ class LedgerFormatsTest {
         .noneMatch(page::containsAccount);
     assertThat(page.computeLeafHash())
         .isNotEqualTo(new BalancePage(new AccountId(2, 64), page.balances()).computeLeafHash());
+  }
+
+  @Test
+  void aBalancePageProofDecodesCanonicallyOrNotAtAll() {
+    BalancePage page = new BalancePage(new AccountId(1, 0), List.of(5L, 0L, 7L));
+    MerkleProof path =
+        new MerkleProof(2, 4, List.of(SigningCluster.createHash(1), SigningCluster.createHash(2)));
+
+    MutationFuzzer.assertDecoderIsTotal(
+        List.of(new BalancePageProof(page, path)), BalancePageProof::decode);
   }
 }

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.protocol.ledger;
+package org.zinnia.tierlog.protocol.log;
 
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -7,7 +7,6 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.LeafKind;
 
 /**
@@ -17,14 +16,14 @@ import org.zinnia.tierlog.protocol.merkle.LeafKind;
  * @param firstIndex the log index of the block's first instruction
  * @param codes one byte for each instruction of the block
  */
-public record BlockOutcomes(long firstIndex, Bytes codes) implements Encodable {
-  public BlockOutcomes {
+public record BlockCodes(long firstIndex, Bytes codes) implements Encodable {
+  public BlockCodes {
     Checks.checkRange("firstIndex", firstIndex, 0, Limits.MAX_COUNTER);
     Checks.checkRange("outcome count", codes.getLength(), 1, Integer.MAX_VALUE);
   }
 
-  public static BlockOutcomes decode(Decoder decoder) {
-    return new BlockOutcomes(decoder.readLong(), decoder.readBytes(Integer.MAX_VALUE));
+  public static BlockCodes decode(Decoder decoder) {
+    return new BlockCodes(decoder.readLong(), decoder.readBytes(Integer.MAX_VALUE));
   }
 
   /** Returns the log index that follows the block. */
@@ -36,9 +35,9 @@ public record BlockOutcomes(long firstIndex, Bytes codes) implements Encodable {
     return index >= firstIndex && index < getEndIndex();
   }
 
-  public Outcome getOutcome(long index) {
+  public int getCode(long index) {
     Checks.checkRange("index", index, firstIndex, getEndIndex() - 1);
-    return Outcome.fromCode(codes.getByte((int) (index - firstIndex)));
+    return Byte.toUnsignedInt(codes.getByte((int) (index - firstIndex)));
   }
 
   public Hash computeLeafHash() {

@@ -1,16 +1,17 @@
-package org.zinnia.tierlog.protocol.ledger;
+package org.zinnia.tierlog.protocol.proof;
 
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 
 /** A block's outcomes with their path in the accumulator of outcomes. */
-public record BlockOutcomesProof(BlockOutcomes outcomes, MerkleProof path) implements Encodable {
+public record BlockOutcomesProof(BlockCodes outcomes, MerkleProof path) implements Encodable {
   public static BlockOutcomesProof decode(Decoder decoder) {
-    return new BlockOutcomesProof(BlockOutcomes.decode(decoder), MerkleProof.decode(decoder));
+    return new BlockOutcomesProof(BlockCodes.decode(decoder), MerkleProof.decode(decoder));
   }
 
   /**

@@ -1,0 +1,105 @@
+// The section "Applications" of docs/formats.md: which one executed an index, and its outcome names.
+
+import {
+  check,
+  computeSha256,
+  Decoder,
+  encodeExtension,
+  encodeList,
+  encodeString,
+  parseHex,
+} from "./encoding.js";
+
+const INNER_NODE = Buffer.of(1);
+const ROW_PAGE_LEAF = Buffer.of(16);
+const NODE_TAGS = { pruned: 0, branch: 1, page: 2 };
+const OUTCOMES_STEM = Buffer.of(240, 2, 0);
+const WIDTH_OFFSET = 32;
+const STEM_OFFSET = 34;
+const VALUES_OFFSET = STEM_OFFSET + OUTCOMES_STEM.length;
+
+export interface Application {
+  settings: Record<string, string>;
+  jar_sha256?: string;
+}
+
+export const encodeApplication = ({ settings, jar_sha256: jar }: Application) =>
+  Buffer.concat([
+    encodeExtension(jar ? Buffer.concat([Buffer.of(1), parseHex(jar), Buffer.of(0)]) : undefined),
+    encodeList(
+      Object.entries(settings)
+        .sort(([first], [second]) => (first < second ? -1 : 1))
+        .map((setting) => Buffer.concat(setting.map(encodeString))),
+    ),
+  ]);
+
+export const readApplication = (decoder: Decoder) => ({
+  ...decoder.readExtension(() => ({
+    jar: decoder.readOptional(decoder.readHash),
+    isRetroactive: decoder.readByte() === 1,
+  })),
+  settings: decoder.readList(() => [decoder.readBytes(), decoder.readBytes()]),
+});
+
+interface Boundary {
+  height: bigint;
+  logSize: bigint;
+  executedHeight: bigint;
+  application: ReturnType<typeof readApplication> | undefined;
+}
+
+/** Returns whether the built-in ledger has certainly executed `index`. */
+export function isLedgerIndex(
+  first: Application | undefined,
+  boundaries: Boundary[],
+  index: bigint,
+): boolean {
+  const earlier = boundaries.filter(({ logSize, application }) => logSize <= index && application);
+  const later = boundaries.filter(({ logSize }) => logSize > index);
+  const jar = earlier.length > 0 ? earlier.at(-1)?.application?.jar : first?.jar_sha256;
+  const isReplaced = later.some(
+    ({ executedHeight, application }) =>
+      application?.isRetroactive && application.jar && executedHeight < (later[0]?.height ?? 0n),
+  );
+  return !jar && !isReplaced;
+}
+
+/** Returns the hash of a node of a state proof, and appends its pages to `pages`. */
+function readNode(decoder: Decoder, pages: Buffer[]): Buffer {
+  const tag = decoder.readByte();
+  if (tag === NODE_TAGS.pruned) {
+    return decoder.readHash();
+  }
+  if (tag === NODE_TAGS.branch) {
+    return computeSha256(INNER_NODE, readNode(decoder, pages), readNode(decoder, pages));
+  }
+  check(tag === NODE_TAGS.page, `a node of the schema proof has the unknown tag ${tag}`);
+  const page = decoder.readBytes();
+  pages.push(page);
+  return computeSha256(ROW_PAGE_LEAF, page);
+}
+
+/** Returns the names of the outcome codes in the state with `applicationDigest`, or throws. */
+export function verifyOutcomeNames(schemaProof: string, applicationDigest: Buffer) {
+  const pages: Buffer[] = [];
+  const root = Decoder.decodeHex(schemaProof, (decoder) => readNode(decoder, pages));
+  check(root.equals(applicationDigest), "the schema is not in the state");
+  const page = pages.find((other) =>
+    other.subarray(STEM_OFFSET, VALUES_OFFSET).equals(OUTCOMES_STEM),
+  );
+  check(page !== undefined, "the schema proof omits the outcome codes");
+  const codes = [...Array(256).keys()].filter(
+    (code) => page.readUInt8(code >> 3) & (1 << (code & 7)),
+  );
+  const width = page.readInt16BE(WIDTH_OFFSET);
+  const names: Record<number, string> = { 255: "application_error" };
+  let start = 0;
+  for (const [row, code] of codes.entries()) {
+    const end =
+      width < 0 ? page.readInt32BE(page.length - 4 * (codes.length - row)) : start + width;
+    // A value's first byte says whether the outcome is a rejection.
+    names[code] = page.toString("ascii", VALUES_OFFSET + start + 1, VALUES_OFFSET + end);
+    start = end;
+  }
+  return names;
+}

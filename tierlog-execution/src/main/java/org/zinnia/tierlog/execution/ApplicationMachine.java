@@ -1,0 +1,232 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.application.ApplicationFactory;
+import org.zinnia.tierlog.application.Instruction;
+import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.Membership;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
+import org.zinnia.tierlog.runtime.ApplicationRuntime;
+import org.zinnia.tierlog.runtime.state.ChunkVerifier;
+import org.zinnia.tierlog.runtime.state.StateSnapshot;
+
+/**
+ * Runs the application that the configuration pins. It runs none of its code before a block needs
+ * it, so restoring or verifying a state needs no jar, and cannot hang.
+ */
+public final class ApplicationMachine implements StateMachine {
+  private static final System.Logger LOGGER = System.getLogger(ApplicationMachine.class.getName());
+
+  private final Function<ApplicationSpec, ApplicationFactory> factories;
+  private Configuration configuration;
+  private @Nullable ApplicationSpec override;
+
+  /** The rows, while {@link #runtime} is null. */
+  private @Nullable StateSnapshot idleState;
+
+  private @Nullable ApplicationRuntime runtime;
+  private boolean isConfigurationDue = true;
+  private long timestampMs;
+  private final List<FeedLeaf> events = new ArrayList<>();
+  private long exceptionCount;
+
+  /** Starts from {@code state}, to which {@code configuration} has not been applied yet. */
+  public ApplicationMachine(
+      Function<ApplicationSpec, ApplicationFactory> factories,
+      Configuration configuration,
+      StateSnapshot state) {
+    this.factories = factories;
+    this.configuration = configuration;
+    this.idleState = state;
+  }
+
+  /** Returns what the application of {@code spec} sees of {@code configuration}. */
+  public static ApplicationConfiguration convertConfiguration(
+      Configuration configuration, ApplicationSpec spec) {
+    return new ApplicationConfiguration(
+        configuration.memberships().stream().map(ApplicationMachine::convertMembership).toList(),
+        spec.settings());
+  }
+
+  private static MemberInfo convertMembership(Membership membership) {
+    Member member = membership.member();
+    return new MemberInfo(
+        member.name(),
+        membership.isActive(),
+        member.clientKeys().stream().map(Bytes::toHex).toList(),
+        Map.of(
+            MemberInfo.ACCOUNT_COUNT, Integer.toString(member.accountCount()),
+            MemberInfo.OPENING_BALANCE, Long.toString(member.openingBalance())));
+  }
+
+  private <T> T callRuntime(Function<ApplicationRuntime, T> call) {
+    try {
+      return call.apply(runtime == null ? startRuntime() : runtime);
+    } catch (OutOfMemoryError e) {
+      // Any other thread may have failed too, so the process must end.
+      throw e;
+    } catch (RuntimeException | Error e) {
+      throw new ApplicationFailedException(e.toString(), e);
+    }
+  }
+
+  private ApplicationRuntime startRuntime() {
+    ApplicationSpec spec = Objects.requireNonNullElse(override, configuration.application());
+    ApplicationConfiguration converted = convertConfiguration(configuration, spec);
+    ApplicationRuntime started =
+        new ApplicationRuntime(
+            factories.apply(spec),
+            converted,
+            Objects.requireNonNull(idleState),
+            this::logException);
+    runtime = started;
+    idleState = null;
+    started.beginBlock(timestampMs);
+    if (isConfigurationDue) {
+      isConfigurationDue = false;
+      events.addAll(started.applyConfiguration(converted));
+    }
+    return started;
+  }
+
+  private void scheduleConfiguration() {
+    if (runtime != null) {
+      idleState = runtime.createSnapshot();
+      runtime = null;
+    }
+    isConfigurationDue = true;
+  }
+
+  /** A member may be able to cause an exception with every instruction, so few are logged. */
+  private void logException(long index, RuntimeException exception) {
+    if (Long.bitCount(++exceptionCount) == 1) {
+      String call = index == FeedEvent.NO_INDEX ? "the end of a block" : "index " + index;
+      LOGGER.log(
+          System.Logger.Level.ERROR,
+          "Rolled back " + call + ", after application exception number " + exceptionCount,
+          exception);
+    }
+  }
+
+  @Override
+  public void overrideApplication(@Nullable ApplicationSpec application) {
+    if (application != null && !application.equals(override)) {
+      scheduleConfiguration();
+    }
+    override = application;
+  }
+
+  @Override
+  public void beginBlock(long blockTimestampMs) {
+    // The genesis is applied at time 0, and an override at the time of its first block.
+    timestampMs = override == null ? 0 : blockTimestampMs;
+    callRuntime(Function.identity()).beginBlock(blockTimestampMs);
+    timestampMs = blockTimestampMs;
+  }
+
+  @Override
+  public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
+    List<Instruction> converted = new ArrayList<>(instructions.size());
+    for (Bytes payload : instructions) {
+      converted.add(
+          new Instruction(
+              firstIndex + converted.size(), member, payload.asByteBuffer().asReadOnlyBuffer()));
+    }
+    return callRuntime(current -> current.executeInstructions(converted));
+  }
+
+  @Override
+  public void endBlock() {
+    events.addAll(callRuntime(ApplicationRuntime::endBlock));
+  }
+
+  @Override
+  public List<FeedLeaf> takeEvents() {
+    List<FeedLeaf> taken = List.copyOf(events);
+    events.clear();
+    return taken;
+  }
+
+  @Override
+  public void applyConfiguration(Configuration next) {
+    applyConfiguration(next, timestampMs);
+  }
+
+  /** Applies {@code next} after a block that another state machine has executed. */
+  public void applyConfiguration(Configuration next, long blockTimestampMs) {
+    configuration = next;
+    timestampMs = blockTimestampMs;
+    scheduleConfiguration();
+    var _ = callRuntime(Function.identity());
+  }
+
+  @Override
+  public Snapshot createSnapshot() {
+    return new RowSnapshot(
+        idleState == null || isConfigurationDue
+            ? callRuntime(ApplicationRuntime::createSnapshot)
+            : idleState);
+  }
+
+  @Override
+  public void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration restored) {
+    idleState = StateSnapshot.loadChunks(chunks.iterator(), expectedDigest);
+    configuration = restored;
+    runtime = null;
+    isConfigurationDue = false;
+  }
+
+  @Override
+  public Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration restored) {
+    return new ChunkVerifier(expectedDigest)::verifyChunk;
+  }
+
+  private record RowSnapshot(StateSnapshot state) implements Snapshot {
+    @Override
+    public Hash getDigest() {
+      return state.getDigest();
+    }
+
+    @Override
+    public long getChangedBytes() {
+      return state.getChangedBytes();
+    }
+
+    @Override
+    public long getEncodedBytes() {
+      return state.getEncodedBytes();
+    }
+
+    @Override
+    public Bytes proveRows(Query query) {
+      return state.proveQuery(query);
+    }
+
+    @Override
+    public MerkleAccumulator getFeed(int member) {
+      return FeedBatch.decodeAccumulator(
+          state.getValue(FeedBatch.ACCUMULATORS, FeedBatch.createAccumulatorKey(member)));
+    }
+
+    @Override
+    public List<Bytes> toChunks() {
+      return state.streamChunks().toList();
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package org.zinnia.tierlog.execution;
+
+import java.util.function.BooleanSupplier;
+
+/** Runs the part of a block's execution that calls the application, and may therefore never end. */
+public interface BlockRunner {
+  /** Runs each task on the caller's thread. */
+  BlockRunner DIRECT = (_, task, _) -> task.run();
+
+  /**
+   * Runs {@code task}, which writes nothing to a store, so that it can be abandoned at any point.
+   *
+   * @param isObsolete tells the calling thread whether the task's result is no longer needed
+   * @throws ApplicationFailedException if the task has failed, was refused or has been abandoned
+   */
+  void runBlock(long height, Runnable task, BooleanSupplier isObsolete);
+}

@@ -1,0 +1,66 @@
+package org.zinnia.tierlog.protocol.proof;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
+
+/**
+ * Which application has executed which part of the log.
+ *
+ * @param boundaries verified, from the first on. They must reach the epoch whose checkpoint
+ *     certifies the execution of the index in question.
+ */
+public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundaries) {
+  public static ApplicationHistory create(EpochChain epochs) {
+    EpochChain chain = epochs.copy();
+    Epoch latest = chain.getLatestEpoch();
+    return new ApplicationHistory(latest.getGenesis(), chain.getBoundaries(latest.getNumber()));
+  }
+
+  /**
+   * Returns whether the built-in ledger has certainly executed {@code index}. Boundaries do not
+   * show at which index a {@link RetroactiveUpgrade} starts, so it counts from the start of that
+   * epoch.
+   */
+  public boolean isLedgerIndex(long index) {
+    ApplicationSpec recorded = genesis.application();
+    long epochEndHeight = Long.MAX_VALUE;
+    for (OrderCertificate boundary : boundaries) {
+      Checkpoint checkpoint = boundary.checkpoint();
+      ApplicationSpec next = findApplication(checkpoint);
+      if (checkpoint.logSize() <= index) {
+        recorded = next == null ? recorded : next;
+        continue;
+      }
+      epochEndHeight = Math.min(epochEndHeight, checkpoint.height());
+      RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(checkpoint);
+      if (upgrade != null
+          && upgrade.firstHeight() <= epochEndHeight
+          && upgrade.application().jarSha256() != null) {
+        return false;
+      }
+    }
+    return recorded == null || recorded.jarSha256() == null;
+  }
+
+  /** Returns the height of the last record that changed the application or its settings, or 0. */
+  public long findLastChangeHeight() {
+    return boundaries.reversed().stream()
+        .map(OrderCertificate::checkpoint)
+        .filter(checkpoint -> findApplication(checkpoint) != null)
+        .mapToLong(Checkpoint::height)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static @Nullable ApplicationSpec findApplication(Checkpoint checkpoint) {
+    GovernanceRecord record = checkpoint.getGovernanceRecord();
+    return record == null ? null : record.proposal().application();
+  }
+}

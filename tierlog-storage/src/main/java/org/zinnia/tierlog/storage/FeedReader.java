@@ -1,0 +1,118 @@
+package org.zinnia.tierlog.storage;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.zinnia.tierlog.core.port.EventStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+
+/** Finds one member's batches by binary search over the files, and then over a file's groups. */
+final class FeedReader implements EventStore.Reader {
+  private record GroupId(EventFile file, int index) {}
+
+  private final List<EventFile> files;
+  private final int member;
+  private final MerkleAccumulator feed;
+  private final Map<GroupId, Optional<EventFile.Entry>> entries = new HashMap<>();
+
+  /** By the number of their first batch. */
+  private final NavigableMap<Long, EventFile.Section> sections = new TreeMap<>();
+
+  FeedReader(List<EventFile> files, int member, MerkleAccumulator feed) {
+    this.files = files;
+    this.member = member;
+    this.feed = feed;
+  }
+
+  @Override
+  public FeedBatch readBatch(long number) {
+    EventFile.Section section = readSection(number);
+    FeedBatch batch =
+        section
+            .file()
+            .findBatch(
+                member, section.offsets().get((int) (number - section.previous().leafCount())));
+    if (batch == null) {
+      throw describeMissingBatch(number);
+    }
+    return batch;
+  }
+
+  /**
+   * A node to the left of a batch that has been read is a peak before its section, or within it.
+   */
+  @Override
+  public Hash getNode(int level, long index) {
+    long endNumber = (index + 1) << level;
+    Map.Entry<Long, EventFile.Section> later = sections.ceilingEntry(endNumber);
+    for (MerkleAccumulator known :
+        List.of(feed, later == null ? feed : later.getValue().previous())) {
+      if (index % 2 == 0 && known.leafCount() >> level == index + 1) {
+        return known.peaks().get(Long.bitCount(index));
+      }
+    }
+    EventFile.Section section = readSection(endNumber - 1);
+    MerkleAccumulator accumulator = section.previous();
+    List<Hash> completedNodes = new ArrayList<>();
+    for (Hash leaf : section.hashes().subList(0, (int) (endNumber - accumulator.leafCount()))) {
+      completedNodes.clear();
+      accumulator = accumulator.appendLeaf(leaf, completedNodes::add);
+    }
+    return completedNodes.get(level);
+  }
+
+  private EventFile.Section readSection(long number) {
+    Map.Entry<Long, EventFile.Section> known = sections.floorEntry(number);
+    if (known != null && number < known.getKey() + known.getValue().hashes().size()) {
+      return known.getValue();
+    }
+    EventFile.Section section =
+        findLastGroup(files.size(), index -> new GroupId(files.get(index), 0), number)
+            .flatMap(
+                first ->
+                    findLastGroup(
+                        EventFile.MAX_GROUPS, index -> new GroupId(first.file(), index), number))
+            .flatMap(group -> findEntry(group).map(group.file()::findSection))
+            .filter(found -> number < found.previous().leafCount() + found.hashes().size())
+            .orElseThrow(() -> describeMissingBatch(number));
+    sections.put(section.previous().leafCount(), section);
+    return section;
+  }
+
+  /** Returns the last readable group whose first batch is at most {@code number}. */
+  private Optional<GroupId> findLastGroup(
+      int groupCount, IntFunction<GroupId> groups, long number) {
+    GroupId found = null;
+    for (int low = 0, high = groupCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int probe = middle;
+      while (probe < high && findEntry(groups.apply(probe)).isEmpty()) {
+        probe++;
+      }
+      if (probe < high && findEntry(groups.apply(probe)).orElseThrow().firstBatch() <= number) {
+        found = groups.apply(probe);
+        low = probe + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  private Optional<EventFile.Entry> findEntry(GroupId group) {
+    return entries.computeIfAbsent(
+        group, _ -> Optional.ofNullable(group.file().findEntry(group.index(), member)));
+  }
+
+  private HistoryUnavailableException describeMissingBatch(long number) {
+    return new HistoryUnavailableException("event batch " + number + " of member " + member);
+  }
+}
