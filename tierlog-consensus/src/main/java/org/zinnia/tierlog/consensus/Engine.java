@@ -445,7 +445,7 @@ public final class Engine {
         pacemaker.getRound(),
         (proposer != null || claim != null || isFirstViewUnused()) && !host.isDiskHung());
     boolean isNonceOverdue = nonces.pollWatch(getLeader());
-    if (wasPaused || !recovery.maySendTimeoutVote()) {
+    if (wasPaused || !recovery.maySendTimeoutVote() || host.isBodyArriving()) {
       return;
     }
     long extensionMs =

@@ -86,4 +86,9 @@ public interface EngineHost extends RecoveryHost {
   default boolean hasMisbehaved(int member) {
     return false;
   }
+
+  /** Returns whether the leader's next proposal is arriving at the minimum speed or better. */
+  default boolean isBodyArriving() {
+    return false;
+  }
 }

@@ -134,6 +134,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     if (engine.getLeader() == outbox.getSelf()) {
       mempool.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
     }
+    publisher.pollChunks(engine.getView());
     engine.poll();
     flow.setTransferTimeoutExtensionMs(engine.getTransferTimeoutExtensionMs());
     lane.followView(engine.getView());
@@ -151,7 +152,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
     if (message instanceof EngineMessage.Propose propose) {
-      publisher.sendProposal(members, propose, proposedBody);
+      publisher.sendProposal(members, propose);
     } else {
       super.multicast(members, message);
     }
@@ -159,7 +160,11 @@ public final class LaneValidator extends TierHost implements LaneVoter {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
-    BatchBody body = mempool.takeBatch(parent, publisher::computeQueueDelayMs);
+    BatchBody body =
+        publisher.selectBody(
+            engine.getView(),
+            parent.height() + 1,
+            () -> mempool.takeBatch(parent, publisher::computeQueueDelayMs));
     if (body == null) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
@@ -211,6 +216,11 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public boolean hasSpareCapacity() {
     return flow.hasSpareCapacity();
+  }
+
+  @Override
+  public boolean isBodyArriving() {
+    return lane.isBodyArriving();
   }
 
   @Override

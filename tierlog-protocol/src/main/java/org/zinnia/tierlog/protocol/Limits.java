@@ -17,6 +17,12 @@ public final class Limits {
   /** An encoded bundle has room for one instruction of the maximum size. */
   public static final int MAX_BUNDLE_BYTES = MAX_INSTRUCTION_BYTES + 1024;
 
+  /** A bundle above this size may travel in chunks, ahead of the rest of its batch. */
+  public static final int MAX_UNCHUNKED_BUNDLE_BYTES = 96 << 10;
+
+  /** The size of each chunk of a bundle but the last. */
+  public static final int CHUNK_BYTES = 32 << 10;
+
   public static final int MAX_BATCH_BYTES = 4 << 20;
 
   /** Bounds the signatures that one message can make a replica verify. */

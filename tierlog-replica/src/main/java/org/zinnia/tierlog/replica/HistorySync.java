@@ -153,8 +153,6 @@ final class HistorySync {
   /** Answers a message of the current epoch if it asks for history, and returns whether it does. */
   boolean serveRequest(int sender, PeerMessage.Scoped message, EpochRuntime runtime) {
     switch (message) {
-      case PeerMessage.BatchRequest request when runtime.getDissemination().isRefused(request) ->
-          outbox.send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
       case PeerMessage.BatchRequest request ->
           history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
       case PeerMessage.BlockRequest request

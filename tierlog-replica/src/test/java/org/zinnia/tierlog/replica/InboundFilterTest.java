@@ -83,7 +83,8 @@ class InboundFilterTest {
         .getInboundFilter()
         .onSending(
             List.of(SENDER),
-            new PeerMessage.BatchRequest(batch.getEngine(), 0, batch.getParent(), batch.getRef()));
+            new PeerMessage.BatchRequest(
+                batch.getEngine(), 0, batch.getParent(), batch.getRef(), 1, null));
 
     assertThat(verifiedCount).isEqualTo(2);
     PeerMessage answer = new PeerMessage.BatchDelivery(batch, null, true, body.getEncoding());

@@ -95,7 +95,7 @@ public final class MessageReader {
               && forward.bundle().getTerm() != BundleHeader.getRequiredTerm(epoch))) {
         return InboundMessage.createUnverified(message);
       }
-      if (message instanceof PeerMessage.BatchDelivery delivery) {
+      if (message instanceof PeerMessage.BatchDelivery delivery && delivery.chunkedBytes() == 0) {
         return new InboundMessage(summarizeInvalidBatch(delivery), List.of());
       }
       throw new DecodeException("invalid bundle: " + e.getMessage(), e);
@@ -188,7 +188,10 @@ public final class MessageReader {
                   .formatted(bundles.size(), Limits.MAX_BATCH_BUNDLES));
         }
         BatchBody body = BatchBody.verify(delivery.body(), bundles, epoch);
-        checkBody(delivery.proposal(), body.getBatch());
+        // Only the lane holds a first bundle that came in chunks, so it checks that digest.
+        if (delivery.chunkedBytes() == 0) {
+          checkBody(delivery.proposal(), body.getBatch());
+        }
         yield body.getBundles();
       }
       default -> List.of();

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
@@ -69,10 +70,27 @@ public sealed interface PeerMessage extends Encodable {
    *
    * @param viewCertificate what {@link EngineMessage.Propose} carries, from the leader only
    * @param pulled whether it answers a {@link BatchRequest}
+   * @param chunkedBytes the size of the batch's first bundle if that has preceded this message in
+   *     {@link Chunk}s, or else 0
+   * @param body the bundles that have not been sent in chunks
    */
   record BatchDelivery(
-      Proposal proposal, @Nullable ViewCertificate viewCertificate, boolean pulled, Bytes body)
+      Proposal proposal,
+      @Nullable ViewCertificate viewCertificate,
+      boolean pulled,
+      int chunkedBytes,
+      Bytes body)
       implements Scoped {
+    public BatchDelivery {
+      Checks.checkRange("chunkedBytes", chunkedBytes, 0, Limits.MAX_BUNDLE_BYTES);
+    }
+
+    /** Creates a delivery of the whole {@code body}. */
+    public BatchDelivery(
+        Proposal proposal, @Nullable ViewCertificate viewCertificate, boolean pulled, Bytes body) {
+      this(proposal, viewCertificate, pulled, 0, body);
+    }
+
     @Override
     public EngineId engine() {
       return proposal.getEngine();
@@ -83,6 +101,72 @@ public sealed interface PeerMessage extends Encodable {
       return TrafficClass.BULK;
     }
   }
+
+  /** A range of a large bundle, which a later {@link BatchDelivery} omits. */
+  sealed interface Chunk extends Scoped {
+    /** Returns the offset of {@link #bytes} in the bundle's encoding. */
+    int offset();
+
+    Bytes bytes();
+
+    @Override
+    default TrafficClass getTrafficClass() {
+      return TrafficClass.BULK;
+    }
+  }
+
+  /**
+   * A chunk on its way down the relay tree.
+   *
+   * @param height of the batch that the bundle's first chunk follows
+   * @param signature of {@link #createMessage}, with the reply key of the leader of {@code view}
+   */
+  record PushedChunk(
+      EngineId engine, View view, long height, int offset, Bytes bytes, Bytes signature)
+      implements Chunk {
+    public PushedChunk {
+      Checks.checkRange("height", height, 0, Limits.MAX_COUNTER);
+    }
+
+    static PushedChunk decodeFields(Decoder in) {
+      return new PushedChunk(
+          EngineId.decode(in),
+          View.decode(in),
+          in.readLong(),
+          in.readInt(),
+          in.readBytes(Limits.CHUNK_BYTES),
+          in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));
+    }
+
+    void encodeFields(Encoder out) {
+      out.write(engine).write(view).writeLong(height).writeInt(offset);
+      out.writeBytes(bytes).writeFixedBytes(signature);
+    }
+
+    public PushedChunk withSignature(Bytes leaderSignature) {
+      return new PushedChunk(engine, view, height, offset, bytes, leaderSignature);
+    }
+
+    /** Returns what identifies the bundle among those that the lane's leaders send in chunks. */
+    public Rank getRank() {
+      return new Rank(view, height);
+    }
+
+    /** Returns the bytes that the leader signs. */
+    public Bytes createMessage(Epoch epoch) {
+      return Domain.CHUNK.createMessage(
+          epoch.getClusterId(),
+          out ->
+              out.write(engine)
+                  .write(view)
+                  .writeLong(height)
+                  .writeInt(offset)
+                  .write(Hash.compute(bytes)));
+    }
+  }
+
+  /** A chunk in an answer to a {@link BatchRequest}. */
+  record PulledChunk(EngineId engine, int offset, Bytes bytes) implements Chunk {}
 
   /**
    * A lane leader's choice of the committee members that forward its batches, from {@code
@@ -250,10 +334,19 @@ public sealed interface PeerMessage extends Encodable {
    * @param blockHeight the requester's committed height; it has every batch ordered up to there
    * @param held a batch that the requester holds; if it is an ancestor of the target, the answer
    *     starts after it
+   * @param maxAnswerBytes the size from which the answer gets no further batch or chunk
+   * @param heldPrefix the chunks of an interrupted transfer, which the answer omits
    */
-  record BatchRequest(EngineId engine, long blockHeight, ProposalRef held, ProposalRef target)
+  record BatchRequest(
+      EngineId engine,
+      long blockHeight,
+      ProposalRef held,
+      ProposalRef target,
+      int maxAnswerBytes,
+      @Nullable PrefixDigest heldPrefix)
       implements Scoped {
     public BatchRequest {
+      Checks.checkRange("maxAnswerBytes", maxAnswerBytes, 1, Integer.MAX_VALUE);
       Checks.checkRange("blockHeight", blockHeight, 0, Limits.MAX_COUNTER);
     }
   }

@@ -64,6 +64,8 @@ public final class PeerMessageCodec {
   private static final int RELAY_TOPOLOGY = 21;
   private static final int LANE_TIPS = 22;
   private static final int RELAY_REPORT = 23;
+  private static final int PUSHED_CHUNK = 55;
+  private static final int PULLED_CHUNK = 56;
   private static final int PROMOTION_REQUEST = 40;
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
@@ -113,6 +115,9 @@ public final class PeerMessageCodec {
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case PeerMessage.RelayPause m ->
           out.writeByte(RELAY_PAUSE).write(m.engine()).writeBoolean(m.isPaused());
+      case PeerMessage.PushedChunk m -> m.encodeFields(out.writeByte(PUSHED_CHUNK));
+      case PeerMessage.PulledChunk m ->
+          out.writeByte(PULLED_CHUNK).write(m.engine()).writeInt(m.offset()).writeBytes(m.bytes());
       case PeerMessage.RelayTopology m -> m.encodeFields(out.writeByte(RELAY_TOPOLOGY));
       case PeerMessage.LaneTips m ->
           out.writeByte(LANE_TIPS).write(m.engine()).writeList(m.commits());
@@ -130,7 +135,9 @@ public final class PeerMessageCodec {
               .write(m.engine())
               .writeLong(m.blockHeight())
               .write(m.held())
-              .write(m.target());
+              .write(m.target())
+              .writeInt(m.maxAnswerBytes())
+              .writeOptional(m.heldPrefix());
       case PeerMessage.OverloadNotice m -> out.writeByte(OVERLOAD_NOTICE).write(m.engine());
       case PeerMessage.OverloadEnd m -> out.writeByte(OVERLOAD_END).write(m.engine());
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
@@ -190,6 +197,7 @@ public final class PeerMessageCodec {
               Proposal.decode(in),
               in.readOptional(ViewCertificate::decode),
               in.readBoolean(),
+              in.readInt(),
               in.readBytes(Limits.MAX_BATCH_BYTES));
       case EVIDENCE_REPORT -> new PeerMessage.EvidenceReport(LaneEvidence.decode(in));
       case GOVERNANCE_REPORT ->
@@ -204,6 +212,10 @@ public final class PeerMessageCodec {
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case RELAY_PAUSE -> new PeerMessage.RelayPause(EngineId.decode(in), in.readBoolean());
+      case PUSHED_CHUNK -> PeerMessage.PushedChunk.decodeFields(in);
+      case PULLED_CHUNK ->
+          new PeerMessage.PulledChunk(
+              EngineId.decode(in), in.readInt(), in.readBytes(Limits.CHUNK_BYTES));
       case RELAY_TOPOLOGY -> PeerMessage.RelayTopology.decodeFields(in);
       case LANE_TIPS ->
           new PeerMessage.LaneTips(
@@ -214,7 +226,12 @@ public final class PeerMessageCodec {
       case RELAY_ECHO -> new PeerMessage.RelayEcho(EngineId.decode(in), in.readLong());
       case BATCH_REQUEST ->
           new BatchRequest(
-              EngineId.decode(in), in.readLong(), ProposalRef.decode(in), ProposalRef.decode(in));
+              EngineId.decode(in),
+              in.readLong(),
+              ProposalRef.decode(in),
+              ProposalRef.decode(in),
+              in.readInt(),
+              in.readOptional(PrefixDigest::decode));
       case OVERLOAD_NOTICE -> new PeerMessage.OverloadNotice(EngineId.decode(in));
       case OVERLOAD_END -> new PeerMessage.OverloadEnd(EngineId.decode(in));
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
@@ -264,7 +281,7 @@ public final class PeerMessageCodec {
 
   private static Encoder writeBatchPrefix(BatchDelivery m, Encoder out) {
     out.writeByte(BATCH_DELIVERY).write(m.proposal()).writeOptional(m.viewCertificate());
-    return out.writeBoolean(m.pulled()).writeInt(m.body().getLength());
+    return out.writeBoolean(m.pulled()).writeInt(m.chunkedBytes()).writeInt(m.body().getLength());
   }
 
   private static int encodeRoute(BundleForward.Route route) {

@@ -1,29 +1,22 @@
 package org.zinnia.tierlog.dissemination.fetch;
 
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.PeerSelector;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
-/**
- * Fetches one missing chain from one peer at a time. A peer whose answer is useless or slow is
- * avoided for a multiple of the time that it took, so dead and lying peers waste a small, fixed
- * share of the time.
- */
+/** Fetches one missing chain from one peer at a time, with a timeout on the answer's progress. */
 public final class Fetcher {
   /**
    * The size of an answer to a replay from another region. With one more batch, it fits in a send
@@ -32,46 +25,43 @@ public final class Fetcher {
   public static final int LONG_ANSWER_BYTES = 2 * Limits.MAX_BATCH_BYTES - (256 << 10);
 
   private static final int NONE = -1;
-  private static final int AVOIDANCE_FACTOR = 32;
+  private static final long MIN_BACKOFF_TIMEOUTS = 8;
+  private static final long MAX_BACKOFF_TIMEOUTS = 32;
 
-  /** After this many requests in a row have brought nothing, they are a request timeout apart. */
+  /** After this many requests in a row have failed, they are a request timeout apart. */
   private static final int MAX_QUICK_RETRIES = 8;
 
-  /**
-   * After this many, likely holders lose their priority. One that answers at once with nothing is
-   * avoided for less than a request timeout, and would get every request.
-   */
-  private static final int MAX_LIKELY_HOLDER_RETRIES = 12;
-
-  /** After this many, a replay also asks other regions, since its own may all be behind. */
-  private static final int MAX_NEARBY_RETRIES = 4;
+  /** How many random peers are compared if no likely holder is available. */
+  private static final int SAMPLE_SIZE = 3;
 
   /** An answer that is slower than this times out although its parts keep arriving. */
   private static final int MIN_ANSWER_BYTES_PER_MS = 200;
 
+  /** The timeout doubles, and the minimum speed halves, this many times at most. */
+  private static final int MAX_TIMEOUT_EXPONENT = 3;
+
   /**
    * An answer ends with the batch that takes it past {@link #LONG_ANSWER_BYTES} at most. The rest
-   * covers {@link #PART_OVERHEAD_BYTES} for each batch.
+   * covers {@link #PART_OVERHEAD_BYTES} for each part.
    */
   private static final long MAX_ANSWER_BYTES = 3L * Limits.MAX_BATCH_BYTES;
+
+  /** The size of a requested answer falls to a quarter this many times at most. */
+  private static final int MAX_ANSWER_EXPONENT = 4;
 
   private static final int PART_OVERHEAD_BYTES = 1024;
 
   private final StepClock clock;
+
   private final Outbox outbox;
   private final RandomGenerator random;
   private final Timing timing;
-  private final CongestionControl flow;
+  private final PeerSelector selector;
   private final List<Integer> committee;
   private final List<Integer> members;
-  private final boolean fetchesBatches;
-
-  /** The peers in this replica's region, the last to have helped first. */
-  private final SequencedSet<Integer> nearbyPeers;
-
+  private final List<Integer> nearbyPeers;
   private final Deadline answerTimeout;
   private final Deadline nextRequest;
-  private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
 
   /** How much more each asked peer may send. A late answer is still used. */
   private final Map<Integer, Long> allowances = new HashMap<>();
@@ -79,66 +69,84 @@ public final class Fetcher {
   private int source = NONE;
   private int lastHelpfulPeer = NONE;
   private long requestedMs;
+  private boolean hasProgress;
   private int failureCount;
+  private int timeoutExponent;
+  private int answerExponent;
+
+  /** Whether the last timeout may still turn out to have cut off an answer that was only slow. */
+  private boolean isTimeoutUnconfirmed;
 
   /** Creates a fetcher of a chain that the members of {@code committee} are likely to hold. */
   public Fetcher(
-      StepClock clock,
-      Outbox outbox,
-      RandomGenerator random,
-      Epoch epoch,
-      CongestionControl flow,
-      ValidatorSet committee) {
+      StepClock clock, Outbox outbox, RandomGenerator random, Epoch epoch, ValidatorSet committee) {
+    int self = outbox.getSelf();
     this.clock = clock;
+
     this.outbox = outbox;
     this.random = random;
     this.timing = epoch.getTiming();
-    this.flow = flow;
+    this.selector = createSelector(timing);
     this.committee = committee.getMembers();
     this.members = epoch.getValidators().getMembers();
-    this.fetchesBatches = !committee.getEngine().isTopLayer();
     // A new member replays epochs that do not list it.
-    String region =
-        members.contains(outbox.getSelf()) ? epoch.getMember(outbox.getSelf()).region() : null;
+    String region = members.contains(self) ? epoch.getMember(self).region() : null;
     this.nearbyPeers =
         Stream.concat(this.committee.stream(), members.stream())
-            .filter(member -> epoch.getMember(member).region().equals(region))
-            .collect(Collectors.toCollection(LinkedHashSet::new));
+            .filter(member -> member != self && epoch.getMember(member).region().equals(region))
+            .distinct()
+            .toList();
     this.answerTimeout = new Deadline(clock);
     this.nextRequest = new Deadline(clock);
+  }
+
+  private static PeerSelector createSelector(Timing timing) {
+    long timeoutMs = timing.requestTimeoutMs();
+    return new PeerSelector(
+        new PeerSelector.Settings(
+            // A peer that has answered ranks above one that may be down.
+            /* initialLatencyMs= */ 2 * timeoutMs,
+            MIN_BACKOFF_TIMEOUTS * timeoutMs,
+            MAX_BACKOFF_TIMEOUTS * timeoutMs,
+            /* failureHistoryMs= */ MAX_BACKOFF_TIMEOUTS * timeoutMs,
+            /* retryRatio= */ 0,
+            /* maxRetryBudget= */ 0));
   }
 
   /** Ends a request that has timed out, and returns whether another may be sent. */
   public boolean pollReady() {
     if (source != NONE && answerTimeout.hasExpired()) {
-      avoidSource();
+      isTimeoutUnconfirmed = true;
+      answerExponent = Math.min(answerExponent + 1, MAX_ANSWER_EXPONENT);
+      avoidPeer(source);
+      source = NONE;
     }
     return source == NONE && (failureCount < MAX_QUICK_RETRIES || nextRequest.hasExpired());
   }
 
   /**
-   * Sends {@code request} to the first of {@code likelyHolders} that is not avoided, or to the peer
-   * that helped last. Failing that, members of the committee alternate with members of the cluster,
-   * since a committee may be corrupted. The {@code leader}, which is the busiest, is drawn only
-   * after many failures.
+   * Sends {@code request} to the best of {@code likelyHolders}. Without one, members of the
+   * committee alternate with members of the cluster, since a committee may be corrupted. After many
+   * failures the three groups take turns, and the busy {@code leader} is no longer spared.
    */
   public void sendRequest(Collection<Integer> likelyHolders, int leader, PeerMessage request) {
-    List<Integer> pool = failureCount % 2 == 0 ? committee : members;
+    boolean isRetryingQuickly = failureCount < MAX_QUICK_RETRIES;
+    List<Integer> candidates =
+        likelyHolders.stream().filter(peer -> peer != outbox.getSelf()).toList();
+    if (candidates.stream().allMatch(this::isAvoided)
+        || !(isRetryingQuickly || failureCount % 3 == 0)) {
+      List<Integer> pool = failureCount % 2 == 0 ? committee : members;
+      Stream<Integer> sample =
+          Stream.generate(() -> pool.get(random.nextInt(pool.size())))
+              .filter(peer -> peer != outbox.getSelf() && !(peer == leader && isRetryingQuickly))
+              .limit(SAMPLE_SIZE);
+      candidates =
+          failureCount == 0 && lastHelpfulPeer != NONE ? List.of(lastHelpfulPeer) : sample.toList();
+    }
     requestedMs = clock.getNowMs();
-    source =
-        Stream.of(
-                failureCount < MAX_LIKELY_HOLDER_RETRIES ? likelyHolders : List.<Integer>of(),
-                List.of(
-                    lastHelpfulPeer,
-                    drawPeer(pool, leader),
-                    drawPeer(pool, leader),
-                    drawPeer(members, leader)))
-            .flatMap(Collection::stream)
-            .filter(peer -> peer != NONE && peer != outbox.getSelf())
-            .min(Comparator.comparingLong(this::getRemainingAvoidanceMs))
-            .orElseThrow();
+    source = selector.selectPeer(candidates, requestedMs);
+    hasProgress = false;
     failureCount++;
-    lastHelpfulPeer = source == lastHelpfulPeer ? NONE : lastHelpfulPeer;
     allowances.put(source, MAX_ANSWER_BYTES);
     nextRequest.restart(timing.requestTimeoutMs());
     answerTimeout.restart(getTimeoutMs());
@@ -150,25 +158,30 @@ public final class Fetcher {
    * several times as long for each answer, and a new connection to it longer still.
    */
   public Collection<Integer> getReplaySources() {
-    return failureCount < MAX_NEARBY_RETRIES ? nearbyPeers : List.of();
+    return failureCount < MAX_QUICK_RETRIES / 2 ? nearbyPeers : List.of();
+  }
+
+  /**
+   * Returns how much the next request may ask for. An answer that has timed out may still be
+   * queued, so each timeout reduces this, and each completed answer raises it.
+   */
+  public int getMaxAnswerBytes() {
+    return LONG_ANSWER_BYTES >> (2 * answerExponent);
   }
 
   public boolean isAvoided(int peer) {
-    return getRemainingAvoidanceMs(peer) > 0;
+    return selector.isInBackoff(peer, clock.getNowMs());
   }
 
   /** Avoids a peer as if a request to it had timed out. */
   public void avoidPeer(int peer) {
-    recordWastedTime(peer, timing.requestTimeoutMs());
+    selector.recordFailure(peer, clock.getNowMs());
   }
 
   /** Reports that {@code peer} may have crashed, so that no request waits for it. */
   public void onConnectionLost(int peer) {
-    if (nearbyPeers.contains(peer)) {
-      nearbyPeers.addLast(peer);
-    }
+    avoidPeer(peer);
     if (peer == source) {
-      avoidPeer(peer);
       source = NONE;
     }
   }
@@ -178,32 +191,47 @@ public final class Fetcher {
     return allowances.getOrDefault(peer, 0L) > 0;
   }
 
-  /** Reports a part of an expected answer, new or not. */
+  /**
+   * Reports a part of an expected answer, new or not. One after its timeout doubles the timeout.
+   */
   public void onAnswerPart(int peer, int byteCount) {
     allowances.merge(peer, (long) -(byteCount + PART_OVERHEAD_BYTES), Long::sum);
     if (peer == source) {
       answerTimeout.extend(
-          byteCount / MIN_ANSWER_BYTES_PER_MS, Math.max(getTimeoutMs(), timing.targetDelayMs()));
+          ((long) byteCount << timeoutExponent) / MIN_ANSWER_BYTES_PER_MS,
+          Math.max(getTimeoutMs(), timing.laneTimeoutMs()));
+    } else if (isTimeoutUnconfirmed) {
+      isTimeoutUnconfirmed = false;
+      timeoutExponent = Math.min(timeoutExponent + 1, MAX_TIMEOUT_EXPONENT);
     }
   }
 
   /** Reports that an answer has brought something new. */
   public void onProgress(int peer) {
-    lastHelpfulPeer = peer;
-    if (nearbyPeers.contains(peer)) {
-      nearbyPeers.addFirst(peer);
-    }
-    failureCount = 0;
+    hasProgress |= peer == source;
   }
 
   /** Reports the end of an answer, and whether it is known to have been useful. */
   public void onAnswerEnd(int peer, boolean isUseful) {
+
     allowances.remove(peer);
-    if (peer == source && isUseful) {
-      source = NONE;
+    if (peer != source) {
+      return;
+    }
+    source = NONE;
+    answerExponent = Math.max(answerExponent - 1, 0);
+    long elapsedMs = clock.getNowMs() - requestedMs;
+    if (isUseful) {
+      selector.recordSuccess(peer, elapsedMs);
+      lastHelpfulPeer = hasProgress ? peer : NONE;
       failureCount = 0;
-    } else if (peer == source) {
-      avoidSource();
+      timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent;
+    } else {
+      // A correct peer that is behind or busy answers at once with nothing, which costs little.
+      selector.suspendPeer(
+          peer,
+          clock.getNowMs()
+              + MAX_BACKOFF_TIMEOUTS * Math.clamp(elapsedMs, 1, timing.requestTimeoutMs()));
     }
   }
 
@@ -214,34 +242,10 @@ public final class Fetcher {
   public boolean hasTimelyProgress() {
     boolean isLong =
         MAX_ANSWER_BYTES - allowances.getOrDefault(source, MAX_ANSWER_BYTES) >= LONG_ANSWER_BYTES;
-    return failureCount == 0
-        && clock.getNowMs() - requestedMs < (isLong ? 2L : 1L) * timing.requestTimeoutMs();
+    return hasProgress && clock.getNowMs() - requestedMs < (isLong ? 2 : 1) * getTimeoutMs();
   }
 
-  /** A second request may duplicate a slow answer, so it waits longer once that is unaffordable. */
   private long getTimeoutMs() {
-    long longTimeoutMs = 2L * timing.targetDelayMs();
-    return (flow.hasRepairCredit() ? timing.requestTimeoutMs() : longTimeoutMs)
-        + (fetchesBatches ? Math.min(flow.getTransferTimeoutExtensionMs(), 2 * longTimeoutMs) : 0);
-  }
-
-  private void avoidSource() {
-    recordWastedTime(
-        source, Math.clamp(clock.getNowMs() - requestedMs, 1, timing.requestTimeoutMs()));
-    source = NONE;
-  }
-
-  private void recordWastedTime(int peer, long wastedMs) {
-    avoidedUntilMs.put(peer, clock.getNowMs() + AVOIDANCE_FACTOR * wastedMs);
-  }
-
-  private long getRemainingAvoidanceMs(int peer) {
-    return Math.max(0, avoidedUntilMs.getOrDefault(peer, 0L) - clock.getNowMs());
-  }
-
-  private int drawPeer(List<Integer> peers, int leader) {
-    int peer = peers.get(random.nextInt(peers.size()));
-    boolean isSpared = peer == leader && failureCount < MAX_QUICK_RETRIES;
-    return (peer == outbox.getSelf() || isSpared) ? drawPeer(peers, leader) : peer;
+    return (long) timing.requestTimeoutMs() << timeoutExponent;
   }
 }

@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.dissemination.lane;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -10,6 +13,17 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  *
  * @param isRelayed whether a relay parent has pushed it, so that it was neither requested nor sent
  *     by its proposer
+ * @param chunkedBytes how much of {@code body} this replica has already pushed in chunks
  */
 record Arrival(
-    int sender, Proposal proposal, Bytes body, List<VerifiedBundle> bundles, boolean isRelayed) {}
+    int sender,
+    Proposal proposal,
+    Bytes body,
+    List<VerifiedBundle> bundles,
+    boolean isRelayed,
+    int chunkedBytes) {
+  PeerMessage.BatchDelivery createPush(@Nullable ViewCertificate viewCertificate) {
+    Bytes remainder = body.slice(chunkedBytes, body.getLength() - chunkedBytes);
+    return new PeerMessage.BatchDelivery(proposal, viewCertificate, false, chunkedBytes, remainder);
+  }
+}

@@ -1,20 +1,29 @@
 package org.zinnia.tierlog.dissemination.lane;
 
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.dissemination.chunk.ChunkScheduler;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
 import org.zinnia.tierlog.dissemination.relay.Relay;
 import org.zinnia.tierlog.dissemination.relay.RelayReporter;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Sends the batches and commits of this replica's own lane to the other replicas. */
 public final class BatchPublisher {
   private final int self;
+  private final StepClock clock;
+  private final int laneTimeoutMs;
   private final LaneChain chain;
   private final BooleanSupplier isCatchingUp;
   private final BatchReceiver receiver;
@@ -22,8 +31,17 @@ public final class BatchPublisher {
   private final RelayReporter reporter;
   private final ProposalSender sender;
 
+  // Of the last view that this replica has led.
+  private @Nullable View ledView;
+  private @Nullable ChunkScheduler chunks;
+
+  /** The only batch that the engine sends or resends. */
+  private @Nullable Arrival lastProposed;
+
   BatchPublisher(
       int self,
+      StepClock clock,
+      int laneTimeoutMs,
       LaneChain chain,
       BooleanSupplier isCatchingUp,
       BatchReceiver receiver,
@@ -31,6 +49,8 @@ public final class BatchPublisher {
       RelayReporter reporter,
       ProposalSender sender) {
     this.self = self;
+    this.clock = clock;
+    this.laneTimeoutMs = laneTimeoutMs;
     this.chain = chain;
     this.isCatchingUp = isCatchingUp;
     this.receiver = receiver;
@@ -39,16 +59,55 @@ public final class BatchPublisher {
     this.sender = sender;
   }
 
-  /** Stores and relays a batch that this replica has created. */
-  public void addOwnBatch(Proposal proposal, BatchBody body) {
-    receiver.addBatch(
-        new Arrival(self, proposal, body.getEncoding(), body.getBundles(), /* isRelayed= */ false));
+  /**
+   * Returns the body that this leader of {@code view} must propose at {@code height}, or null for
+   * none. A large bundle from {@code mempool} is deferred until its chunks have been sent.
+   */
+  public @Nullable BatchBody selectBody(
+      View view, long height, Supplier<@Nullable BatchBody> mempool) {
+    if (chunks == null || !view.equals(ledView)) {
+      ledView = view;
+      chunks =
+          new ChunkScheduler(
+              clock,
+              laneTimeoutMs,
+              (batchHeight, offset, bytes) -> sender.sendChunk(view, batchHeight, offset, bytes));
+    }
+    return chunks.selectBody(height, mempool);
   }
 
-  /** Sends this leader's proposal, with its body, to {@code members} of the committee. */
-  public void sendProposal(
-      Collection<Integer> members, EngineMessage.Propose propose, BatchBody body) {
-    sender.sendProposal(members, propose, body.getEncoding());
+  /** Sends the chunks that are due, if this replica leads {@code view}. */
+  public void pollChunks(View view) {
+    if (!view.equals(ledView)) {
+      chunks = null;
+    } else if (chunks != null) {
+      chunks.poll();
+    }
+  }
+
+  /** Stores and relays a batch whose body is empty or the last result of {@link #selectBody}. */
+  public void addOwnBatch(Proposal proposal, BatchBody body) {
+    int chunkedBytes = chunks == null || body.getBundles().isEmpty() ? 0 : chunks.getChunkedBytes();
+    lastProposed =
+        new Arrival(
+            self,
+            proposal,
+            body.getEncoding(),
+            body.getBundles(),
+            /* isRelayed= */ false,
+            chunkedBytes);
+    receiver.addBatch(lastProposed);
+  }
+
+  /** Sends this leader's last proposal, with its body, to {@code members} of the committee. */
+  public void sendProposal(Collection<Integer> members, EngineMessage.Propose propose) {
+    Arrival batch = Objects.requireNonNull(lastProposed);
+    Checks.checkState(
+        batch.proposal().equals(propose.proposal()),
+        "the engine sends %s, expected %s",
+        propose.proposal(),
+        batch.proposal());
+    sender.sendProposal(members, propose, batch.createPush(propose.viewCertificate()));
   }
 
   /** Reports a batch that the lane's engine has accepted, which may therefore be relayed. */

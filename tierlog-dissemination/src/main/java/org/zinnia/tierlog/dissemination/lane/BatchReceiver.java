@@ -95,7 +95,7 @@ final class BatchReceiver {
           .flow()
           .onBatch(
               lane.getIndex(), proposal.getHeight(), !arrival.bundles().isEmpty(), sender == self);
-      BatchDelivery push = new BatchDelivery(proposal, null, false, arrival.body());
+      BatchDelivery push = arrival.createPush(null);
       if (sender != self && lane.getCommittee().contains(self)) {
         gate.onStored(push);
       } else {

@@ -41,6 +41,7 @@ public final class Dissemination {
                 committee ->
                     new RelayTopologyHistory(outbox.getSelf(), misbehavior, epoch, committee))
             .toList();
+
     this.runtimes =
         environment.lanes().stream()
             .map(
@@ -85,11 +86,6 @@ public final class Dissemination {
 
   public void onConnectionLost(int member) {
     runtimes.forEach(runtime -> runtime.onConnectionLost(member));
-  }
-
-  /** Returns whether {@code request} gets an empty answer. */
-  public boolean isRefused(PeerMessage.BatchRequest request) {
-    return getRuntime(request).isRefusingRequests();
   }
 
   /** Returns the unordered batches that answer {@code request}. */

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.LaneStatus;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
+import org.zinnia.tierlog.dissemination.chunk.TransferProgress;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -27,6 +28,7 @@ public final class Lane {
   private final LaneChain chain;
   private final LaneCertificates certificates = new LaneCertificates();
   private final EvidenceFinder evidenceFinder;
+  private final TransferProgress transferProgress;
   private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
 
   /** The highest held batch that some certificate, possibly unverified, commits. */
@@ -57,6 +59,8 @@ public final class Lane {
             tip.batch(), new SourceQuotas(clock, start.epoch().getParameters().laneWindowBytes()));
     this.isSuspended = tip.isSuspended();
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
+    this.transferProgress =
+        new TransferProgress(clock, start.epoch().getParameters().laneTimeoutMs());
     this.view = committee.getFirstView();
     this.leader = committee.getLeader(view);
   }
@@ -136,6 +140,19 @@ public final class Lane {
     return clock.getNowMs() - lastContentMs;
   }
 
+  /**
+   * Returns whether a large bundle of the current leader is arriving at the minimum speed or
+   * better, or has done so within the last timeout.
+   */
+  public boolean isBodyArriving() {
+    return transferProgress.isArriving();
+  }
+
+  /** Reports a verified chunk of the current view. */
+  void onChunk(PeerMessage.PushedChunk chunk) {
+    transferProgress.onChunk(chunk, chain.getRoot().height());
+  }
+
   /** Asks for a batch that tier 2 needs. The first request in a poll takes precedence. */
   public void require(ProposalRef batch) {
     if (required == null) {
@@ -205,6 +222,7 @@ public final class Lane {
       view = proven;
       hasNewViewSinceOrdered = true;
       leader = committee.getLeader(proven);
+      transferProgress.onNewView();
     }
   }
 

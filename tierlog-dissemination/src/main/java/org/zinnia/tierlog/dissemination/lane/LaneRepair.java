@@ -9,12 +9,14 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.service.Outbox;
-import org.zinnia.tierlog.dissemination.fetch.CongestionControl;
+import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.dissemination.fetch.RepairDelay;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -33,17 +35,17 @@ final class LaneRepair {
    */
   private static final int MAX_LAG_FACTOR = 3;
 
-  /** Without repair credit, and while catching up, a relay parent is given this much more time. */
-  private static final int BACKOFF_FACTOR = 4;
-
   private final StepClock clock;
+
   private final BatchStore store;
   private final Timing timing;
-  private final CongestionControl flow;
+
   private final Lane lane;
   private final LaneChain chain;
   private final OrphanBuffer orphans;
   private final Fetcher fetcher;
+  private final RepairDelay delay;
+  private final ChunkAssembler assembler;
 
   /** By neighbour: the unverified certificate of a batch that it holds and this replica lacks. */
   private final Map<Integer, QuorumCertificate> offers = new LinkedHashMap<>();
@@ -55,6 +57,9 @@ final class LaneRepair {
   private long pushedHeight;
   private long pushedMs;
   private long orderedMs;
+
+  /** Until when the next chunk of a pushed bundle is awaited. */
+  private long chunkDeadlineMs;
 
   /** Whether fetches have overtaken the relay, so that waiting for it is useless. */
   private boolean isRelayBehind;
@@ -71,17 +76,20 @@ final class LaneRepair {
       RandomGenerator random,
       BatchStore store,
       Epoch epoch,
-      CongestionControl flow,
       Lane lane,
-      OrphanBuffer orphans) {
+      OrphanBuffer orphans,
+      ChunkAssembler assembler) {
+    this.assembler = assembler;
     this.clock = clock;
     this.store = store;
+
     this.timing = epoch.getTiming();
-    this.flow = flow;
+
     this.lane = lane;
     this.chain = lane.getChain();
     this.orphans = orphans;
-    this.fetcher = new Fetcher(clock, outbox, random, epoch, flow, lane.getCommittee());
+    this.fetcher = new Fetcher(clock, outbox, random, epoch, lane.getCommittee());
+    this.delay = new RepairDelay(clock, timing);
     this.orderedMs = clock.getNowMs();
     lane.addOrderListener(_ -> orderedMs = clock.getNowMs());
   }
@@ -100,22 +108,32 @@ final class LaneRepair {
   void onDelivery(int sender, BatchDelivery delivery) {
     ProposalRef batch = delivery.proposal().getRef();
     boolean isDuplicate = chain.hasReached(batch);
-    // A late push is the relay parent's waste, unless it waited for this machine.
-    if (isDuplicate && (delivery.pulled() || flow.isCpuSaturated())) {
-      flow.onDuplicateBatch(delivery.proposal().getBatch().byteCount());
+    if (isDuplicate && delivery.proposal().getBatch().hasContent()) {
+      delay.onDuplicateBatch();
     }
-
     if (delivery.pulled()) {
+      fetcher.onAnswerPart(sender, delivery.body().getLength());
       onFetched(sender, delivery.proposal(), isDuplicate);
     } else {
       pushedHeight = batch.height();
-      // A relay parent that is behind the log is not worth waiting for, unless this machine is the
-      // cause.
-      if (batch.height() > chain.getRoot().height() || flow.isCpuSaturated()) {
+      chunkDeadlineMs = 0;
+      // A relay parent that is behind the log is not worth waiting for.
+      if (batch.height() > chain.getRoot().height()) {
         pushedMs = clock.getNowMs();
       }
       isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
     }
+  }
+
+  /** A fetch would not be faster than the chunks of a leader that keeps the minimum speed. */
+  void onPushedChunk() {
+    if (lane.isBodyArriving()) {
+      chunkDeadlineMs = clock.getNowMs() + timing.laneTimeoutMs();
+    }
+  }
+
+  void onPulledChunk(int sender, PeerMessage.PulledChunk chunk) {
+    fetcher.onAnswerPart(sender, chunk.bytes().getLength());
   }
 
   /**
@@ -161,6 +179,7 @@ final class LaneRepair {
       oldestMissing = missing == null ? null : orphans.findGap(missing);
       missingSinceMs = clock.getNowMs();
     }
+
     if (missing != null
         && isFetchDue(isCatchingUp)
         && fetcher.pollReady()
@@ -174,16 +193,16 @@ final class LaneRepair {
    * parent that is still delivering the batches below the missing one gets more time.
    */
   private boolean isFetchDue(boolean isCatchingUp) {
-    if (!isRelayBehind && !clock.isDue(missingSinceMs + timing.repairDelayMs())) {
-      return false;
+    // A relay parent that has passed the batch, or is paused, does not have it in its queue.
+    if (isCatchingUp || pushedHeight >= Objects.requireNonNull(oldestMissing).height()) {
+      return isRelayBehind || clock.isDue(missingSinceMs + timing.repairDelayMs());
     }
-
-    boolean isAffordable = flow.hasRepairCredit() && !isCatchingUp;
-    long silenceMs = (long) timing.repairDelayMs() * (isAffordable ? 1 : BACKOFF_FACTOR);
-    return (isRelayBehind && isAffordable)
-        || pushedHeight >= Objects.requireNonNull(oldestMissing).height()
-        || clock.isDue(pushedMs + silenceMs)
-        || clock.isDue(missingSinceMs + MAX_LAG_FACTOR * silenceMs);
+    long delayMs = isRelayBehind && !delay.isLengthened() ? 0 : delay.getDelayMs();
+    return clock.isDue(chunkDeadlineMs)
+        && clock.isDue(
+            Math.min(
+                Math.max(missingSinceMs, pushedMs) + delayMs,
+                missingSinceMs + MAX_LAG_FACTOR * delayMs));
   }
 
   private @Nullable QuorumCertificate findMissingCommit() {
@@ -214,7 +233,9 @@ final class LaneRepair {
             lane.getCommittee().getEngine(),
             store.getCommittedHeight(),
             selectResumePoint(),
-            target);
+            target,
+            fetcher.getMaxAnswerBytes(),
+            assembler.prepareResumption());
 
     // A late batch usually means a busy leader, so a voter asks it only once its hub has failed.
     boolean asksLeader =
@@ -226,13 +247,9 @@ final class LaneRepair {
         asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
   }
 
-  /**
-   * Leaves time for a vote and a commit vote of the most distant members, unless queues are likely.
-   */
+  /** Leaves time for a vote and a commit vote of the most distant members. */
   private int getHubTimeoutMs() {
-    return (flow.isOverloaded() || flow.isLaneOverloaded(lane.getIndex()))
-        ? timing.requestTimeoutMs()
-        : timing.roundTripMs() * 3 / 2;
+    return timing.roundTripMs() * 3 / 2;
   }
 
   /** Returns the highest held batch that is likely to be an ancestor of the missing one. */
@@ -254,7 +271,7 @@ final class LaneRepair {
   }
 
   private void onFetched(int sender, Proposal batch, boolean isDuplicate) {
-    fetcher.onAnswerPart(sender, batch.getBatch().byteCount());
+
     if (request == null || !chain.holds(batch.getParent())) {
       return;
     }

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
 import org.zinnia.tierlog.dissemination.relay.Relay;
 import org.zinnia.tierlog.dissemination.relay.RelayParentPauses;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -40,6 +42,7 @@ final class LaneRuntime {
   private final RelayParentPauses pauses;
   private final OrphanBuffer orphans;
   private final BatchReceiver receiver;
+  private final ChunkAssembler assembler;
   private final LaneRepair repair;
 
   /** Present in the lane of this replica's own committee. */
@@ -67,8 +70,8 @@ final class LaneRuntime {
         new RelayParentPauses(clock, outbox, epoch.getParameters(), committee.getEngine());
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
-    this.repair =
-        new LaneRepair(clock, outbox, random, store, epoch, environment.flow(), lane, orphans);
+    this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
+    this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler);
     lane.addOrderListener(this::onOrdered);
   }
 
@@ -90,6 +93,8 @@ final class LaneRuntime {
             index -> environment.lanes().get(index).isSuspended());
     return new BatchPublisher(
         outbox.getSelf(),
+        clock,
+        epoch.getParameters().laneTimeoutMs(),
         lane.getChain(),
         environment.isCatchingUp(),
         receiver,
@@ -119,6 +124,12 @@ final class LaneRuntime {
         misbehavior.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
         lane.onInvalidBatch(sender, delivery);
       }
+      case PeerMessage.PushedChunk chunk -> onPushedChunk(sender, chunk);
+      case PeerMessage.PulledChunk chunk -> {
+        if (repair.isExpected(sender) && assembler.addPulledChunk(sender, chunk)) {
+          repair.onPulledChunk(sender, chunk);
+        }
+      }
       case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
       case PeerMessage.LaneCommit commit ->
           lane.offerCertificate(sender, false, commit.certificate());
@@ -140,29 +151,9 @@ final class LaneRuntime {
     }
   }
 
-  /**
-   * Returns the unordered batches that lead to the target of a request. A batch that is not
-   * committed yet is held by few, who are busy relaying it, so those answers need repair credit.
-   * Only its leader must answer, or its voters could not get past dead hubs.
-   */
+  /** Returns the unordered batches that lead to the target of a request. */
   List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
-    List<HeldBatch> path = lane.getChain().getPath(0, request.target());
-    boolean isScarce =
-        lane.getLeader() != outbox.getSelf()
-            && request.target().height() > lane.getStatus().committed().height();
-    long byteCount =
-        lane.getChain().getSize(request.target()) - lane.getChain().getSize(request.held());
-    return isScarce && byteCount > 0 && !environment.flow().tryChargeRepair(byteCount)
-        ? List.of()
-        : path.stream().map(HeldBatch::stored).toList();
-  }
-
-  /**
-   * Returns whether requests for this lane's batches get an empty answer. Answers would delay this
-   * replica's queued pushes, whose receivers would then fetch those too. A leader must answer.
-   */
-  boolean isRefusingRequests() {
-    return environment.flow().hasUploadQueue() && lane.getLeader() != outbox.getSelf();
+    return lane.getChain().getPath(0, request.target()).stream().map(HeldBatch::stored).toList();
   }
 
   /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
@@ -203,13 +194,39 @@ final class LaneRuntime {
     repair.poll(voter == null ? null : voter.getMissingProposal(), isCatchingUp);
   }
 
-  private void onBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
-    if (delivery.pulled() ? repair.isExpected(sender) : acceptPush(sender, delivery)) {
-      repair.onDelivery(sender, delivery);
-      boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
-      receiver.addBatch(
-          new Arrival(sender, delivery.proposal(), delivery.body(), bundles, isRelayed));
+  private void onPushedChunk(int sender, PeerMessage.PushedChunk chunk) {
+    if (chunk.view().equals(lane.getView())
+        && (sender == lane.getLeader() || topologies.isRelayParent(sender))
+        && assembler.addPushedChunk(sender, chunk)) {
+      lane.onChunk(chunk);
+      repair.onPushedChunk();
+      relay.pushChunk(chunk);
     }
+  }
+
+  private void onBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
+    if (!(delivery.pulled() ? repair.isExpected(sender) : acceptPush(sender, delivery))) {
+      return;
+    }
+    Proposal proposal = delivery.proposal();
+    boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
+    Arrival arrival = new Arrival(sender, proposal, delivery.body(), bundles, isRelayed, 0);
+    if (delivery.chunkedBytes() > 0) {
+      if (lane.getChain().hasReached(proposal.getRef())) {
+        repair.onDelivery(sender, delivery);
+        return;
+      }
+      BatchBody body = assembler.assembleBody(sender, delivery, bundles);
+      if (body == null) {
+        return;
+      }
+      int pushedBytes = delivery.pulled() ? 0 : delivery.chunkedBytes();
+      arrival =
+          new Arrival(
+              sender, proposal, body.getEncoding(), body.getBundles(), isRelayed, pushedBytes);
+    }
+    repair.onDelivery(sender, delivery);
+    receiver.addBatch(arrival);
   }
 
   /** A voter takes a batch from its leader, and every replica takes one from its relay parent. */

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.core.message.RelayRoles;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -65,7 +66,10 @@ public final class ProposalSender {
   /**
    * Sends this leader's proposal. A retransmitted large one is only a header: the rest is pulled.
    */
-  public void sendProposal(Collection<Integer> members, EngineMessage.Propose message, Bytes body) {
+  public void sendProposal(
+      Collection<Integer> members,
+      EngineMessage.Propose message,
+      PeerMessage.BatchDelivery delivery) {
     Proposal proposal = message.proposal();
     boolean isFirstCopy = !proposal.getRef().equals(lastSent);
     lastSent = proposal.getRef();
@@ -81,10 +85,16 @@ public final class ProposalSender {
       boolean getsBody = !relay.isLarge(proposal) || (isFirstCopy && isSupplied);
       (getsBody ? bodyReceivers : headerReceivers).add(member);
     }
-    outbox.multicast(
-        bodyReceivers,
-        new PeerMessage.BatchDelivery(proposal, message.viewCertificate(), false, body));
+    outbox.multicast(bodyReceivers, delivery);
     outbox.multicast(headerReceivers, new PeerMessage.Agreement(message));
+  }
+
+  /** Signs a chunk of this leader's, and sends it to the hubs. */
+  public void sendChunk(View view, long height, int offset, Bytes bytes) {
+    PeerMessage.PushedChunk chunk =
+        new PeerMessage.PushedChunk(
+            committee.getEngine(), view, height, offset, bytes, Bytes.EMPTY);
+    relay.pushChunk(chunk.withSignature(signMessage(chunk.createMessage(epoch))));
   }
 
   public void onEngineMessage(int sender, EngineMessage message) {
@@ -110,6 +120,10 @@ public final class ProposalSender {
     if (selector != null && committee.contains(member)) {
       selector.onConnectionLost(member);
     }
+  }
+
+  private Bytes signMessage(Bytes message) {
+    return keys.selectKeys(epoch.getConfiguration()).replySigner().sign(message);
   }
 
   private void updateTopology(EngineMessage.Propose message) {
@@ -138,11 +152,7 @@ public final class ProposalSender {
               proposal.getHeight(),
               roles,
               Bytes.EMPTY);
-      Bytes signature =
-          keys.selectKeys(epoch.getConfiguration())
-              .replySigner()
-              .sign(unsigned.createMessage(epoch));
-      RelayTopology topology = unsigned.withSignature(signature);
+      RelayTopology topology = unsigned.withSignature(signMessage(unsigned.createMessage(epoch)));
       topologies.addTopology(outbox.getSelf(), topology);
       if (isFirstOfView && topology.viewCertificate() != null) {
         // It tells the entry replicas who leads now, whatever their relay parents do.

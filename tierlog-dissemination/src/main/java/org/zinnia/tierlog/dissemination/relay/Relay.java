@@ -100,6 +100,12 @@ public final class Relay {
     }
   }
 
+  /** Passes on a chunk that the leader has signed, without waiting for the rest of its bundle. */
+  public void pushChunk(PeerMessage.PushedChunk chunk) {
+    defer(listReceivers(topologies.getLatest()), chunk);
+    flush();
+  }
+
   /** Passes on a commit that no later batch will carry. */
   public void pushCommit(PeerMessage.LaneCommit commit) {
     Set<Integer> receivers = listReceivers(topologies.getLatest());

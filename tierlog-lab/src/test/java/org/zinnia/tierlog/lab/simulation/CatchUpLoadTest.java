@@ -74,6 +74,7 @@ class CatchUpLoadTest {
             .map(cluster.getMachines()::get)
             .toList();
     Machine restarted = targets.getFirst();
+
     scheduler.scheduleAt(CRASH_MS, restarted::killProcess);
     scheduler.scheduleAt(CRASH_MS + OUTAGE_MS, restarted::startProcess);
     scheduler.scheduleAt(

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** Backlogs on links that are far slower than a lane's initial rate. The machines are idle. */
@@ -111,6 +113,41 @@ class SlowLinkTest {
     cluster.getScheduler().runFor(120_000);
     assertThat(leaderChanges.listChanges(cluster.getScheduler().getNowMs()))
         .allMatch(change -> change.timeMs() < -20_000);
+  }
+
+  /** Without chunks, each batch of the lane waited for all copies of the large instruction. */
+  @Test
+  void aLargeInstructionEachSecondHardlyDelaysTheOthers() {
+    assertThat(measureP99Ms(true)).isLessThan(measureP99Ms(false) * 5 / 4);
+  }
+
+  /** Returns the p99 of seven members that send 3.2 MB/s in all, on links of 100 Mbit/s. */
+  private static long measureP99Ms(boolean hasLargeInstructions) {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(8, 2, createNetwork(100)), Invariant::createSafetyInvariants);
+    cluster.getScheduler().runFor(3000);
+    cluster.addObserver(new NoViewChange());
+    List<SimulatedClient> clients =
+        IntStream.range(0, 14)
+            .mapToObj(index -> cluster.addClient(new StreamId(index / 2, index % 2), 35, 8000))
+            .toList();
+    SimulatedClient largeClient = cluster.addClient(new StreamId(7, 0), 100_000_000, 1_000_000);
+    cluster.getScheduler().runFor(3000);
+    for (int second = 0; second < 6; second++) {
+      if (hasLargeInstructions) {
+        largeClient.createInstruction();
+      }
+      cluster.getScheduler().runFor(1000);
+    }
+    cluster.getScheduler().runFor(1000);
+    assertThat(largeClient.getSavedCount()).isEqualTo(largeClient.getCreatedCount());
+    List<Long> latenciesMs =
+        clients.stream()
+            .flatMap(client -> client.getLatenciesMs().stream().skip(60))
+            .sorted()
+            .toList();
+    return latenciesMs.get(latenciesMs.size() * 99 / 100);
   }
 
   private static LoadResult runSplit(int recoveryS, long seed) {

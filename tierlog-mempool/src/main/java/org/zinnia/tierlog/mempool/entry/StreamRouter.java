@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
@@ -198,7 +199,10 @@ final class StreamRouter {
     long extendedTimeoutMs = 2L * flow.getBatchingTimeoutMs();
     boolean isStarved = Math.min(unbatchedMs, stream.getUnservedMs(nowMs)) > extendedTimeoutMs;
 
-    if (!lane.isSuspended() && stream.getAssignedMs(nowMs) < getBackoffMs(stream)) {
+    if (!lane.isSuspended()
+        && (stream.getAssignedMs(nowMs) < getBackoffMs(stream)
+            || (stream.getFirstBundle().getByteCount() > Limits.MAX_UNCHUNKED_BUNDLE_BYTES
+                && lane.isBodyArriving()))) {
       continueStream(id, stream, lane, assignedMs, unbatchedMs);
     } else if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
         || (isLate
@@ -320,8 +324,9 @@ final class StreamRouter {
   /** A bundle is not overdue before the lane could have carried a copy for each of its members. */
   private boolean isEscalationDue(PendingStream stream, Lane lane) {
     long byteCount = (long) lane.getCommittee().getSize() * stream.getFirstBundle().getByteCount();
-    return byteCount * flow.getTargetDelayMs()
-        <= stream.getUnorderedMs(clock.getNowMs()) * flow.getWindow(lane.getIndex());
+    return flow.getTransferTimeoutExtensionMs() == 0
+        && byteCount * flow.getTargetDelayMs()
+            <= stream.getUnorderedMs(clock.getNowMs()) * flow.getWindow(lane.getIndex());
   }
 
   private void sendCopies(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {

@@ -9,7 +9,6 @@ import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
-import org.zinnia.tierlog.dissemination.fetch.CongestionControl;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -42,7 +41,6 @@ final class BlockFetcher {
       Outbox outbox,
       RandomGenerator random,
       Epoch epoch,
-      CongestionControl flow,
       Engine engine,
       BlockChain chain,
       BlockInbox inbox) {
@@ -53,12 +51,7 @@ final class BlockFetcher {
     this.inbox = inbox;
     this.fetcher =
         new Fetcher(
-            clock,
-            outbox,
-            random,
-            epoch,
-            flow,
-            epoch.getCommitteesFrom(outbox.getSelf()).getFirst());
+            clock, outbox, random, epoch, epoch.getCommitteesFrom(outbox.getSelf()).getFirst());
     this.pollingEnd = new Deadline(clock);
     this.nextPoll = new Deadline(clock);
   }

@@ -142,14 +142,7 @@ public final class TopLayer extends TierHost {
     this.engine = createEngine(config, chain, start);
     this.fetcher =
         new BlockFetcher(
-            services.clock(),
-            services.outbox(),
-            services.random(),
-            epoch,
-            flow,
-            engine,
-            chain,
-            inbox);
+            services.clock(), services.outbox(), services.random(), epoch, engine, chain, inbox);
     this.link = createLink();
     this.lastHeldCertificate = engine.getHighestCertificate();
     CommittedBlock last = start.lastBlock();

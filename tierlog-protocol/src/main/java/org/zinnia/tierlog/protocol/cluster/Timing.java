@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.cluster;
 
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
 
 /**
  * Every timeout that follows from the {@link Parameters}. A cheap remedy must have time to work
@@ -40,6 +41,9 @@ public record Timing(
   /** The lowest rate at which a bundle reaches a quorum, with all its hops and copies. */
   private static final int MIN_TRANSFER_BYTES_PER_MS = 16;
 
+  /** The rate at which a lane leader sends a large bundle's chunks between its batches. */
+  private static final int CHUNKING_BYTES_PER_MS = 2000;
+
   public Timing {
     // A commit takes two round trips, and one lost message or missing batch as many again.
     Checks.checkRange("roundTripMs", roundTripMs, 1, Math.min(laneTimeoutMs, blockTimeoutMs) / 4);
@@ -64,6 +68,13 @@ public record Timing(
   /** Returns the limit of a timeout that grows because {@code byteCount} may be in transit. */
   public static int computeMaxTransferMs(int byteCount) {
     return byteCount / MIN_TRANSFER_BYTES_PER_MS;
+  }
+
+  /** Returns for how long a correct leader may send a bundle's chunks before it proposes it. */
+  public static int computeChunkingMs(int bundleBytes) {
+    return bundleBytes > Limits.MAX_UNCHUNKED_BUNDLE_BYTES
+        ? bundleBytes / CHUNKING_BYTES_PER_MS
+        : 0;
   }
 
   /** Derives the timeouts. All valid {@code parameters} give a valid order. */

@@ -26,6 +26,7 @@ public enum Domain {
   NEW_VIEW,
   REPLY,
   RELAY_TOPOLOGY,
+  CHUNK,
   STATE,
   STREAM_COUNTERS,
   GOVERNANCE,

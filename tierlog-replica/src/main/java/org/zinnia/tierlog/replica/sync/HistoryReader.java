@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.dissemination.chunk.BatchAnswers;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -59,9 +60,12 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
             batches.stream().map(StoredBatch::ref).toList(), request.held(), request.target());
     int end = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
     long byteCount = 0;
-    for (int index = start; index < end && byteCount < answerBytes; index++) {
+    int maxBytes = request.maxAnswerBytes();
+    for (int index = start; index < end && byteCount < Math.min(answerBytes, maxBytes); index++) {
       BatchRecord batch = store.readBatch(batches.get(index).position());
-      network.send(peer, new PeerMessage.BatchDelivery(batch.proposal(), null, true, batch.body()));
+      BatchAnswers.createMessages(batch, request.heldPrefix()).stream()
+          .limit(1 + Math.ceilDiv(maxBytes - byteCount, Limits.CHUNK_BYTES))
+          .forEach(message -> network.send(peer, message));
       byteCount += batch.body().getLength();
     }
     network.send(peer, new PeerMessage.BatchResponseEnd(request.engine()));

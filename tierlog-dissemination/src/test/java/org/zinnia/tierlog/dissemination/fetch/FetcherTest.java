@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.mempool.flow;
+package org.zinnia.tierlog.dissemination.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
-import org.zinnia.tierlog.dissemination.fetch.Fetcher;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -22,22 +21,10 @@ class FetcherTest {
       new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
   private final Epoch epoch = fixture.start.epoch();
   private final int timeoutMs = epoch.getTiming().requestTimeoutMs();
-  private final FlowControl flow =
-      new FlowControl(
-          fixture.clock,
-          fixture.store,
-          fixture.listener,
-          epoch.getTiming(),
-          epoch.getParameters().laneWindowBytes(),
-          2);
+
   private final Fetcher fetcher =
       new Fetcher(
-          fixture.clock,
-          fixture.outbox,
-          fixture.random,
-          epoch,
-          flow,
-          epoch.getCommittees().getFirst());
+          fixture.clock, fixture.outbox, fixture.random, epoch, epoch.getCommittees().getFirst());
 
   @Test
   void aSilentPeerCostsOneTimeoutAndIsThenAvoided() {
@@ -97,11 +84,26 @@ class FetcherTest {
   }
 
   @Test
-  void withoutRepairCreditASlowAnswerIsNotRequestedAgain() {
-    flow.tryChargeRepair(Limits.MAX_BATCH_BYTES);
+  void answersThatArriveAfterTheirTimeoutStopCausingASecondRequest() {
+    for (int factor : List.of(1, 2, 4)) {
+      sendRequest();
+      int peer = fixture.listener.outgoing.getLast().recipient();
+      assertThat(isReadyAt(fixture.clock.getNowMs() + (long) factor * timeoutMs)).isTrue();
+      fetcher.onAnswerPart(peer, 100);
+    }
+
     sendRequest();
 
-    assertThat(isReadyAt(4L * timeoutMs)).isFalse();
+    assertThat(isReadyAt(fixture.clock.getNowMs() + 4L * timeoutMs)).isFalse();
+  }
+
+  @Test
+  void anAnswerWhoseChunksKeepArrivingDoesNotTimeOut() {
+    sendRequest();
+    for (int nowMs = 0; nowMs < 10 * timeoutMs; nowMs += 100) {
+      assertThat(isReadyAt(nowMs)).isFalse();
+      fetcher.onAnswerPart(1, Limits.CHUNK_BYTES);
+    }
   }
 
   @Test
@@ -126,7 +128,7 @@ class FetcherTest {
     fetcher.sendRequest(
         List.of(1, 2),
         /* leader= */ 3,
-        new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root));
+        new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root, 1, null));
   }
 
   private boolean isReadyAt(long nowMs) {
