@@ -33,8 +33,6 @@ final class Batcher {
   /** After a pause, this many bundles are sealed without a linger. */
   private static final int MAX_BURST_BUNDLES = 3;
 
-  private static final int OVERDUE_MS_PER_LINGER_MS = 3;
-
   private static final int MIN_BUNDLE_LIMIT_BYTES = 64 << 10;
   private static final int MAX_BUNDLE_LIMIT_BYTES = 256 << 10;
 
@@ -49,6 +47,9 @@ final class Batcher {
 
     long nextSequence;
     int unresolvedBundleCount;
+
+    /** The sealed bundles that have not been sent yet. */
+    int queuedBundleCount;
 
     /**
      * The highest sequence for which this client has reported a conflict. The event loop owns it.
@@ -95,10 +96,9 @@ final class Batcher {
   private int assignedBytes;
   private long bufferedBytes;
   private long nextSealMs = ClusterAccess.getNowMs();
-  private int unresolvedBundleCount;
 
-  /** When a bundle last got its result, or was sealed with none before it unresolved. */
-  private long lastProgressMs;
+  /** The part of {@link #bufferedBytes} that is sealed and waits for credit. */
+  private long queuedBytes;
 
   private boolean isClosed;
 
@@ -292,10 +292,15 @@ final class Batcher {
     return selectedStream;
   }
 
-  /** Each bundle costs every replica a signature, so bundles grow with the buffered bytes. */
+  /**
+   * Each bundle costs every replica a signature, so bundles grow with the bytes in flight. A
+   * backlog does not count, since large bundles would delay other members on a slow link.
+   */
   private int getBundleLimitBytes() {
     return Math.clamp(
-        bufferedBytes / TARGET_BUNDLE_COUNT, MIN_BUNDLE_LIMIT_BYTES, MAX_BUNDLE_LIMIT_BYTES);
+        (bufferedBytes - queuedBytes) / TARGET_BUNDLE_COUNT,
+        MIN_BUNDLE_LIMIT_BYTES,
+        MAX_BUNDLE_LIMIT_BYTES);
   }
 
   private RetryToken createNextToken(StreamState stream) {
@@ -343,22 +348,18 @@ final class Batcher {
   }
 
   /**
-   * While no bundle gets a result, the linger grows with that time. An outage thus leaves a few
-   * large bundles, and not thousands of small ones that every recovering replica must verify.
+   * A draft stays open while an earlier bundle of its stream waits for credit. A backlog thus has a
+   * few large bundles, and not thousands of small ones that every replica must verify.
    */
   private synchronized void sealIfDue(StreamState stream, RetryToken firstToken) {
     Draft openDraft = stream.openDraft;
-    if (openDraft == null || !openDraft.firstToken.equals(firstToken)) {
-      return;
-    }
-    long nowMs = ClusterAccess.getNowMs();
-    long overdueMs =
-        unresolvedBundleCount == 0 ? 0 : nowMs - lastProgressMs - getParameters().resendTimeoutMs();
-    if (nowMs - openDraft.openedMs >= overdueMs / OVERDUE_MS_PER_LINGER_MS) {
-      sealOpenDraft(stream);
-    } else {
-      cluster.scheduleTask(
-          Math.max(1, getParameters().bundleLingerMs()), () -> sealIfDue(stream, firstToken));
+    if (openDraft != null && openDraft.firstToken.equals(firstToken)) {
+      openDraft.isLingerOver = true;
+      if (stream.queuedBundleCount == 0) {
+        sealOpenDraft(stream);
+      } else if (stream.equals(selectedStream)) {
+        selectedStream = null;
+      }
     }
   }
 
@@ -388,12 +389,16 @@ final class Batcher {
     long firstSequence = draft.firstToken.id().sequence();
     boolean hasRecordedToken = draft.hasRecordedToken;
     stream.unresolvedBundleCount++;
-    if (unresolvedBundleCount++ == 0) {
-      lastProgressMs = ClusterAccess.getNowMs();
-    }
+    stream.queuedBundleCount++;
+    queuedBytes += chargedBytes;
     // It does not capture the draft, whose instructions the signed bundle has copied.
     PendingBundle.Owner owner =
         new PendingBundle.Owner() {
+          @Override
+          public void onDequeued() {
+            dequeueBundle(stream, chargedBytes);
+          }
+
           @Override
           public void onConflict(long sequence) {
             stream.lastConflictSequence = Math.max(stream.lastConflictSequence, sequence);
@@ -426,10 +431,18 @@ final class Batcher {
                         owner)));
   }
 
+  private synchronized void dequeueBundle(StreamState stream, int chargedBytes) {
+    queuedBytes -= chargedBytes;
+    if (--stream.queuedBundleCount == 0
+        && stream.openDraft != null
+        && stream.openDraft.isLingerOver) {
+      sealOpenDraft(stream);
+    }
+  }
+
   private synchronized void releaseBundle(StreamState stream, int chargedBytes) {
     stream.unresolvedBundleCount--;
-    unresolvedBundleCount--;
-    lastProgressMs = ClusterAccess.getNowMs();
+
     bufferedBytes -= chargedBytes;
   }
 }

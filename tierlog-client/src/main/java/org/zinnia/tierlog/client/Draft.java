@@ -19,6 +19,7 @@ final class Draft {
   final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
   final long openedMs = ClusterAccess.getNowMs();
   int chargedBytes;
+  boolean isLingerOver;
 
   /** The client's term when it accepted the instructions. */
   final long term;

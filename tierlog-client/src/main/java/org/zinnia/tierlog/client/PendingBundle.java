@@ -23,6 +23,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     /** For a caller that assigns identifiers itself. */
     Owner CALLER = new Owner() {};
 
+    /** Runs once, when the bundle is first sent, or is resolved without that. */
+    default void onDequeued() {}
+
     /** Runs before the future of the instruction at {@code sequence} fails. */
     default void onConflict(long sequence) {}
 
@@ -50,6 +53,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   private final BitSet unresolved = new BitSet();
 
   private boolean hasConflict;
+  private boolean isQueued = true;
   private FreshnessLease.@Nullable Reading firstSendTime;
 
   /** Hashes and signs the instructions, for {@code term}. */
@@ -88,6 +92,13 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   @Override
   public int getStream() {
     return header.stream().stream();
+  }
+
+  void markDequeued() {
+    if (isQueued) {
+      isQueued = false;
+      owner.onDequeued();
+    }
   }
 
   /** Marks a bundle that no block from before {@code firstSendTime} can hold. */
@@ -134,6 +145,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     // A conflict is final within its term, so only a change of term can revive its loser.
     if (nextHeader.isRevokedIn(latestTerm) || (latestTerm != term && !owner.canSignInLaterTerm())) {
       unresolved.clear();
+      markDequeued();
       owner.onResolved(hasConflict);
       fail(new RevokedException(latestTerm));
       return;
@@ -224,6 +236,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     }
     unresolved.clear(position);
     if (unresolved.isEmpty()) {
+      markDequeued();
       owner.onResolved(hasConflict);
     }
     if (isConflict) {

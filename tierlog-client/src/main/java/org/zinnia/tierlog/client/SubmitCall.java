@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.client;
 
-import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -44,6 +43,10 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
     return replica;
   }
 
+  boolean isSending() {
+    return isSending;
+  }
+
   @Override
   public boolean isReady() {
     return isSending && grpcCall.isReady();
@@ -51,10 +54,14 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
 
   @Override
   public void sendBundle(long requestId) {
-    ByteString bundle =
-        WireBytes.encodeField(Objects.requireNonNull(failover.findBundle(requestId)).getBundle());
+    PendingBundle bundle = Objects.requireNonNull(failover.findBundle(requestId));
     grpcCall.sendMessage(
-        SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build());
+        SubmitRequest.newBuilder()
+            .setRequestId(requestId)
+            .setBundle(WireBytes.encodeField(bundle.getBundle()))
+            .setAcceptsCreditUpdates(true)
+            .build());
+    bundle.markDequeued();
   }
 
   @Override
@@ -77,6 +84,7 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
 
   @Override
   public void onMessage(SubmitResponse response) {
+    failover.onResponse(this, response.getCreditLimit());
     CompletableFuture<Optional<Receipt.Evidence>> evidence =
         response.getSavedCheckpoint().isEmpty()
             ? CompletableFuture.completedFuture(Optional.empty())

@@ -1,7 +1,8 @@
 package org.zinnia.tierlog.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.client.failover.SubmitTransport;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
@@ -15,17 +16,16 @@ final class Submitter implements SubmitTransport {
   private static final long IDLE_CHECK_INTERVAL_MS = 5000;
 
   private final ClusterAccess cluster;
-  private final int preferredReplica;
+
   private final long timeoutMs;
   private final SubmitFailover<PendingBundle> failover;
-  private @Nullable SubmitCall latestCall;
+  private final List<SubmitCall> calls = new ArrayList<>();
   private boolean hasRecentBundle;
   private boolean isIdleCheckScheduled;
   private boolean isClosed;
 
   Submitter(ClusterAccess cluster, int preferredReplica) {
     this.cluster = cluster;
-    this.preferredReplica = preferredReplica;
     this.timeoutMs = cluster.getConfiguration().computeEffectiveParameters().resendTimeoutMs();
     this.failover = new SubmitFailover<>(this, cluster.getRanking(), preferredReplica, timeoutMs);
   }
@@ -54,9 +54,7 @@ final class Submitter implements SubmitTransport {
   /** Fails all bundles, and opens no further call. */
   void close() {
     isClosed = true;
-    if (latestCall != null) {
-      latestCall.cancel();
-    }
+    calls.forEach(SubmitCall::cancel);
     TierlogException error = TierlogException.createClosed();
     failover.listBundles().forEach(bundle -> bundle.fail(error));
   }
@@ -73,11 +71,14 @@ final class Submitter implements SubmitTransport {
 
   @Override
   public Call openCall(int replica) {
-    if (replica != preferredReplica) {
-      cluster.recordFailover();
-    }
-    latestCall = new SubmitCall(cluster, failover, replica);
-    return latestCall;
+    calls.removeIf(call -> !call.isSending());
+    calls.add(new SubmitCall(cluster, failover, replica));
+    return calls.getLast();
+  }
+
+  @Override
+  public void reportFailover() {
+    cluster.recordFailover();
   }
 
   @Override
@@ -121,8 +122,7 @@ final class Submitter implements SubmitTransport {
   private static SubmitTransport.Health getHealth(GetStatusResponse status) {
     return new SubmitTransport.Health(
         getLogState(status),
-        WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).timestampMs(),
-        status.getRecentlyDeposed());
+        WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).timestampMs());
   }
 
   private static SubmitTransport.LogState getLogState(GetStatusResponse status) {

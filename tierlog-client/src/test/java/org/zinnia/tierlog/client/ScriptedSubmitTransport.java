@@ -7,10 +7,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
 import org.zinnia.tierlog.client.failover.SubmitTransport;
+import org.zinnia.tierlog.protocol.SubmitCredit;
 
 /** Replicas that answer a {@link SubmitFailover} as a test configures them, in virtual time. */
 final class ScriptedSubmitTransport implements SubmitTransport {
@@ -20,9 +22,13 @@ final class ScriptedSubmitTransport implements SubmitTransport {
   final List<SentBundle> sentBundles = new ArrayList<>();
   final List<Integer> entryReplicas = new ArrayList<>();
   final Set<Integer> silentReplicas = new HashSet<>();
-  final Set<Integer> deposedReplicas = new HashSet<>();
+
   final SubmitFailover<TestBundle> failover;
   long ownLagMs;
+  int failoverCount;
+
+  /** By the index of a call: the cost that it may have unanswered. */
+  IntToLongFunction creditWindow = _ -> 40 << 20;
 
   /** Whether the delay of a result is that of the upload, which a move cancels. */
   boolean isUploadSlow;
@@ -84,6 +90,7 @@ final class ScriptedSubmitTransport implements SubmitTransport {
     entryReplicas.add(replica);
     return new Call() {
       private boolean isCancelled;
+      private long answeredCost;
 
       @Override
       public int getReplica() {
@@ -98,14 +105,24 @@ final class ScriptedSubmitTransport implements SubmitTransport {
       @Override
       public void sendBundle(long requestId) {
         sentBundles.add(new SentBundle(this, requestId));
+        long cost = SubmitCredit.computeCost(failover.findBundle(requestId).byteCount());
+        if (!isUploadSlow) {
+          scheduleAnswer(replica, ROUND_TRIP_MS, this::grantCredit);
+        }
         scheduleAnswer(
             replica,
             resultDelayMs.applyAsInt(callIndex),
             () -> {
               if (!isCancelled) {
+                answeredCost += cost;
+                grantCredit();
                 failover.onResolved(requestId);
               }
             });
+      }
+
+      private void grantCredit() {
+        failover.onResponse(this, answeredCost + creditWindow.applyAsLong(callIndex));
       }
 
       @Override
@@ -127,15 +144,17 @@ final class ScriptedSubmitTransport implements SubmitTransport {
         ROUND_TRIP_MS,
         () ->
             onHealthy.accept(
-                new SubmitTransport.Health(
-                    logState,
-                    nowMs - (replica == 0 ? ownLagMs : 0),
-                    deposedReplicas.contains(replica))));
+                new SubmitTransport.Health(logState, nowMs - (replica == 0 ? ownLagMs : 0))));
   }
 
   @Override
   public void reportStall(int replica) {
     ranking.avoidStalled(replica, nowMs);
+  }
+
+  @Override
+  public void reportFailover() {
+    failoverCount++;
   }
 
   private void scheduleAnswer(int replica, long delayMs, Runnable answer) {

@@ -11,11 +11,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.client.ScriptedSubmitTransport.SentBundle;
 import org.zinnia.tierlog.client.ScriptedSubmitTransport.TestBundle;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.client.failover.SubmitTransport.LogState;
+import org.zinnia.tierlog.protocol.SubmitCredit;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -77,9 +78,6 @@ class SubmitFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 73: three timeouts in a row exceed 5 s",
-      withExceptions = AssertionError.class)
   void threeCensoringReplicasCostLessThanFiveSeconds() {
     transport.resultDelayMs = callIndex -> callIndex < 3 ? NEVER_MS : 500;
 
@@ -208,26 +206,84 @@ class SubmitFailoverTest {
     assertThat(transport.entryReplicas).hasSize(2);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void lateReplicaThatWasDeposedIsLeftForOneThatWasNot(LogState state) {
+  @Test
+  void replicaWhoseResultsAreAllLateIsLeft() {
     offerLoad(5000, 100);
-    List<Integer> replicas = ranking.rankReplicas(0);
-    transport.logState = state;
-    transport.deposedReplicas.addAll(replicas.subList(0, 3));
-    transport.resultDelayMs = callIndex -> callIndex == 0 ? TIMEOUT_MS + 300 : 500;
-    offerLoad(30_000, 100);
+    transport.resultDelayMs =
+        callIndex -> transport.entryReplicas.get(callIndex) == 0 ? TIMEOUT_MS + 300 : 500;
 
-    assertThat(transport.entryReplicas).containsExactly(0, replicas.get(3));
+    offerLoad(3 * TIMEOUT_MS, 100);
+
+    assertThat(offerLoad(10_000, 100)).isLessThanOrEqualTo(500);
+    assertThat(transport.failoverCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 50, 80})
+  void replicaThatGrantsTooLittleCreditCostsAboutOneTimeout(int grantedPercent) {
+    offerLoad(3000, BUSY_INTERVAL_MS);
+    long neededWindow = SubmitCredit.computeCost(BUNDLE_BYTES) * 500 / BUSY_INTERVAL_MS;
+    transport.creditWindow =
+        callIndex -> callIndex == 0 ? neededWindow * grantedPercent / 100 : 40 << 20;
+
+    assertThat(offerLoad(15_000, BUSY_INTERVAL_MS)).isLessThan(TIMEOUT_MS + 300);
+    assertThat(transport.failoverCount).isOne();
   }
 
   @Test
-  void moveAfterAnOutageRepeatsOnlyWhatTheEarlierRateSupports() {
+  void replicaThatCensorsIntermittentlyDoesNotExhaustTheHedgeBudget() {
+    transport.resultDelayMs =
+        callIndex ->
+            transport.entryReplicas.get(callIndex) == 0 && transport.getNowMs() % 12_000 > 11_500
+                ? NEVER_MS
+                : 500;
+
+    assertThat(offerLoad(120_000, 100)).isLessThan(TIMEOUT_MS + 300);
+  }
+
+  @Test
+  void oneDelayOfTheWholeLogCausesAHedgeButNoFailover() {
+    offerLoad(3000, 100);
+    transport.resultDelayMs = _ -> (int) Math.max(500, 5000 - transport.getNowMs());
+
+    offerLoad(10_000, 100);
+
+    assertThat(transport.entryReplicas).hasSize(2);
+    assertThat(transport.failoverCount).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "OVERLOADED"})
+  void throttledClientStaysAndRepeatsFewBundles(LogState state) {
+    transport.logState = state;
+    transport.creditWindow = _ -> 1 << 20;
+    // The log saves a fifth of the load, in order, through whichever replica it arrives.
+    transport.resultDelayMs =
+        _ ->
+            (int)
+                Math.max(
+                    0,
+                    500
+                        + 5 * BUSY_INTERVAL_MS * transport.sentBundles.getLast().requestId()
+                        - transport.getNowMs());
+
+    assertThat(offerLoad(300_000, BUSY_INTERVAL_MS)).isGreaterThan(100 * TIMEOUT_MS);
+
+    int bundleCount = Set.copyOf(listSentRequestIds()).size();
+    assertThat(transport.sentBundles.size() - bundleCount)
+        .isLessThanOrEqualTo(state == LogState.NORMAL ? bundleCount / 10 : 0);
+    assertThat(transport.failoverCount).isZero();
+  }
+
+  @Test
+  void hedgeAfterAnOutageRepeatsOnlyWhatItHasCreditFor() {
     offerLoad(5000, 200);
     transport.logState = LogState.STALLED;
     transport.resultDelayMs = _ -> NEVER_MS;
     offerLoad(60_000, 200);
+
     transport.logState = LogState.NORMAL;
+    transport.creditWindow = _ -> 1 << 20;
     offerLoad(TIMEOUT_MS + 500, 200);
 
     List<Long> requestIds = listSentRequestIds();
@@ -240,10 +296,12 @@ class SubmitFailoverTest {
   void movesEndWhenEveryReplicaIsEquallyLate() {
     transport.resultDelayMs = _ -> (int) Math.min(transport.getNowMs(), 3 * TIMEOUT_MS);
     offerLoad(60_000, 100);
-    List<Integer> earlierReplicas = List.copyOf(transport.entryReplicas);
+    int earlierCount = transport.failoverCount;
+
     offerLoad(60_000, 100);
 
-    assertThat(transport.entryReplicas).isEqualTo(earlierReplicas).hasSizeBetween(2, 5);
+    assertThat(transport.failoverCount).isEqualTo(earlierCount);
+    assertThat(transport.entryReplicas).hasSizeBetween(2, 5);
   }
 
   @Test
@@ -275,7 +333,8 @@ class SubmitFailoverTest {
   }
 
   @Test
-  void windowGrowsToCarry375000InstructionsASecond() {
+  void onlyCreditLimits375000InstructionsASecond() {
+    transport.creditWindow = _ -> 200 << 20;
     transport.resultDelayMs = _ -> 1000;
     for (int timeMs = 0; timeMs < 30_000; timeMs++) {
       IntStream.range(0, 3).forEach(this::submitBundle);
@@ -286,28 +345,26 @@ class SubmitFailoverTest {
   }
 
   @Test
-  void windowDoublesButNoMoreAtAnotherMembersReplica() {
-    transport.silentReplicas.add(0);
-    offerLoad(1000, BUSY_INTERVAL_MS);
-    transport.resultDelayMs = _ -> 200;
-    IntStream.range(0, 30_000).forEach(index -> submitBundle(index % 3));
-    transport.runFor(1500);
-    long unresolvedCount = transport.failover.listBundles().size();
-    transport.runFor(200);
-    long resolvedCount = unresolvedCount - transport.failover.listBundles().size();
-
-    assertThat(transport.failover.getReplica()).isNotZero();
-    assertThat(resolvedCount * BUNDLE_BYTES).isBetween(60L << 20, 80L << 20);
-  }
-
-  @Test
-  void backlogOutsideTheWindowIsNotLate() {
+  void backlogWaitsForCreditAndCausesNoFailover() {
     IntStream.range(0, 40_000).forEach(_ -> submitBundle(0));
-    assertThat(transport.sentBundles).hasSizeLessThan(1000);
+    assertThat(transport.sentBundles).as("before the first grant").hasSize(3);
+    transport.runFor(100);
+    assertThat(transport.sentBundles).hasSizeBetween(700, 1000);
+
     transport.runFor(TIMEOUT_MS + 1000);
 
     assertThat(transport.failover.listBundles()).isNotEmpty();
-    assertThat(transport.entryReplicas).containsExactly(0);
+    assertThat(transport.failoverCount).isZero();
+  }
+
+  @Test
+  void streamThatHasUsedAllCreditDoesNotBlockAnother() {
+    transport.creditWindow = _ -> 0;
+    IntStream.range(0, 10).forEach(_ -> submitBundle(0));
+
+    submitBundle(1);
+
+    assertThat(listSentRequestIds()).containsExactly(0L, 1L, 2L, 10L);
   }
 
   @Test

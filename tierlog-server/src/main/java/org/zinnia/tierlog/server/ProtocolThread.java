@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.api.AllowanceQueries;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.monitoring.HealthChecks;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
@@ -52,6 +53,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private final ServerHooks hooks;
   private final long startNs = System.nanoTime();
   private final SharedQuota bundleBytes = new SharedQuota(MAX_QUEUED_BUNDLE_BYTES);
+  private final AllowanceQueries allowanceQueries = new AllowanceQueries();
   private final CoalescingTask pollTask;
   private final CoalescingTask replyRequestTask;
   private volatile @Nullable ReplicaStatus status;
@@ -153,6 +155,13 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   @Override
+  public CompletableFuture<Long> queryAllowance(int member) {
+    CompletableFuture<Long> allowance = new CompletableFuture<>();
+    queueEvent(_ -> allowanceQueries.addQuery(member, allowance));
+    return allowance;
+  }
+
+  @Override
   public CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record) {
     CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
     queueEvent(target -> target.submitGovernance(record, refusal::complete));
@@ -207,6 +216,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     long deadlineMs =
         hooks.convertDeadlineMs(
             hooks.pollReplica(target, getReplicaTimeMs(), hooks.getWallClockMs()));
+    allowanceQueries.answerQueries(target::getAllowance);
     if (getNowMs() >= nextStatusMs) {
       nextStatusMs = getNowMs() + STATUS_INTERVAL_MS;
 

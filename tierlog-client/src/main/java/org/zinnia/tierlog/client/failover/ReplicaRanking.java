@@ -4,12 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.PeerSelector;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Shuffle;
@@ -30,7 +31,7 @@ public final class ReplicaRanking {
 
   private static final long MAX_STALL_AVOIDANCE_MS = 64_000;
 
-  /** Stalls affect a search until none has occurred for this time, which exceeds any attempt. */
+  /** A stall affects searches for this time, which exceeds any attempt. */
   private static final long STALL_HISTORY_MS = 3 * 3_600_000;
 
   private static final int NEAR_REPLICAS_PER_FAR = 2;
@@ -42,24 +43,23 @@ public final class ReplicaRanking {
     AVOIDED
   }
 
-  private record Stall(long avoidedUntilMs, long avoidanceMs) {
-    long getStartMs() {
-      return avoidedUntilMs - avoidanceMs;
-    }
-  }
-
   private final int member;
   private final EpochChain epochs;
-  private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
-  private final Map<Integer, Stall> lastStalls = new HashMap<>();
+  private final PeerSelector selector =
+      new PeerSelector(
+          new PeerSelector.Settings(
+              /* initialLatencyMs= */ 0,
+              MIN_STALL_AVOIDANCE_MS,
+              MAX_STALL_AVOIDANCE_MS,
+              STALL_HISTORY_MS,
+              /* retryRatio= */ 0,
+              /* maxRetryBudget= */ 0));
   private List<Integer> preferences = List.of();
 
   /**
    * The start of the epoch of {@link #preferences}. A recovery plan can reuse an epoch's number.
    */
   private @Nullable Checkpoint preferencesStart;
-
-  private long stallHistoryEndMs = Long.MIN_VALUE;
 
   public ReplicaRanking(int member, EpochChain epochs) {
     this.member = member;
@@ -68,69 +68,38 @@ public final class ReplicaRanking {
 
   /** Returns every replica, best first. Avoided ones come last, in the order in which that ends. */
   public List<Integer> rankReplicas(long nowMs) {
-    return getPreferences().stream()
-        .sorted(
-            Comparator.comparingLong(
-                replica -> Math.max(nowMs, avoidedUntilMs.getOrDefault(replica, nowMs))))
+    return Stream.concat(
+            getPreferences().stream().filter(replica -> !isAvoided(replica, nowMs)),
+            rankCandidates(nowMs).stream().filter(replica -> isAvoided(replica, nowMs)))
         .toList();
   }
 
-  /**
-   * Returns the order of a search. An attempt can outlast an avoidance, so replicas that have
-   * stalled follow the others, least recent first. Otherwise a few could take all attempts.
-   */
+  /** Returns the order of a search, in which replicas that have stalled follow the others. */
   List<Integer> rankCandidates(long nowMs) {
-    if (nowMs > stallHistoryEndMs) {
-      lastStalls.clear();
-    }
-    return rankReplicas(nowMs).stream()
-        .sorted(
-            Comparator.<Integer, Priority>comparing(replica -> getPriority(replica, nowMs))
-                .thenComparingLong(
-                    replica ->
-                        getPriority(replica, nowMs) == Priority.STALLED_EARLIER
-                            ? Objects.requireNonNull(lastStalls.get(replica)).getStartMs()
-                            : 0))
-        .toList();
+    return selector.rankPeers(getPreferences(), nowMs);
   }
 
   Priority getPriority(int replica, long nowMs) {
     if (isAvoided(replica, nowMs)) {
       return Priority.AVOIDED;
     }
-    return lastStalls.containsKey(replica) ? Priority.STALLED_EARLIER : Priority.NORMAL;
+    return selector.hasFailed(replica, nowMs) ? Priority.STALLED_EARLIER : Priority.NORMAL;
   }
 
   public boolean isAvoided(int replica, long nowMs) {
-    return avoidedUntilMs.getOrDefault(replica, nowMs) > nowMs;
+    return selector.isInBackoff(replica, nowMs);
   }
 
   public void avoidUnavailable(int replica, long nowMs) {
-    avoidedUntilMs.merge(replica, nowMs + UNAVAILABLE_AVOIDANCE_MS, Math::max);
+    selector.suspendPeer(replica, nowMs + UNAVAILABLE_AVOIDANCE_MS);
   }
 
   public void avoidStalled(int replica, long nowMs) {
-    avoidedUntilMs.merge(replica, recordStall(replica, nowMs).avoidedUntilMs(), Math::max);
+    selector.recordFailure(replica, nowMs);
   }
 
   public void avoidInvalid(int replica, long nowMs) {
-    avoidedUntilMs.merge(replica, nowMs + INVALID_AVOIDANCE_MS, Math::max);
-  }
-
-  private Stall recordStall(int replica, long nowMs) {
-    Stall last = lastStalls.get(replica);
-    if (last != null && nowMs < last.avoidedUntilMs()) {
-      // Concurrent calls report the same stall.
-      return last;
-    }
-    long avoidanceMs =
-        last == null || nowMs > last.avoidedUntilMs() + MAX_STALL_AVOIDANCE_MS
-            ? MIN_STALL_AVOIDANCE_MS
-            : Math.min(2 * last.avoidanceMs(), MAX_STALL_AVOIDANCE_MS);
-    Stall stall = new Stall(nowMs + avoidanceMs, avoidanceMs);
-    lastStalls.put(replica, stall);
-    stallHistoryEndMs = nowMs + STALL_HISTORY_MS;
-    return stall;
+    selector.suspendPeer(replica, nowMs + INVALID_AVOIDANCE_MS);
   }
 
   private List<Integer> getPreferences() {

@@ -1,12 +1,23 @@
 package org.zinnia.tierlog.client.failover;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps sending bundles until each has a result. It sends through one entry replica at a time. If
- * that fails, or its {@link EntryMonitor} suspects it, the client probes other replicas and
- * <em>moves</em>: it sends its window again through the first suitable one. One thread owns it.
+ * Keeps sending bundles until each has a result. They go to one entry replica, as its credit
+ * allows, and the rest waits here. One thread owns it.
+ *
+ * <ol>
+ *   <li>If the call fails, the client <em>moves</em> to the first candidate that answers a probe.
+ *   <li>If the replica is silent, the client <em>hedges</em>: it also sends to such a candidate.
+ *   <li>It hedges late bundles too, if the {@link HedgePolicy} finds no other cause of the delay.
+ *   <li>It moves to a hedge that does better than the entry replica, and ends any other.
+ *   <li>It returns to the preferred replica once that has been healthy for a while.
+ * </ol>
  */
 public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private static final int TICKS_PER_TIMEOUT = 20;
@@ -14,6 +25,9 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
 
   /** Keeps a replica that refuses with no delay from causing a busy loop. */
   private static final int MIN_RETRY_DELAY_MS = 5;
+
+  /** A hedge ends if results are still late after this many timeouts. */
+  private static final int MAX_HEDGE_TIMEOUTS = 2;
 
   private static final int RETURN_PROBE_INTERVAL_MS = 500;
 
@@ -23,17 +37,37 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   /** The same for a client with several bundles in flight. */
   private static final int BUSY_RETURN_PROBE_COUNT = 30;
 
+  private enum HedgeCause {
+    /** Silence or lateness that any short fault can cause. */
+    DELAY,
+    /** The entry replica gave no result for a timeout, or lags behind the log. */
+    ENTRY_FAULT,
+    /** The former entry replica, which stays in use until the preferred one has granted credit. */
+    RETURN
+  }
+
+  private record WaitingBundle<B>(B bundle, long submittedMs) {}
+
   private final SubmitTransport transport;
   private final ReplicaRanking ranking;
   private final long timeoutMs;
-  private final SendQueue<B> queue;
-  private final EntryMonitor monitor;
+  private final HedgePolicy policy;
+
+  /** The bundles without a result, by request id in the order of arrival. */
+  private final NavigableMap<Long, WaitingBundle<B>> bundles = new TreeMap<>();
+
+  private long nextRequestId;
+  private long lastResultMs = Long.MIN_VALUE;
   private int preferredReplica;
-  private SubmitTransport.@Nullable Call call;
-  private SendCursor cursor;
+  private @Nullable CallSender entry;
+
+  /** Is null whenever {@link #entry} is. */
+  private @Nullable CallSender hedge;
+
+  private HedgeCause hedgeCause = HedgeCause.DELAY;
+
   private ProbeRounds rounds;
   private long nextRoundMs = Long.MIN_VALUE;
-
   private long nextReturnProbeMs = Long.MIN_VALUE;
   private int healthyReturnProbeCount;
   private long callFailedMs = Long.MAX_VALUE;
@@ -50,22 +84,23 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     int getByteCount();
   }
 
-  /** A bundle is late after {@code timeoutMs}. */
+  /** {@code timeoutMs} is the cluster's resend timeout. */
   public SubmitFailover(
       SubmitTransport transport, ReplicaRanking ranking, int preferredReplica, long timeoutMs) {
     this.transport = transport;
     this.ranking = ranking;
     this.preferredReplica = preferredReplica;
     this.timeoutMs = timeoutMs;
-    this.queue = new SendQueue<>(Math.ceilDiv(timeoutMs, 2));
-    this.monitor = new EntryMonitor(queue, timeoutMs);
-    this.cursor = new SendCursor(queue);
+    this.policy = new HedgePolicy(timeoutMs);
     this.rounds = new ProbeRounds(ranking);
   }
 
-  /** Returns the entry replica, or the preferred one if there is no call. */
+  /** Returns the replica that the client relies on, or the preferred one if there is no call. */
   public int getReplica() {
-    return call == null ? preferredReplica : call.getReplica();
+    if (entry == null) {
+      return preferredReplica;
+    }
+    return (hedge != null && entry.isSilent() ? hedge : entry).getReplica();
   }
 
   /** Moves to {@code replica} now unless that is avoided, and returns to it after failures. */
@@ -75,9 +110,11 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   }
 
   public void submitBundle(B bundle) {
-    queue.addBundle(bundle, transport.getNowMs());
+    long requestId = nextRequestId++;
+    bundles.put(requestId, new WaitingBundle<>(bundle, transport.getNowMs()));
+    forEachSender(sender -> sender.addBundle(requestId, bundle));
     if (!isTicking) {
-      if (call == null) {
+      if (entry == null) {
         moveToPreferred();
       }
       searchIfDue();
@@ -89,106 +126,175 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
 
   /** Returns null if the bundle has had its result. */
   public @Nullable B findBundle(long requestId) {
-    return queue.findBundle(requestId);
+    WaitingBundle<B> waiting = bundles.get(requestId);
+    return waiting == null ? null : waiting.bundle();
   }
 
   public List<B> listBundles() {
-    return queue.listBundles();
+    return bundles.values().stream().map(WaitingBundle::bundle).toList();
   }
 
-  /** Sends as much as flow control allows. The driver calls it when a call becomes ready. */
+  /** Sends as much as credit allows. The driver calls it when a call becomes ready. */
   public void sendBundles() {
-    while (call != null && call.isReady()) {
-      Long requestId = cursor.pollUnsent(transport.getNowMs());
-      if (requestId == null) {
-        return;
-      }
-      call.sendBundle(requestId);
+    forEachSender(CallSender::sendBundles);
+  }
+
+  /** Takes the credit limit of each response, before its results. */
+  public void onResponse(SubmitTransport.Call source, long creditLimit) {
+    CallSender sender = findSender(source);
+    if (sender != null) {
+      sender.onResponse(creditLimit);
+      sender.sendBundles();
     }
   }
 
   /** Drops a bundle whose instructions all have a verified result, from any call. */
   public void onResolved(long requestId) {
-    if (queue.findBundle(requestId) != null) {
-      monitor.onResult(transport.getNowMs());
-      queue.removeBundle(requestId, transport.getNowMs());
-      sendBundles();
+    WaitingBundle<B> resolved = bundles.remove(requestId);
+    if (resolved == null) {
+      return;
     }
+    lastResultMs = transport.getNowMs();
+    if (entry != null) {
+      OptionalLong latencyMs = entry.removeBundle(requestId, resolved.bundle());
+      policy.onResult(entry, hedge == null ? latencyMs : OptionalLong.empty());
+      if (hedge != null) {
+        boolean wasHedged = hedge.removeBundle(requestId, resolved.bundle()).isPresent();
+        evaluateHedge(entry, hedge, wasHedged && latencyMs.isEmpty());
+      }
+    }
+    sendBundles();
   }
 
   public void onRefused(SubmitTransport.Call source, long requestId, long retryAfterMs) {
-    if (source.equals(call)) {
+    CallSender sender = findSender(source);
+    if (sender != null) {
       long delayMs = Math.max(MIN_RETRY_DELAY_MS, Math.min(retryAfterMs, timeoutMs));
-      cursor.recordRefusal(requestId, transport.getNowMs() + delayMs);
+      sender.onRefused(requestId, delayMs);
       transport.scheduleTask(delayMs, this::sendBundles);
+      sender.sendBundles();
     }
   }
 
   /** Takes the end of a call whose failure the driver has recorded in the ranking. */
   public void onCallFailed(SubmitTransport.Call source) {
-    if (source.equals(call)) {
-      call = null;
-      callFailedMs = transport.getNowMs();
-      searchIfDue();
+    CallSender sender = findSender(source);
+    if (sender == null) {
+      return;
     }
+    if (hedge == null) {
+      entry = null;
+      callFailedMs = transport.getNowMs();
+    } else if (sender.equals(entry)) {
+      setEntry(hedge);
+    }
+    hedge = null;
+    searchIfDue();
   }
 
   /**
    * Ends the call if no bundle waits, and returns whether none does. The next one opens another.
    */
   public boolean closeIfIdle() {
-    if (!isTicking && call != null) {
-      call.stopSending();
-      call = null;
+    if (!isTicking && entry != null) {
+      entry.getCall().stopSending();
+      entry = null;
       callFailedMs = Long.MAX_VALUE;
     }
     return !isTicking;
   }
 
+  /**
+   * Runs at each result during a hedge. It does not matter which call delivered the result, because
+   * a censor also reports a bundle that another replica has had ordered.
+   *
+   * @param isHedgeAhead whether the bundle was saved before the entry replica had taken it
+   */
+  private void evaluateHedge(CallSender current, CallSender rival, boolean isHedgeAhead) {
+    if (hedgeCause == HedgeCause.RETURN && !current.isSilent()) {
+      if (current.hasResponded() || bundles.isEmpty() || current.getAgeMs() >= timeoutMs) {
+        endHedge();
+      }
+      return;
+    }
+    boolean isBetter = isHedgeAhead || hedgeCause == HedgeCause.ENTRY_FAULT || current.isSilent();
+    if (isBetter || bundles.isEmpty() || !policy.isLate(current, measureDelay())) {
+      boolean isRepeated = policy.onHedgeSucceeded(current, transport.getNowMs());
+      if (isBetter || isRepeated) {
+        transport.reportStall(current.getReplica());
+        current.getCall().stopSending();
+        setEntry(rival);
+      } else {
+        endHedge();
+      }
+    } else if (rival.getAgeMs() >= MAX_HEDGE_TIMEOUTS * timeoutMs) {
+      transport.reportStall(rival.getReplica());
+      endHedge();
+    }
+  }
+
   private void scheduleTick() {
     isTicking = true;
-    transport.scheduleTask(Math.max(MIN_TICK_MS, timeoutMs / TICKS_PER_TIMEOUT), this::onTick);
+    transport.scheduleTask(getTickMs(), this::onTick);
+  }
+
+  private long getTickMs() {
+    return Math.max(MIN_TICK_MS, timeoutMs / TICKS_PER_TIMEOUT);
   }
 
   private void onTick() {
     isTicking = false;
-    if (queue.getWindowSize() > 0) {
-      pingEntryReplica();
+    if (!bundles.isEmpty()) {
+      policy.onTimeElapsed(getTickMs());
+      forEachSender(CallSender::pingReplica);
       searchIfDue();
       scheduleTick();
     }
   }
 
-  private void pingEntryReplica() {
-    SubmitTransport.Call pinged = call;
-    if (pinged != null) {
-      monitor.onPingSent();
-      transport.pingReplica(
-          pinged.getReplica(),
-          health -> {
-            if (pinged.equals(call)) {
-              monitor.onPingAnswered(health);
-            }
-          });
+  private HedgePolicy.Delay measureDelay() {
+    if (bundles.isEmpty()) {
+      return HedgePolicy.Delay.NONE;
     }
+    WaitingBundle<B> oldest = bundles.firstEntry().getValue();
+    long nowMs = transport.getNowMs();
+    return new HedgePolicy.Delay(
+            nowMs - oldest.submittedMs(), nowMs - Math.max(oldest.submittedMs(), lastResultMs))
+        .deductTransferTime(oldest.bundle().getByteCount());
+  }
+
+  private boolean isUnreachable() {
+    return entry == null || (hedge == null ? entry : hedge).isSilent();
+  }
+
+  /** Returns whether some candidate's status could justify another call. */
+  private boolean needsCandidate() {
+    if (entry == null || bundles.isEmpty()) {
+      return !bundles.isEmpty();
+    }
+    HedgePolicy.Delay delay = measureDelay();
+    if (hedge != null) {
+      return policy.isStarved(delay) && hedge.getAgeMs() >= policy.getTrialMs(entry);
+    }
+    return entry.isSilent()
+        || (entry.getAgeMs() >= policy.getTrialMs(entry)
+            && (policy.isStarved(delay) || (policy.isLate(entry, delay) && policy.hasBudget())));
   }
 
   private void searchIfDue() {
     long nowMs = transport.getNowMs();
-    boolean isUnreachable = queue.getWindowSize() > 0 && (call == null || monitor.isSilent());
-    if ((call != null && monitor.isInGracePeriod(nowMs))
-        || (!isUnreachable && !monitor.isSlow(nowMs))) {
+    if (!needsCandidate()) {
       rounds = new ProbeRounds(ranking);
     } else if (nowMs >= nextRoundMs) {
       ProbeRounds current = rounds;
-      if (isUnreachable) {
+      if (isUnreachable()) {
         current.widenRounds();
       }
-      for (int replica : current.startRound(this::isEntryReplica, nowMs)) {
+      for (int replica : current.startRound(this::hasCall, nowMs)) {
         transport.probeReplica(
             replica,
             health -> {
-              if (current.equals(rounds)) {
+              if (current.equals(rounds) && needsCandidate()) {
                 onCandidateProbed(replica, health);
               }
             });
@@ -198,12 +304,23 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   }
 
   private void onCandidateProbed(int replica, SubmitTransport.Health health) {
-    if (call == null || monitor.isMoveUseful(health, transport.getNowMs())) {
-      if (call != null) {
-        transport.reportStall(call.getReplica());
-        monitor.onCallLeft();
-      }
+    if (entry == null) {
       moveTo(replica);
+      return;
+    }
+    HedgePolicy.Delay delay = measureDelay();
+    if (isUnreachable() || !policy.isExplained(delay, hedge == null ? entry : hedge, health)) {
+      if (hedge != null) {
+        transport.reportStall(hedge.getReplica());
+        endHedge();
+      }
+      policy.onHedgeStarted();
+      hedgeCause =
+          policy.isStarved(delay) || (!entry.isSilent() && policy.isLagging(entry, health))
+              ? HedgeCause.ENTRY_FAULT
+              : HedgeCause.DELAY;
+      hedge = openSender(replica);
+      sendBundles();
     }
   }
 
@@ -216,19 +333,17 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   }
 
   private void onPreferredProbed(SubmitTransport.Health health) {
-    int requiredCount = queue.getWindowSize() > 1 ? BUSY_RETURN_PROBE_COUNT : RETURN_PROBE_COUNT;
-    if (call == null
+    int requiredCount = bundles.size() > 1 ? BUSY_RETURN_PROBE_COUNT : RETURN_PROBE_COUNT;
+    if (entry == null
         || followsOutage
         || (health.logState() == SubmitTransport.LogState.NORMAL
-            && !health.isRecentlyDeposed()
             && ++healthyReturnProbeCount >= requiredCount)) {
       moveToPreferred();
     }
   }
 
   private boolean canMoveToPreferred() {
-    return !isEntryReplica(preferredReplica)
-        && !ranking.isAvoided(preferredReplica, transport.getNowMs());
+    return !hasCall(preferredReplica) && !ranking.isAvoided(preferredReplica, transport.getNowMs());
   }
 
   private void moveToPreferred() {
@@ -238,20 +353,61 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   }
 
   private void moveTo(int replica) {
-    if (call != null) {
-      call.stopSending();
+    boolean endsOutage = entry == null && callFailedMs <= transport.getNowMs() - timeoutMs;
+    endHedge();
+    CallSender former = entry;
+    setEntry(openSender(replica));
+    hedge = former;
+    hedgeCause = HedgeCause.RETURN;
+    if (bundles.isEmpty()) {
+      endHedge();
     }
-    followsOutage = call == null && callFailedMs <= transport.getNowMs() - timeoutMs;
-    call = transport.openCall(replica);
-    cursor = cursor.rewind();
-    queue.setGrowthUnlimited(replica == preferredReplica);
-    rounds = new ProbeRounds(ranking);
-    healthyReturnProbeCount = 0;
-    monitor.onCallOpened(transport.getNowMs());
+    followsOutage = endsOutage;
     sendBundles();
   }
 
-  private boolean isEntryReplica(int replica) {
-    return call != null && call.getReplica() == replica;
+  private CallSender openSender(int replica) {
+    CallSender sender = new CallSender(transport, replica);
+    bundles.forEach((requestId, waiting) -> sender.addBundle(requestId, waiting.bundle()));
+    rounds = new ProbeRounds(ranking);
+    return sender;
+  }
+
+  private void setEntry(CallSender sender) {
+    entry = sender;
+    hedge = null;
+    followsOutage = false;
+    healthyReturnProbeCount = 0;
+    if (sender.getReplica() != preferredReplica) {
+      transport.reportFailover();
+    }
+  }
+
+  private void endHedge() {
+    if (hedge != null) {
+      hedge.getCall().stopSending();
+      hedge = null;
+    }
+  }
+
+  private void forEachSender(Consumer<CallSender> action) {
+    if (entry != null) {
+      action.accept(entry);
+    }
+    if (hedge != null) {
+      action.accept(hedge);
+    }
+  }
+
+  private @Nullable CallSender findSender(SubmitTransport.Call call) {
+    if (entry != null && entry.getCall().equals(call)) {
+      return entry;
+    }
+    return hedge != null && hedge.getCall().equals(call) ? hedge : null;
+  }
+
+  private boolean hasCall(int replica) {
+    return (entry != null && entry.getReplica() == replica)
+        || (hedge != null && hedge.getReplica() == replica);
   }
 }

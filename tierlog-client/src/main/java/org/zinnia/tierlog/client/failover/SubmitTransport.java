@@ -15,15 +15,14 @@ public interface SubmitTransport {
    * The unproven status of a replica that serves clients.
    *
    * @param blockTimeMs the timestamp of its last committed block
-   * @param isRecentlyDeposed whether it has just been too slow as a leader
    */
-  record Health(LogState logState, long blockTimeMs, boolean isRecentlyDeposed) {}
+  record Health(LogState logState, long blockTimeMs) {}
 
   /** One Submit call. */
   interface Call {
     int getReplica();
 
-    /** Returns whether flow control allows another bundle. */
+    /** Returns whether the connection can take another bundle. */
     boolean isReady();
 
     void sendBundle(long requestId);
@@ -49,4 +48,7 @@ public interface SubmitTransport {
 
   /** Records in the {@link ReplicaRanking} that the replica was silent or late. */
   void reportStall(int replica);
+
+  /** Counts a move to another replica than the preferred one. */
+  void reportFailover();
 }

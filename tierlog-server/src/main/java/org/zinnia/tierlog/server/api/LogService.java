@@ -5,6 +5,8 @@ import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -27,6 +29,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.runtime.CpuBudget;
+import org.zinnia.tierlog.server.runtime.FairScheduler;
 
 /**
  * The service of log.proto, with its authentication. No method blocks, so the gRPC server may use a
@@ -55,6 +59,8 @@ public final class LogService implements BindableService, AutoCloseable {
           Thread.ofPlatform().name("api-submit").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private final FairScheduler submitScheduler = new FairScheduler(submitThread);
+  private final Map<Integer, Executor> memberQueues = new ConcurrentHashMap<>();
   private final ReplicaHandle replica;
   private final BlockCache blocks;
   private final ReceiptTracker tracker;
@@ -100,13 +106,7 @@ public final class LogService implements BindableService, AutoCloseable {
     ProofBuilder proofs = new ProofBuilder(log, executionStore, blocks);
     SubmitHandler submitHandler =
         new SubmitHandler(
-            epochs,
-            replica,
-            this::runOnSubmitThread,
-            new SubmitBudgets(submitThread, this::guardTask),
-            tracker,
-            reads,
-            proofs);
+            epochs, replica, this::runOnSubmitThread, this::getMemberQueue, tracker, reads, proofs);
 
     freshness = new FreshnessProver(epochs, replica);
     ReadHandlers handlers =
@@ -203,6 +203,14 @@ public final class LogService implements BindableService, AutoCloseable {
     if (tracker.isAwaitingReplies() || reads.isAwaitingReplies()) {
       replica.requestReplies();
     }
+  }
+
+  /** Members share the submit thread by the CPU time that their requests take. */
+  private Executor getMemberQueue(int member) {
+    Executor queue =
+        memberQueues.computeIfAbsent(
+            member, _ -> submitScheduler.createQueue(new CpuBudget(1, () -> 1, System.nanoTime())));
+    return task -> queue.execute(guardTask(task));
   }
 
   private void runOnSubmitThread(Runnable task) {

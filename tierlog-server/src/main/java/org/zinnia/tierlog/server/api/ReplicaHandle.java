@@ -19,6 +19,12 @@ public interface ReplicaHandle {
   CompletableFuture<Admission> submit(VerifiedBundle bundle);
 
   /**
+   * Returns one call's share of the member's allowance, once that is positive after all earlier
+   * submissions. The future may complete on the protocol thread.
+   */
+  CompletableFuture<Long> queryAllowance(int member);
+
+  /**
    * Queues a call of the replica's {@code submitGovernance}. The result is the cause of a refusal,
    * if there is one.
    */

@@ -14,17 +14,23 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 final class Submission {
   private final SubmitCall call;
   private final long requestId;
+  private final long cost;
   private final BundleHeader header;
   private @Nullable Future<?> lookUp;
 
-  Submission(SubmitCall call, long requestId, BundleHeader header) {
+  Submission(SubmitCall call, long requestId, long cost, BundleHeader header) {
     this.call = call;
     this.requestId = requestId;
+    this.cost = cost;
     this.header = header;
   }
 
   SubmitCall getCall() {
     return call;
+  }
+
+  long getCost() {
+    return cost;
   }
 
   BundleHeader getHeader() {

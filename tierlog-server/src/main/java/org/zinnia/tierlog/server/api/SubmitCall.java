@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
@@ -16,9 +17,9 @@ import org.zinnia.tierlog.protocol.api.SubmitResult;
 /**
  * The response side of one Submit call, and its flow control. The submit thread owns it.
  *
- * <p>A request is taken from the transport only while responses drain, so a client that reads no
- * results cannot make them pile up. The small window also makes calls take turns on the submit
- * thread.
+ * <p>A request is taken from the transport only while the call has credit and responses drain, so a
+ * client that ignores its credit or reads no results cannot make either pile up. The small window
+ * also makes calls take turns on the submit thread.
  */
 final class SubmitCall {
   /** How many requests may wait for the submit thread. */
@@ -31,6 +32,9 @@ final class SubmitCall {
   /** Kept here and not in the member's tasks, which outlast a cancelled call and its quota. */
   private final Queue<SubmitRequest> requests = new ConcurrentLinkedQueue<>();
 
+  private final CreditWindow credit = new CreditWindow();
+  private @Nullable Future<?> allowanceQuery;
+  private boolean acceptsCreditUpdates;
   private int consumedRequestCount;
   private boolean isHalfClosed;
   private boolean isEnded;
@@ -44,6 +48,25 @@ final class SubmitCall {
     return caller;
   }
 
+  CreditWindow getCredit() {
+    return credit;
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  void setAllowanceQuery(Future<?> query) {
+    allowanceQuery = query;
+  }
+
+  void onAllowance(long allowance) {
+    if (credit.onAllowance(allowance) && acceptsCreditUpdates && !isEnded) {
+      sendResponse(SubmitResponse.newBuilder());
+    }
+    refillWindow();
+  }
+
   /** The only method that the transport's thread may call. */
   void addRequest(SubmitRequest request) {
     requests.add(request);
@@ -52,6 +75,7 @@ final class SubmitCall {
   /** Removes the oldest request, or returns null if the call has ended. */
   @Nullable SubmitRequest takeRequest() {
     SubmitRequest request = requests.poll();
+    acceptsCreditUpdates |= request != null && request.getAcceptsCreditUpdates();
     return isEnded ? null : request;
   }
 
@@ -66,15 +90,16 @@ final class SubmitCall {
   }
 
   void refillWindow() {
-    if (consumedRequestCount > 0 && !isEnded && responses.isReady()) {
+    if (consumedRequestCount > 0 && !isEnded && credit.canReceive() && responses.isReady()) {
       responses.request(consumedRequestCount);
       consumedRequestCount = 0;
     }
   }
 
   /** Sends the result of a request that did not become a submission. */
-  void sendRejection(SubmitResult result) {
-    sendResponse(SubmitResponse.newBuilder().addResults(result).build());
+  void sendRejection(SubmitResult result, long cost) {
+    credit.onAnswered(cost);
+    sendResponse(SubmitResponse.newBuilder().addResults(result));
   }
 
   /**
@@ -90,11 +115,13 @@ final class SubmitCall {
         (submission, result) -> {
           if (unanswered.remove(submission)) {
             caller.bundles().release();
+            credit.onAnswered(submission.getCost());
             response.addResults(result);
           }
         });
     if (response.getResultsCount() > 0) {
-      sendResponse(response.build());
+      sendResponse(response);
+      refillWindow();
       completeIfDone();
     }
   }
@@ -114,6 +141,9 @@ final class SubmitCall {
   List<Submission> abandonSubmissions() {
     List<Submission> abandoned = List.copyOf(unanswered);
     isEnded = true;
+    if (allowanceQuery != null) {
+      allowanceQuery.cancel(false);
+    }
     requests.clear();
     unanswered.clear();
     caller.bundles().release(abandoned.size());
@@ -127,7 +157,8 @@ final class SubmitCall {
     }
   }
 
-  private void sendResponse(SubmitResponse response) {
+  private void sendResponse(SubmitResponse.Builder builder) {
+    SubmitResponse response = builder.setCreditLimit(credit.announceLimit()).build();
     writeToTransport(() -> responses.onNext(response));
   }
 

@@ -6,11 +6,14 @@ import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.execution.query.LocatedRun;
 import org.zinnia.tierlog.execution.query.ProofBuilder;
 import org.zinnia.tierlog.mempool.entry.Admission;
+import org.zinnia.tierlog.protocol.SubmitCredit;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.api.SubmitResult;
@@ -34,7 +37,7 @@ final class SubmitHandler {
   private final EpochChain epochs;
   private final ReplicaHandle replica;
   private final Executor submitThread;
-  private final SubmitBudgets budgets;
+  private final IntFunction<Executor> memberQueues;
   private final ReceiptTracker tracker;
   private final ReadScheduler reads;
   private final ProofBuilder proofs;
@@ -43,14 +46,14 @@ final class SubmitHandler {
       EpochChain epochs,
       ReplicaHandle replica,
       Executor submitThread,
-      SubmitBudgets budgets,
+      IntFunction<Executor> memberQueues,
       ReceiptTracker tracker,
       ReadScheduler reads,
       ProofBuilder proofs) {
     this.epochs = epochs;
     this.replica = replica;
     this.submitThread = submitThread;
-    this.budgets = budgets;
+    this.memberQueues = memberQueues;
     this.tracker = tracker;
     this.reads = reads;
     this.proofs = proofs;
@@ -61,6 +64,7 @@ final class SubmitHandler {
       MemberQuota caller, ServerCallStreamObserver<SubmitResponse> responses) {
     SubmitCall call = new SubmitCall(caller, responses);
 
+    Executor memberQueue = memberQueues.apply(caller.member());
     responses.disableAutoRequest();
     responses.setOnReadyHandler(() -> submitThread.execute(call::refillWindow));
     responses.setOnCancelHandler(() -> submitThread.execute(() -> abandonCall(call)));
@@ -70,7 +74,7 @@ final class SubmitHandler {
       @Override
       public void onNext(SubmitRequest request) {
         call.addRequest(request);
-        budgets.queueTask(caller.member(), () -> handleNextRequest(call));
+        memberQueue.execute(() -> handleNextRequest(call));
       }
 
       @Override
@@ -80,7 +84,7 @@ final class SubmitHandler {
 
       @Override
       public void onCompleted() {
-        budgets.queueTask(caller.member(), call::onHalfClosed);
+        memberQueue.execute(call::onHalfClosed);
       }
     };
   }
@@ -90,16 +94,29 @@ final class SubmitHandler {
     if (request == null) {
       return;
     }
-    budgets.chargeBundle(
-        call.getCaller().member(),
-        request.getBundle().size(),
-        epochs.getLatestEpoch().getParameters().bundleLingerMs());
+    long cost = SubmitCredit.computeCost(request.getBundle().size());
+    call.getCredit().onReceived(cost);
     try {
-      submitBundle(call, request.getRequestId(), verifyBundle(call, request.getBundle()));
+      submitBundle(call, request.getRequestId(), cost, verifyBundle(call, request.getBundle()));
     } catch (StatusException e) {
-      call.sendRejection(createRejection(request.getRequestId(), e.getStatus()));
+      call.sendRejection(createRejection(request.getRequestId(), e.getStatus()), cost);
     }
     call.onRequestConsumed();
+    queryAllowanceIfDue(call);
+  }
+
+  private void queryAllowanceIfDue(SubmitCall call) {
+    if (!call.isEnded() && call.getCredit().tryStartQuery()) {
+      CompletableFuture<Long> query = replica.queryAllowance(call.getCaller().member());
+      call.setAllowanceQuery(query);
+      var _ =
+          query.thenAcceptAsync(
+              allowance -> {
+                call.onAllowance(allowance);
+                queryAllowanceIfDue(call);
+              },
+              submitThread);
+    }
   }
 
   private SubmitResult createRejection(long requestId, Status status) {
@@ -146,14 +163,14 @@ final class SubmitHandler {
     return Status.INVALID_ARGUMENT.withDescription(cause).asException();
   }
 
-  private void submitBundle(SubmitCall call, long requestId, VerifiedBundle bundle) {
-    Submission submission = new Submission(call, requestId, bundle.getHeader());
+  private void submitBundle(SubmitCall call, long requestId, long cost, VerifiedBundle bundle) {
+    Submission submission = new Submission(call, requestId, cost, bundle.getHeader());
     if (!call.addSubmission(submission)) {
       String cause =
           "member "
               + call.getCaller().member()
               + " has too many unanswered bundles on this replica";
-      call.sendRejection(submission.createRefused(cause, getRetryAfterMs()));
+      call.sendRejection(submission.createRefused(cause, getRetryAfterMs()), cost);
       return;
     }
     tracker.addSubmission(submission);

@@ -79,6 +79,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   final MemoryDisk disk = new MemoryDisk();
   final ScriptedLog log = new ScriptedLog(CLUSTER.getEpoch(), disk);
   final BlockingQueue<VerifiedBundle> admittedBundles = new LinkedBlockingQueue<>();
+  final BlockingQueue<CompletableFuture<Long>> allowanceQueries = new LinkedBlockingQueue<>();
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   final Semaphore replyRequests = new Semaphore(0);
   final BlockingQueue<Nonce> requestedNonces = new LinkedBlockingQueue<>();
@@ -204,6 +205,13 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     Admission answer = admission;
     admittedBundles.add(bundle);
     return CompletableFuture.completedFuture(answer);
+  }
+
+  @Override
+  public CompletableFuture<Long> queryAllowance(int member) {
+    CompletableFuture<Long> allowance = new CompletableFuture<>();
+    allowanceQueries.add(allowance);
+    return allowance;
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,6 +176,40 @@ class SubmitApiTest {
     api.admission = new Admission.AlreadyOrdered();
     submitBundle(2, loser);
     assertThat(readOnlyResult().hasSuperseded()).isTrue();
+  }
+
+  @Test
+  void allowanceIsGrantedAboveTheReceivedCost() throws Exception {
+    Bytes bundle = CLUSTER.signBundle(CLIENT, 0, Bytes.wrap(new byte[200_000])).toBytes();
+    call.write(
+        SubmitRequest.newBuilder()
+            .setBundle(ByteString.copyFrom(bundle.toArray()))
+            .setAcceptsCreditUpdates(true)
+            .build());
+
+    api.allowanceQueries.take().complete(500_000L);
+
+    SubmitResponse update = call.read();
+    assertThat(update.getResultsList()).isEmpty();
+    assertThat(update.getCreditLimit()).isEqualTo(bundle.getLength() + 4096 + 500_000);
+  }
+
+  @Test
+  void callThatIgnoresItsCreditWaitsWithoutDelayingTheMembersOtherCall() throws Exception {
+    Bundle large = CLUSTER.signBundle(CLIENT, 0, Bytes.wrap(new byte[600_000]));
+    // The second one exhausts the credit, when the transport may still deliver three more.
+    for (int i = 0; i <= SubmitCall.REQUEST_WINDOW; i++) {
+      submitBundle(i, large);
+    }
+    Bundle excess = CLUSTER.signBundle(CLIENT, 1, PAYMENT);
+    sendBundle(9, excess.toBytes());
+    assertThat(api.admittedBundles.poll(200, TimeUnit.MILLISECONDS)).isNull();
+
+    call = openCall();
+    submitBundle(0, CLUSTER.signBundle(CLIENT, 2, PAYMENT));
+
+    api.allowanceQueries.take().complete(10_000_000L);
+    assertThat(api.admittedBundles.take().getHeader()).isEqualTo(excess.computeHeader());
   }
 
   @Test

@@ -74,7 +74,7 @@ public final class LoadClient {
 
     @Override
     public int getByteCount() {
-      return creationTimesMs.size() * INSTRUCTION_BYTES;
+      return getBundle().getByteCount();
     }
 
     VerifiedBundle getBundle() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.DiscardedEpochException;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.api.AllowanceQueries;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
@@ -54,6 +56,7 @@ final class ReplicaProcess implements ReplicaListener {
   /** A monotonic clock has an arbitrary origin, and may be negative. */
   private final long clockOriginMs;
 
+  private final AllowanceQueries allowanceQueries = new AllowanceQueries();
   private final List<Runnable> pausedEvents = new ArrayList<>();
   private final List<Runnable> blockedDiskTasks = new ArrayList<>();
   private final Deque<Runnable> sliceEvents = new ArrayDeque<>();
@@ -138,6 +141,13 @@ final class ReplicaProcess implements ReplicaListener {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  CompletableFuture<Long> queryAllowance(int member) {
+    CompletableFuture<Long> allowance = new CompletableFuture<>();
+    allowanceQueries.addQuery(member, allowance);
+    queuePoll();
+    return allowance;
   }
 
   RecoveryReport createRecoveryReport() {
@@ -314,6 +324,7 @@ final class ReplicaProcess implements ReplicaListener {
         machine
             .getHooks()
             .pollReplica(replica, clockOriginMs + scheduler.getNowMs(), machine.getWallClockMs());
+    allowanceQueries.answerQueries(replica::getAllowance);
     long dueMs = deadlineMs == Long.MAX_VALUE ? Long.MAX_VALUE : deadlineMs - clockOriginMs;
     observer.onPolled(machine, dueMs <= scheduler.getNowMs());
     if (dueMs <= scheduler.getNowMs()) {

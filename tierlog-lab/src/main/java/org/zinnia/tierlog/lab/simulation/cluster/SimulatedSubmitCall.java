@@ -9,10 +9,12 @@ import org.zinnia.tierlog.client.failover.SubmitTransport;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.mempool.entry.Admission;
+import org.zinnia.tierlog.protocol.SubmitCredit;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.replica.Replica;
+import org.zinnia.tierlog.server.api.CreditWindow;
 
 /** Both ends of one Submit call. */
 final class SimulatedSubmitCall implements SubmitTransport.Call {
@@ -23,9 +25,12 @@ final class SimulatedSubmitCall implements SubmitTransport.Call {
   private final ClientConnection connection;
 
   /** The server's unanswered bundles, by stream and request id. */
-  private final Map<Integer, NavigableMap<Long, BundleHeader>> unanswered = new TreeMap<>();
+  private final Map<Integer, NavigableMap<Long, Request>> unanswered = new TreeMap<>();
 
+  private final CreditWindow credit = new CreditWindow();
   private int inFlightBytes;
+
+  private record Request(BundleHeader header, long cost) {}
 
   SimulatedSubmitCall(SimulatedSubmitter submitter, ClientConnection connection) {
     this.submitter = submitter;
@@ -70,30 +75,60 @@ final class SimulatedSubmitCall implements SubmitTransport.Call {
 
   /** Sends the results that the server's new saved checkpoint completes. */
   void onSaved(LogStore store, SavedCheckpoint checkpoint) {
-    for (NavigableMap<Long, BundleHeader> stream : unanswered.values()) {
-      while (!stream.isEmpty() && isSaved(stream.firstEntry().getValue(), store, checkpoint)) {
-        long requestId = stream.pollFirstEntry().getKey();
-        connection.sendResponse(() -> onResult(requestId, checkpoint));
+    for (NavigableMap<Long, Request> stream : unanswered.values()) {
+      while (!stream.isEmpty()
+          && isSaved(stream.firstEntry().getValue().header(), store, checkpoint)) {
+        Map.Entry<Long, Request> saved = stream.pollFirstEntry();
+        credit.onAnswered(saved.getValue().cost());
+        sendResponse(() -> onResult(saved.getKey(), checkpoint));
       }
     }
   }
 
   private void admitBundle(Replica replica, long requestId, VerifiedBundle bundle) {
+    long cost = SubmitCredit.computeCost(bundle.getByteCount());
+    credit.onReceived(cost);
     Admission admission = connection.getServer().getHooks().submitBundle(replica, bundle);
     if (admission instanceof Admission.Refused refused) {
-      connection.sendResponse(() -> failover.onRefused(this, requestId, refused.retryAfterMs()));
+      credit.onAnswered(cost);
+      sendResponse(() -> failover.onRefused(this, requestId, refused.retryAfterMs()));
     } else {
       unanswered
           .computeIfAbsent(bundle.getHeader().stream().stream(), _ -> new TreeMap<>())
-          .put(requestId, bundle.getHeader());
+          .put(requestId, new Request(bundle.getHeader(), cost));
     }
     if (admission instanceof Admission.AlreadyOrdered) {
       replica.requestReplies();
     }
+    queryAllowanceIfDue();
     connection.sendResponse(
         () -> {
           inFlightBytes -= bundle.getByteCount();
           failover.sendBundles();
+        });
+  }
+
+  private void queryAllowanceIfDue() {
+    if (connection.isOpen() && credit.tryStartQuery()) {
+      var _ =
+          Objects.requireNonNull(connection.getServer().getProcess())
+              .queryAllowance(submitter.getMember())
+              .thenAccept(
+                  allowance -> {
+                    if (credit.onAllowance(allowance)) {
+                      sendResponse(() -> {});
+                    }
+                    queryAllowanceIfDue();
+                  });
+    }
+  }
+
+  private void sendResponse(Runnable resultHandler) {
+    long creditLimit = credit.announceLimit();
+    connection.sendResponse(
+        () -> {
+          failover.onResponse(this, creditLimit);
+          resultHandler.run();
         });
   }
 

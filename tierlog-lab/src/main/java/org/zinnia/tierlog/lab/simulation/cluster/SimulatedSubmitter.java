@@ -30,6 +30,10 @@ final class SimulatedSubmitter implements SubmitTransport {
     return failover;
   }
 
+  int getMember() {
+    return home.getMember();
+  }
+
   long getTimeoutMs() {
     return cluster.getSpec().parameters().resendTimeoutMs();
   }
@@ -81,11 +85,15 @@ final class SimulatedSubmitter implements SubmitTransport {
     ranking.avoidStalled(replica, getNowMs());
   }
 
+  @Override
+  public void reportFailover() {
+    // The report counts opened calls, which include hedges.
+  }
+
   private static SubmitTransport.Health getHealth(ReplicaStatus status) {
     return new SubmitTransport.Health(
         SubmitTransport.LogState.valueOf(status.logCondition().name()),
-        status.checkpoint().timestampMs(),
-        status.isRecentlyDeposed());
+        status.checkpoint().timestampMs());
   }
 
   private void fetchActiveStatus(int replica, Consumer<ReplicaStatus> onActive) {
