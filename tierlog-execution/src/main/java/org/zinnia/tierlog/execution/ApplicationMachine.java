@@ -197,6 +197,13 @@ public final class ApplicationMachine implements StateMachine {
     return new ChunkVerifier(expectedDigest)::verifyChunk;
   }
 
+  @Override
+  public void verifySnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration restored) {
+    ChunkVerifier verifier = new ChunkVerifier(expectedDigest);
+    chunks.forEach(verifier::verifyChunk);
+    verifier.checkComplete();
+  }
+
   private record RowSnapshot(StateSnapshot state) implements Snapshot {
     @Override
     public Hash getDigest() {
@@ -206,11 +213,6 @@ public final class ApplicationMachine implements StateMachine {
     @Override
     public long getChangedBytes() {
       return state.getChangedBytes();
-    }
-
-    @Override
-    public long getEncodedBytes() {
-      return state.getEncodedBytes();
     }
 
     @Override
@@ -226,7 +228,7 @@ public final class ApplicationMachine implements StateMachine {
 
     @Override
     public List<Bytes> toChunks() {
-      return state.streamChunks().toList();
+      return state.listChunks();
     }
   }
 }

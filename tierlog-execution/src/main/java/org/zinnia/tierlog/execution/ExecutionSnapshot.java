@@ -1,10 +1,10 @@
 package org.zinnia.tierlog.execution;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -62,10 +62,8 @@ record ExecutionSnapshot(
   }
 
   List<Bytes> toChunks() {
-    List<Bytes> chunks = new ArrayList<>();
-    chunks.add(
-        new Encoder().writeByte(VERSION).write(summary).write(outcomes).write(streams).toBytes());
-    chunks.addAll(application.toChunks());
-    return chunks;
+    return ChunkList.prependChunk(
+        new Encoder().writeByte(VERSION).write(summary).write(outcomes).write(streams).toBytes(),
+        application.toChunks());
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -159,8 +160,8 @@ public final class LogExecutor implements StateTransfer {
   }
 
   @Override
-  public long estimateStateBytes(CertifiedState state) {
-    return state.application().getEncodedBytes();
+  public ChunkSink openDownload(long height, long byteCount) {
+    return store.openStateDownload(height, byteCount);
   }
 
   @Override
@@ -177,7 +178,10 @@ public final class LogExecutor implements StateTransfer {
         "the snapshot has %s, expected %s",
         header.summary(),
         summary);
-    header.restoreApplication(machineFactory.get(), chunks, configuration);
+    machineFactory
+        .get()
+        .verifySnapshot(
+            chunks.subList(1, chunks.size()), summary.applicationDigest(), configuration);
     return new VerifiedState(header.outcomes(), header.streams().getNextSequences());
   }
 

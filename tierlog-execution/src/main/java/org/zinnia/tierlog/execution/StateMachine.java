@@ -7,6 +7,7 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
@@ -66,6 +67,12 @@ public interface StateMachine {
    */
   Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration);
 
+  /** Like {@link #restoreSnapshot}, but it may leave the state unchanged, to save its memory. */
+  default void verifySnapshot(
+      List<Bytes> chunks, Hash expectedDigest, Configuration configuration) {
+    restoreSnapshot(chunks, expectedDigest, configuration);
+  }
+
   /** An immutable state. Thread-safe. */
   interface Snapshot {
     /** Returns the state's {@link StateSummary#applicationDigest}. */
@@ -73,9 +80,6 @@ public interface StateMachine {
 
     /** Returns about how much memory this snapshot does not share with the previous one. */
     long getChangedBytes();
-
-    /** Returns about the total size of {@link #toChunks}. */
-    long getEncodedBytes();
 
     /**
      * Returns an encoded {@link StateProof} against the digest.
@@ -89,7 +93,7 @@ public interface StateMachine {
       return MerkleAccumulator.EMPTY;
     }
 
-    /** Serialises the state. */
+    /** Serialises the state, as a {@link ChunkList}. */
     List<Bytes> toChunks();
   }
 }

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ChunkSink;
+import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -14,7 +16,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 /** What giving snapshots to peers, and taking them, needs from execution. Thread-safe. */
 public interface StateTransfer {
   /** The limit on the number of chunks of a state. */
-  int MAX_CHUNKS = 1 << 16;
+  int MAX_CHUNKS = 1 << 20;
 
   /** The limit on one chunk. The largest holds the counters of every stream of every member. */
   int MAX_CHUNK_BYTES = 9 << 20;
@@ -31,8 +33,8 @@ public interface StateTransfer {
    */
   long getFirstSkippedHeight();
 
-  /** Returns about the size of the application's chunks in {@code state}. */
-  long estimateStateBytes(CertifiedState state);
+  /** See {@link ExecutionStore#openStateDownload}. */
+  ChunkSink openDownload(long height, long byteCount);
 
   /**
    * Returns a check of the application's chunks of one download, which are all but the first, with

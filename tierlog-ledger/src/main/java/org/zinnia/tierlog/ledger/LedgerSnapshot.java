@@ -8,6 +8,7 @@ import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -57,11 +58,6 @@ record LedgerSnapshot(AccountLayout layout, PageTree tree, long changedBytes)
   }
 
   @Override
-  public long getEncodedBytes() {
-    return layout.computeMaxSnapshotBytes();
-  }
-
-  @Override
   public Bytes proveRows(Query query) {
     throw new IllegalArgumentException(
         "the certified state has no tables before protocol version "
@@ -81,15 +77,25 @@ record LedgerSnapshot(AccountLayout layout, PageTree tree, long changedBytes)
 
   @Override
   public List<Bytes> toChunks() {
-    List<Bytes> chunks = new ArrayList<>();
-    for (int start = 0; start < tree.getPageCount(); start += CHUNK_PAGES) {
-      List<Bytes> pages =
-          IntStream.range(start, Math.min(start + CHUNK_PAGES, tree.getPageCount()))
-              .mapToObj(tree::getPage)
-              .toList();
-      int chunkBytes = Integer.BYTES + pages.stream().mapToInt(Bytes::getLength).sum();
-      chunks.add(new Encoder(chunkBytes).writeList(pages, Encoder::writeFixedBytes).toBytes());
-    }
-    return chunks;
+    return new ChunkList(
+        IntStream.range(0, Math.ceilDiv(tree.getPageCount(), CHUNK_PAGES))
+            .map(index -> computeChunkBytes(listPages(index))),
+        index -> {
+          List<Bytes> pages = listPages(index);
+          return new Encoder(computeChunkBytes(pages))
+              .writeList(pages, Encoder::writeFixedBytes)
+              .toBytes();
+        });
+  }
+
+  private List<Bytes> listPages(int chunkIndex) {
+    int start = chunkIndex * CHUNK_PAGES;
+    return IntStream.range(start, Math.min(start + CHUNK_PAGES, tree.getPageCount()))
+        .mapToObj(tree::getPage)
+        .toList();
+  }
+
+  private static int computeChunkBytes(List<Bytes> pages) {
+    return Integer.BYTES + pages.stream().mapToInt(Bytes::getLength).sum();
   }
 }

@@ -175,4 +175,14 @@ public final class SettlementLedger implements StateMachine {
         : createMachine(configuration, StateSnapshot.EMPTY)
             .createChunkCheck(expectedDigest, configuration);
   }
+
+  @Override
+  public void verifySnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration configuration) {
+    if (isLegacy(configuration)) {
+      restoreSnapshot(chunks, expectedDigest, configuration);
+    } else {
+      createMachine(configuration, StateSnapshot.EMPTY)
+          .verifySnapshot(chunks, expectedDigest, configuration);
+    }
+  }
 }

@@ -274,7 +274,7 @@ class LedgerExecutionTest {
   void snapshotThatContradictsItsSummaryIsReplacedByReplay() {
     orderPayments(LONG_LOG_BLOCKS, true);
     List<StateSummary> expected = List.copyOf(summaries);
-    List<Bytes> intact = log.getStore().readSnapshot(0);
+    List<Bytes> intact = List.copyOf(log.getStore().readSnapshot(0));
     // These bytes belong to a stream counter, the accumulator, the block hash, the log size and a
     // balance.
     int[][] chunksAndOffsets = {

@@ -76,11 +76,6 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
     }
 
     @Override
-    public long getEncodedBytes() {
-      return delegate.getEncodedBytes();
-    }
-
-    @Override
     public Bytes proveRows(Query query) {
       return delegate.proveRows(query);
     }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -22,8 +23,8 @@ final class EmptyStateTransfer implements StateTransfer {
   }
 
   @Override
-  public long estimateStateBytes(CertifiedState state) {
-    return 0;
+  public ChunkSink openDownload(long height, long byteCount) {
+    return ChunkSink.createInMemory();
   }
 
   @Override

@@ -150,8 +150,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   network,
                   workers,
                   workers.getStateTransfer(),
-                  SyncOptions.derive(
-                      configuration.computeEffectiveParameters(), Runtime.getRuntime().maxMemory()),
+                  SyncOptions.derive(configuration.computeEffectiveParameters()),
                   new SecureRandom(),
                   nowMs,
                   wallClockMs));

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.EventStore;
@@ -62,6 +63,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final OutcomeStore outcomes;
   private final SnapshotStore snapshots;
   private final EventFiles events;
+  private final LargeStates largeStates;
   private final CommittedLog log;
   private final DamageIsolator isolator;
   private final SegmentCheck segmentCheck;
@@ -118,6 +120,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
               isVerificationDue,
               state.getLoggedTipLag() == 0);
       snapshots = new SnapshotStore(owner.clusterId(), state.getIndex(), log, outcomes);
+      largeStates = new LargeStates(disk, snapshots);
       state.setSnapshotHeight(snapshots.checkSnapshots(findings::add));
       isolator = new DamageIsolator(disk, state, log, outcomes, this::requestCheckpoint);
       segmentCheck = new SegmentCheck(disk, state, isolator);
@@ -387,7 +390,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         snapshot.block().getHeight(),
         getCommittedHeight() + 1,
         Limits.MAX_COUNTER);
-    appendRecord(new SnapshotEntry(snapshot));
+    appendRecord(new SnapshotEntry(largeStates.prepareRecord(snapshot)));
     recoveredState = state.readRecoveredState(log);
   }
 
@@ -425,6 +428,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public OutcomeTransfer getOutcomeTransfer() {
     return outcomes;
+  }
+
+  @Override
+  public ChunkSink openStateDownload(long height, long byteCount) {
+    return largeStates.openDownload(height, byteCount);
   }
 
   @Override
@@ -647,6 +655,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     sync();
     events.sync();
     snapshots.writeSnapshot(height, chunks);
+    largeStates.deleteUnusedFiles(height);
     // Opening must not replay the blocks below: damage there would detach all later ones.
     requestCheckpoint();
   }
@@ -668,7 +677,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public List<Bytes> readBaseState(long baseHeight) {
-    return log.readBaseSnapshot(state.getIndex().getSpanFrom(baseHeight)).chunks();
+    return largeStates.readState(
+        baseHeight, log.readBaseSnapshot(state.getIndex().getSpanFrom(baseHeight)).chunks());
   }
 
   /** Syncs and writes an index checkpoint, unless the store has failed, and releases the lock. */

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.storage;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.Function;
@@ -11,6 +10,7 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
@@ -177,7 +177,7 @@ final class SpanOutcomes {
   }
 
   private static <T> @Nullable T readFirstChunk(ChunkFile file, Function<Decoder, T> decoder) {
-    List<Bytes> chunks = file.readChunks();
+    List<Bytes> chunks = file.openChunks();
     return chunks.isEmpty() ? null : Decoder.decodeAll(chunks.getFirst(), decoder);
   }
 
@@ -353,15 +353,14 @@ final class SpanOutcomes {
     sync();
     SnapshotHeader header =
         new SnapshotHeader(height, dataBytes, nodes.getLatestAccumulator(), resumePoint);
-    List<Bytes> fileChunks = new ArrayList<>(chunks);
-    fileChunks.addFirst(header.toBytes());
-    snapshotFile.writeDraft(fileChunks);
+    snapshotFile.writeDraft(ChunkList.prependChunk(header.toBytes(), chunks));
     snapshotFile.publishDraft();
     snapshot = header;
   }
 
   synchronized List<Bytes> readSnapshot() {
-    return snapshot == null ? List.of() : snapshotFile.readChunks().stream().skip(1).toList();
+    List<Bytes> chunks = snapshot == null ? List.of() : snapshotFile.openChunks();
+    return chunks.isEmpty() ? chunks : chunks.subList(1, chunks.size());
   }
 
   /**

@@ -23,7 +23,7 @@ public record SnapshotManifest(
     StateSummary summary,
     Proposal block,
     MerkleAccumulator logAccumulator,
-    int byteCount)
+    long byteCount)
     implements Encodable {
   static SnapshotManifest decode(Decoder in) {
     return new SnapshotManifest(
@@ -31,7 +31,7 @@ public record SnapshotManifest(
         StateSummary.decode(in),
         Proposal.decode(in),
         MerkleAccumulator.decode(in),
-        in.readLength("snapshot size in bytes", Integer.MAX_VALUE));
+        in.readLong());
   }
 
   public long getHeight() {
@@ -58,6 +58,6 @@ public record SnapshotManifest(
 
   @Override
   public void encode(Encoder out) {
-    out.write(certificate).write(summary).write(block).write(logAccumulator).writeInt(byteCount);
+    out.write(certificate).write(summary).write(block).write(logAccumulator).writeLong(byteCount);
   }
 }

@@ -50,11 +50,11 @@ public sealed interface SyncMessage extends Encodable {
   }
 
   /** Asks for a range of the encoded state that was offered for {@code height}. */
-  record StateRequest(long height, int offset, int length) implements Request {
+  record StateRequest(long height, long offset, int length) implements Request {
     public static final int MAX_LENGTH = 2 << 20;
 
     public StateRequest {
-      Checks.checkRange("offset", offset, 0, Integer.MAX_VALUE);
+      Checks.checkRange("offset", offset, 0, Limits.MAX_COUNTER);
       Checks.checkRange("length", length, 1, MAX_LENGTH);
     }
   }

@@ -180,11 +180,11 @@ final class SyncMessageCodec {
   }
 
   private static Encoder writeFields(Encoder out, StateRequest request) {
-    return out.writeLong(request.height()).writeInt(request.offset()).writeInt(request.length());
+    return out.writeLong(request.height()).writeLong(request.offset()).writeInt(request.length());
   }
 
   private static StateRequest readStateRequest(Decoder in) {
-    return new StateRequest(in.readLong(), in.readInt(), in.readInt());
+    return new StateRequest(in.readLong(), in.readLong(), in.readInt());
   }
 
   private static void writeFields(Encoder out, BatchesRequest request) {

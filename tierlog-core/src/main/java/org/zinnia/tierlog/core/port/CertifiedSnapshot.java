@@ -23,9 +23,6 @@ public record CertifiedSnapshot(
     MerkleAccumulator outcomeAccumulator,
     Map<StreamId, Long> nextSequences,
     List<Bytes> chunks) {
-  /**
-   * The limit on the size of {@code chunks}, which a store writes as one record. docs/ledger.md
-   * gives the ledger's limits that follow from it.
-   */
+  /** The largest state that a log record holds. Releases up to 0.3.0 wrote each one there. */
   public static final int MAX_STATE_BYTES = 1280 << 20;
 }

@@ -64,6 +64,9 @@ public interface ExecutionStore {
 
   EventStore getEventStore();
 
+  /** Starts the download of a state of about {@code byteCount} bytes, and ends any earlier one. */
+  ChunkSink openStateDownload(long height, long byteCount);
+
   /** Makes all recorded outcomes durable. */
   void syncOutcomes();
 

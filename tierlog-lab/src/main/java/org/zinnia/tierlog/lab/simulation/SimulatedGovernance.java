@@ -141,7 +141,7 @@ final class SimulatedGovernance {
         random.nextBoolean() ? List.of(key) : List.of(member.clientKeys().getLast(), key));
   }
 
-  private GovernanceRecord signProposal(Epoch epoch, GovernanceProposal proposal, int signerCount) {
+  GovernanceRecord signProposal(Epoch epoch, GovernanceProposal proposal, int signerCount) {
     List<Integer> signers = new ArrayList<>(epoch.getValidators().getMembers());
     Collections.shuffle(signers, random);
     Bytes message = proposal.createMessage(epoch.getClusterId());

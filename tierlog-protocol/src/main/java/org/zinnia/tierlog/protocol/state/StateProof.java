@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.protocol.state;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.Table;
@@ -38,6 +40,12 @@ public final class StateProof implements Encodable {
   private final List<RowPage> pages = new ArrayList<>();
   private final Hash root;
   private final Bytes encoding;
+
+  /** The turns from the root to the node that is being read. A set bit is a turn to the right. */
+  private final BitSet path = new BitSet();
+
+  private final BitSet startPath = new BitSet();
+  private final BitSet endPath = new BitSet();
   private boolean omitsEarlierPages;
   private boolean omitsLaterPages;
 
@@ -58,12 +66,22 @@ public final class StateProof implements Encodable {
     int tag = decoder.readByte();
     Checks.checkRange("node tag", tag, PRUNED_TAG, PAGE_TAG);
     if (tag == BRANCH_TAG) {
-      return MerkleHasher.hashNode(readNode(decoder, depth + 1), readNode(decoder, depth + 1));
+      Hash left = readNode(decoder, depth + 1);
+      path.set(depth);
+      Hash right = readNode(decoder, depth + 1);
+      path.clear(depth);
+      return MerkleHasher.hashNode(left, right);
     }
     if (tag == PAGE_TAG) {
       Checks.checkArgument(!omitsLaterPages, "the proof omits a subtree between two pages");
+      if (pages.isEmpty()) {
+        startPath.or(path);
+      }
       pages.add(RowPage.decode(decoder));
       return pages.getLast().freeze();
+    }
+    if (!pages.isEmpty() && !omitsLaterPages) {
+      endPath.or(path);
     }
     omitsEarlierPages |= pages.isEmpty();
     omitsLaterPages |= !pages.isEmpty();
@@ -73,6 +91,20 @@ public final class StateProof implements Encodable {
   /** Returns what a certified application digest must equal for the pages to hold. */
   public Hash getRoot() {
     return root;
+  }
+
+  /**
+   * Returns whether the trie has no page between those of {@code previous}, or its start, and
+   * these.
+   */
+  public boolean followsProof(@Nullable StateProof previous) {
+    return previous == null
+        ? !omitsEarlierPages
+        : previous.omitsLaterPages && startPath.equals(previous.endPath);
+  }
+
+  public boolean hasLastPage() {
+    return !omitsLaterPages;
   }
 
   /** Returns the pages, which are frozen. */

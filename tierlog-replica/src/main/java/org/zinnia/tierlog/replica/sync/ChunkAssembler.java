@@ -1,9 +1,9 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -18,21 +18,23 @@ final class ChunkAssembler {
   private static final int UNKNOWN = -1;
 
   private final Consumer<Bytes> chunkCheck;
-  private final List<Bytes> chunks = new ArrayList<>();
+  private final ChunkSink sink;
+  private int completeCount;
 
   /** The field that is arriving: the chunk count, a chunk's length, or a chunk. */
   private ByteBuffer field = ByteBuffer.allocate(Integer.BYTES);
 
   private boolean isInChunk;
   private int chunkCount = UNKNOWN;
-  private int byteCount;
+  private long byteCount;
 
   /** {@code chunkCheck} is a result of {@link StateTransfer#createChunkCheck}. */
-  ChunkAssembler(Consumer<Bytes> chunkCheck) {
+  ChunkAssembler(Consumer<Bytes> chunkCheck, ChunkSink sink) {
+    this.sink = sink;
     this.chunkCheck = chunkCheck;
   }
 
-  int getByteCount() {
+  long getByteCount() {
     return byteCount;
   }
 
@@ -40,7 +42,7 @@ final class ChunkAssembler {
   void addBytes(Bytes bytes) {
     byteCount += bytes.getLength();
     for (int offset = 0; offset < bytes.getLength(); ) {
-      Checks.checkArgument(chunks.size() != chunkCount, "bytes follow the last chunk");
+      Checks.checkArgument(completeCount != chunkCount, "bytes follow the last chunk");
       int length = Math.min(field.remaining(), bytes.getLength() - offset);
       field.put(bytes.slice(offset, length).asByteBuffer());
       offset += length;
@@ -63,16 +65,17 @@ final class ChunkAssembler {
       return field.getInt(0);
     }
     Bytes chunk = Bytes.wrap(field.array());
-    if (!chunks.isEmpty()) {
+    if (completeCount > 0) {
       chunkCheck.accept(chunk);
     }
-    chunks.add(chunk);
+    completeCount++;
+    sink.appendChunk(chunk, chunkCount - completeCount);
     return Integer.BYTES;
   }
 
   /** Returns the chunks, or throws {@link IllegalArgumentException} if one is incomplete. */
   List<Bytes> getChunks() {
-    Checks.checkRange("number of complete chunks", chunks.size(), chunkCount, chunkCount);
-    return List.copyOf(chunks);
+    Checks.checkRange("number of complete chunks", completeCount, chunkCount, chunkCount);
+    return sink.finishChunks();
   }
 }

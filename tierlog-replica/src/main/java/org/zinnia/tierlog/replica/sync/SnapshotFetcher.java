@@ -150,8 +150,9 @@ public final class SnapshotFetcher {
       return;
     }
     if (download != null) {
-      int offset = download.chunks().getByteCount();
-      int length = Math.min(options.stateRangeBytes(), download.manifest().byteCount() - offset);
+      long offset = download.chunks().getByteCount();
+      int length =
+          (int) Math.min(options.stateRangeBytes(), download.manifest().byteCount() - offset);
       sources.sendRequest(new StateRequest(download.manifest().getHeight(), offset, length));
     } else if (isStalled || store.getSpans().size() < MAX_SPANS) {
       if (epoch.getNumber() >= verifiedEpoch.getNumber()) {
@@ -268,14 +269,11 @@ public final class SnapshotFetcher {
   }
 
   private void startDownload(SnapshotManifest manifest, long minHeight) {
-    long maxBytes = CertifiedSnapshot.MAX_STATE_BYTES;
     String fault =
-        manifest.byteCount() == 0 || manifest.byteCount() > maxBytes
-            ? "it has " + manifest.byteCount() + " bytes, expected 1 to " + maxBytes
+        manifest.byteCount() <= 0
+            ? "it has " + manifest.byteCount() + " bytes, expected at least 1"
             : manifest.findFault(verifiedEpoch);
-    if (fault == null && manifest.byteCount() > options.maxStateBytes()) {
-      sources.skipSource();
-    } else if (fault == null) {
+    if (fault == null) {
       // A snapshot leaves a gap, so a stalled replay that resumes is preferred to a near one.
       boolean isFarAhead =
           manifest.getHeight() - store.getCommittedHeight() >= options.snapshotLagBlocks();
@@ -284,7 +282,9 @@ public final class SnapshotFetcher {
       download =
           new Download(
               manifest,
-              new ChunkAssembler(states.createChunkCheck(manifest.summary(), configuration)),
+              new ChunkAssembler(
+                  states.createChunkCheck(manifest.summary(), configuration),
+                  states.openDownload(manifest.getHeight(), manifest.byteCount())),
               isFarAhead ? manifest.getHeight() : minHeight);
       sources.acceptPart();
     } else {

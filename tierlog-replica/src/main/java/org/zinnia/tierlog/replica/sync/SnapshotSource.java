@@ -18,7 +18,6 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -38,7 +37,7 @@ final class SnapshotSource {
     final CertifiedState state;
     final long createdAtMs;
     long lastUseMs;
-    private @Nullable Bytes encoding;
+    private @Nullable StateEncoding encoding;
 
     Pin(CertifiedState state, long createdAtMs) {
       this.state = state;
@@ -54,13 +53,9 @@ final class SnapshotSource {
           && state.certificate().checkpoint().epoch() >= request.epoch();
     }
 
-    synchronized Bytes getEncoding() {
+    synchronized StateEncoding getEncoding() {
       if (encoding == null) {
-        List<Bytes> chunks = state.serializer().get();
-        int byteCount =
-            Integer.BYTES
-                + chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.getLength()).sum();
-        encoding = new Encoder(byteCount).writeList(chunks, Encoder::writeBytes).toBytes();
+        encoding = new StateEncoding(state.serializer().get());
       }
       return encoding;
     }
@@ -104,9 +99,10 @@ final class SnapshotSource {
       pin.lastUseMs = clock.getNowMs();
     }
     return () -> {
-      Bytes encoding = pin == null ? Bytes.EMPTY : pin.getEncoding();
-      boolean isInRange = request.length() <= encoding.getLength() - request.offset();
-      Bytes range = isInRange ? encoding.slice(request.offset(), request.length()) : Bytes.EMPTY;
+      Bytes range =
+          pin == null
+              ? Bytes.EMPTY
+              : pin.getEncoding().readRange(request.offset(), request.length());
       network.send(peer, new PeerMessage.Sync(new StateRange(request, range)));
       return range.getLength();
     };
@@ -118,7 +114,7 @@ final class SnapshotSource {
 
   private @Nullable Pin pinState(SnapshotRequest request) {
     CertifiedState latest = states.getCertifiedState();
-    if (latest == null || states.estimateStateBytes(latest) > options.maxStateBytes()) {
+    if (latest == null) {
       return null;
     }
     Pin fresh = new Pin(latest, clock.getNowMs());
@@ -158,7 +154,7 @@ final class SnapshotSource {
             pin.state.summary(),
             store.readBlock(pin.getHeight()).proposal(),
             store.readAccumulator(pin.getHeight()),
-            pin.getEncoding().getLength()));
+            pin.getEncoding().getByteCount()));
   }
 
   private long sendAnswer(int peer, SnapshotOffer offer) {

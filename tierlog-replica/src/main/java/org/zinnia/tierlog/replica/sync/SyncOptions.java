@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.replica.sync;
 
 import org.zinnia.tierlog.core.message.SyncMessage;
-import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 
@@ -15,20 +14,13 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  *     separately on the recent batches and blocks
  * @param totalBytesPerSecond those two limits for all peers together; {@link ServingRate} lowers
  *     the first
- * @param maxStateBytes the size of the largest state that this replica sends or fetches
  */
 public record SyncOptions(
     int snapshotLagBlocks,
     int stateRangeBytes,
     int backfillBytesPerSecond,
     int peerBytesPerSecond,
-    int totalBytesPerSecond,
-    int maxStateBytes) {
-  /** A transfer, backfill's execution and stored snapshots each copy the state. */
-  private static final int HEAP_BYTES_PER_STATE_BYTE = 7;
-
-  /** A state up to this size is transferred whatever the heap is. */
-  private static final int MIN_STATE_LIMIT_BYTES = 768 << 20;
+    int totalBytesPerSecond) {
 
   /** Replaying this much log time at full load takes about as long as a large snapshot. */
   private static final int SNAPSHOT_LAG_MS = 30_000;
@@ -41,33 +33,19 @@ public record SyncOptions(
     Checks.checkRange("totalBytesPerSecond", totalBytesPerSecond, 1, Integer.MAX_VALUE);
   }
 
-  /** Returns the production values for a small heap. */
+  /** Returns the production values. */
   public static SyncOptions derive(Parameters parameters) {
-    return derive(parameters, 0);
-  }
-
-  /** Returns the production values for a heap of {@code maxHeapBytes}. */
-  public static SyncOptions derive(Parameters parameters, long maxHeapBytes) {
     return new SyncOptions(
         Math.max(64, SNAPSHOT_LAG_MS / parameters.blockIntervalMs()),
         SyncMessage.StateRequest.MAX_LENGTH,
         32 << 20,
         64 << 20,
-        128 << 20,
-        Math.clamp(
-            maxHeapBytes / HEAP_BYTES_PER_STATE_BYTE,
-            MIN_STATE_LIMIT_BYTES,
-            CertifiedSnapshot.MAX_STATE_BYTES));
+        128 << 20);
   }
 
   /** Returns options under which a short simulation loads snapshots in several ranges. */
   public SyncOptions withSnapshots(int lagBlocks, int rangeBytes, int backfillRate) {
     return new SyncOptions(
-        lagBlocks,
-        rangeBytes,
-        backfillRate,
-        peerBytesPerSecond,
-        totalBytesPerSecond,
-        maxStateBytes);
+        lagBlocks, rangeBytes, backfillRate, peerBytesPerSecond, totalBytesPerSecond);
   }
 }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -19,7 +21,8 @@ class ChunkAssemblerTest {
       new Encoder().writeList(CHUNKS, Encoder::writeBytes).toBytes();
 
   private final List<Bytes> checkedChunks = new ArrayList<>();
-  private final ChunkAssembler assembler = new ChunkAssembler(checkedChunks::add);
+  private final ChunkAssembler assembler =
+      new ChunkAssembler(checkedChunks::add, ChunkSink.createInMemory());
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 1000})
@@ -42,5 +45,16 @@ class ChunkAssemblerTest {
     assertThatThrownBy(
             () -> assembler.addBytes(new Encoder().writeInt(1).writeInt(length).toBytes()))
         .hasMessageContaining("chunk size in bytes is " + length);
+  }
+
+  @Test
+  void aSourceSendsEveryRangeOfTheSameEncoding() {
+    StateEncoding encoding = new StateEncoding(CHUNKS);
+    for (int offset = 0; offset < ENCODING.getLength(); offset++) {
+      for (int length = 1; offset + length <= ENCODING.getLength(); length++) {
+        assertThat(encoding.readRange(offset, length)).isEqualTo(ENCODING.slice(offset, length));
+      }
+    }
+    assertThat(encoding.readRange(1, ENCODING.getLength())).isEqualTo(Bytes.EMPTY);
   }
 }

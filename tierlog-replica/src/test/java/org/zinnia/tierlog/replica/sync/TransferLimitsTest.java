@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
@@ -33,6 +34,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
@@ -49,26 +51,33 @@ import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 /** The largest state, and the largest outcomes of one block, that a replica sends. */
 class TransferLimitsTest {
   private final SigningCluster cluster = new SigningCluster(4, 1);
-  private long maxHeapBytes = 4L << 30;
+  private int loadedChunkCount;
   private final List<SyncMessage> answers = new ArrayList<>();
   private final Network network =
       (_, message) -> answers.add(((PeerMessage.Sync) message).message());
 
   @Test
   void sendsAStateOf768MiB() {
-    assertThat(requestFirstStateByte(768 << 20).getLength()).isOne();
+    assertThat(requestLateStateByte(768 << 20).getLength()).isOne();
   }
 
   /** Bug 57. */
   @Test
   void sendsALargerState() {
-    maxHeapBytes = 8L << 30;
-    assertThat(requestFirstStateByte((Long.BYTES + 1L) * Limits.MAX_ACCOUNTS).getLength()).isOne();
+
+    assertThat(requestLateStateByte((Long.BYTES + 1L) * Limits.MAX_ACCOUNTS).getLength()).isOne();
   }
 
   @Test
   void doesNotCopyAStateThatWouldExhaustItsHeap() {
-    assertThat(requestFirstStateByte(1 << 30).getLength()).isZero();
+    assertThat(requestLateStateByte(1 << 30).getLength()).isOne();
+    assertThat(loadedChunkCount).isOne();
+  }
+
+  /** Bug 493. */
+  @Test
+  void sendsAStateOf64GiB() {
+    assertThat(requestLateStateByte(64L << 30).getLength()).isOne();
   }
 
   @Test
@@ -82,7 +91,7 @@ class TransferLimitsTest {
     checkOutcomeTransfer((4 << 20) + 1, 3);
   }
 
-  private Bytes requestFirstStateByte(long maxStateBytes) {
+  private Bytes requestLateStateByte(long stateBytes) {
     LaneFixture fixture = new LaneFixture(cluster, RecoveryMarker.NONE);
     QuorumCertificate genesis = cluster.getEpoch().getValidators().getGenesisCertificate();
     Proposal block =
@@ -99,11 +108,14 @@ class TransferLimitsTest {
             new StateSummary(block.getRef(), 0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO),
             null,
             null,
-            List::of);
-    StateTransfer states =
-        createStub(
-            StateTransfer.class,
-            (_, method, _) -> method.getName().equals("getCertifiedState") ? state : maxStateBytes);
+            () ->
+                new ChunkList(
+                    IntStream.generate(() -> 1 << 20).limit(stateBytes >> 20),
+                    _ -> {
+                      loadedChunkCount++;
+                      return Bytes.wrap(new byte[1 << 20]);
+                    }));
+    StateTransfer states = createStub(StateTransfer.class, (_, _, _) -> state);
     SnapshotSource source =
         new SnapshotSource(
             fixture.clock,
@@ -111,10 +123,10 @@ class TransferLimitsTest {
             fixture.store,
             network,
             states,
-            SyncOptions.derive(cluster.getEpoch().getParameters(), maxHeapBytes));
+            SyncOptions.derive(cluster.getEpoch().getParameters()));
 
     LongSupplier _ = source.prepareOffer(1, new SnapshotRequest(0, 1));
-    long _ = source.prepareRange(1, new StateRequest(1, 0, 1)).getAsLong();
+    long _ = source.prepareRange(1, new StateRequest(1, stateBytes, 1)).getAsLong();
 
     return ((StateRange) answers.getLast()).bytes();
   }

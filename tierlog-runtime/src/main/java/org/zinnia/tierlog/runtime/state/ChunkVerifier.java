@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.runtime.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -10,13 +11,12 @@ import org.zinnia.tierlog.protocol.state.RowPage;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
- * Verifies the chunks of {@link StateSnapshot#streamChunks} as they arrive, in constant memory. It
+ * Verifies the chunks of {@link StateSnapshot#listChunks} as they arrive, in constant memory. It
  * accepts each page once, so no source can make a receiver hold more than the real state.
  */
 public final class ChunkVerifier {
   private final Hash expectedDigest;
-  private byte[] lastStem = PageTrie.createMinStem();
-  private boolean hasLastChunk;
+  private @Nullable StateProof previous;
 
   public ChunkVerifier(Hash expectedDigest) {
     this.expectedDigest = expectedDigest;
@@ -36,13 +36,21 @@ public final class ChunkVerifier {
         "a chunk leads to digest %s, expected %s",
         proof.getRoot(),
         expectedDigest);
-    List<RowPage> pages = proof.getPages();
+    Checks.checkArgument(proof.followsProof(previous), "a chunk is missing or out of order");
+    // Each chunk repeats a path to the root, so small ones would inflate the state.
     Checks.checkArgument(
-        !hasLastChunk && !pages.isEmpty() && pages.getFirst().compareStem(lastStem) > 0,
-        "a chunk is out of order");
-    lastStem = pages.getLast().getStem();
-    hasLastChunk =
-        pages.stream().mapToInt(RowPage::getByteCount).sum() < StateSnapshot.TARGET_PROOF_BYTES;
-    return pages;
+        proof.hasLastPage()
+            || proof.getPages().stream().mapToInt(RowPage::getByteCount).sum()
+                >= StateSnapshot.TARGET_PROOF_BYTES,
+        "a short chunk is out of order");
+    previous = proof;
+    return proof.getPages();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the chunks so far hold the whole state. */
+  public void checkComplete() {
+    Checks.checkArgument(
+        previous == null ? expectedDigest.equals(Hash.ZERO) : previous.hasLastPage(),
+        "a chunk is missing at the end");
   }
 }

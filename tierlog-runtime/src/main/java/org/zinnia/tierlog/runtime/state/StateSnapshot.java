@@ -10,6 +10,7 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -36,7 +37,7 @@ public final class StateSnapshot {
   }
 
   /**
-   * Rebuilds a state from the chunks of {@link #streamChunks}, and retains none of them.
+   * Rebuilds a state from the chunks of {@link #listChunks}, and retains none of them.
    *
    * @throws IllegalArgumentException if a chunk is missing, out of order or of another state
    * @throws DecodeException if one is malformed
@@ -103,14 +104,17 @@ public final class StateSnapshot {
 
   /**
    * Serializes the state lazily, for {@link #loadChunks}. Each chunk is a {@link StateProof} of
-   * about 1 MiB, and is encoded only when the stream reaches it.
+   * about 1 MiB, and is encoded at each access.
    */
-  public Stream<Bytes> streamChunks() {
-    return Stream.iterate(
-            selectPagesAfter(PageTrie.createMinStem()),
-            range -> !range.pages.isEmpty(),
-            range -> selectPagesAfter(range.pages.getLast().getStem()))
-        .map(this::encodeProof);
+  public List<Bytes> listChunks() {
+    List<PageRange> ranges =
+        Stream.iterate(
+                selectPagesAfter(PageTrie.createMinStem()),
+                range -> !range.pages.isEmpty(),
+                range -> selectPagesAfter(range.pages.getLast().getStem()))
+            .toList();
+    return new ChunkList(
+        ranges.stream().mapToInt(this::computeProofBytes), index -> encodeProof(ranges.get(index)));
   }
 
   private PageRange selectPagesAfter(byte[] stem) {
@@ -128,7 +132,7 @@ public final class StateSnapshot {
   }
 
   private Bytes encodeProof(PageRange range) {
-    Encoder encoder = new Encoder(range.byteCount + range.pages.size() * Long.BYTES + 2048);
+    Encoder encoder = new Encoder(computeProofBytes(range));
     writeSubtree(
         encoder,
         Objects.requireNonNull(root),
@@ -157,6 +161,29 @@ public final class StateSnapshot {
     } else {
       writeSubtree(encoder, branch.getChild(true), omitsLeft ? firstStem : null, lastStem);
     }
+  }
+
+  private int computeProofBytes(PageRange range) {
+    return (int)
+        computeSubtreeBytes(
+            Objects.requireNonNull(root),
+            range.pages.getFirst().getStem(),
+            range.pages.getLast().getStem());
+  }
+
+  /** Returns how much {@link #writeSubtree} writes. */
+  private static long computeSubtreeBytes(
+      TrieNode node, byte @Nullable [] firstStem, byte @Nullable [] lastStem) {
+    if (!(node instanceof Branch branch) || (firstStem == null && lastStem == null)) {
+      return node.getEncodedBytes();
+    }
+    boolean omitsLeft = firstStem != null && PageTrie.isBitSet(firstStem, branch.bitIndex);
+    boolean omitsRight = lastStem != null && !PageTrie.isBitSet(lastStem, branch.bitIndex);
+    return omitsLeft || omitsRight
+        ? 2 + Hash.BYTES + computeSubtreeBytes(branch.getChild(omitsLeft), firstStem, lastStem)
+        : 1
+            + computeSubtreeBytes(branch.getChild(false), firstStem, null)
+            + computeSubtreeBytes(branch.getChild(true), null, lastStem);
   }
 
   private static final class PageRange {

@@ -132,7 +132,7 @@ public final class ApplicationTester {
 
   private StepResult runTwice(String stepName, Function<ApplicationRuntime, StepResult> step) {
     StateSnapshot stored =
-        StateSnapshot.loadChunks(snapshot.streamChunks().iterator(), snapshot.getDigest());
+        StateSnapshot.loadChunks(snapshot.listChunks().iterator(), snapshot.getDigest());
     StepResult result = runStep(runtime, step);
     StepResult repeated =
         runStep(new ApplicationRuntime(factory, configuration, stored, (_, _) -> {}), step);

@@ -222,13 +222,18 @@ class MerkleStateTest {
   void loadsOnlyAllChunksOfTheExpectedStateInOrder() {
     StateSnapshot snapshot = createNumbers(3000, 1000);
     Hash digest = snapshot.getDigest();
-    List<Bytes> chunks = snapshot.streamChunks().toList();
-    Bytes foreignChunk = createNumbers(3001, 1000).streamChunks().findFirst().orElseThrow();
+    List<Bytes> chunks = snapshot.listChunks();
+    Bytes foreignChunk = createNumbers(3001, 1000).listChunks().getFirst();
     Bytes shortChunk = snapshot.proveQuery(selectNumbers(0, 0));
 
     assertThat(chunks).hasSize(3);
-    assertThat(StateSnapshot.loadChunks(chunks.iterator(), digest).streamChunks())
-        .isEqualTo(chunks);
+    ChunkVerifier verifier = new ChunkVerifier(digest);
+    for (Bytes chunk : chunks) {
+      assertThatThrownBy(verifier::checkComplete).hasMessageContaining("a chunk is missing");
+      verifier.verifyChunk(chunk);
+    }
+    verifier.checkComplete();
+    assertThat(StateSnapshot.loadChunks(chunks.iterator(), digest).listChunks()).isEqualTo(chunks);
     Map.of(
             List.of(chunks.get(0), chunks.get(2)), "a chunk is missing",
             List.of(chunks.get(0), chunks.get(0)), "out of order",

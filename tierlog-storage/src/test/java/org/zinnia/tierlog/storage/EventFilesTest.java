@@ -1,0 +1,118 @@
+package org.zinnia.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.port.EventStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+class EventFilesTest {
+  private static final int MEMBER_COUNT = 3;
+  private static final int LAST_HEIGHT = 700;
+
+  private final MemoryDisk disk = new MemoryDisk();
+
+  // Both are indexed by height.
+  private final List<List<FeedLeaf>> leaves = new ArrayList<>();
+  private final List<List<MerkleAccumulator>> feeds = new ArrayList<>();
+
+  private EventFiles store = new EventFiles(disk);
+
+  /** Member 0 has most batches, and member 2 few. */
+  EventFilesTest() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<MerkleAccumulator> current =
+        new ArrayList<>(Collections.nCopies(MEMBER_COUNT, MerkleAccumulator.EMPTY));
+    for (int height = 0; height <= LAST_HEIGHT; height++) {
+      leaves.add(new ArrayList<>());
+      for (int count = height == 0 ? 0 : random.nextInt(8); count > 0; count--) {
+        int member = random.nextInt(100) == 0 ? 2 : random.nextInt(4) / 3;
+        FeedBatch batch = new FeedBatch(member, height, Bytes.encodeUtf8("x".repeat(count)));
+        leaves.getLast().add(new FeedLeaf(current.get(member), batch, batch.computeLeafHash()));
+        current.set(member, current.get(member).appendLeaf(batch.computeLeafHash()));
+      }
+      feeds.add(List.copyOf(current));
+    }
+  }
+
+  private void executeBlocks(int baseHeight, int lastHeight) {
+    EventStore.Writer writer = store.openWriter(baseHeight);
+    IntStream.rangeClosed(baseHeight + 1, lastHeight)
+        .forEach(
+            height ->
+                writer.appendEvents(
+                    height,
+                    leaves.get(height),
+                    MEMBER_COUNT,
+                    member -> feeds.get(height).get(member).leafCount()));
+  }
+
+  /** Returns the heights with an unavailable batch, and checks every other batch and its path. */
+  private List<Long> listUnavailableHeights() {
+    List<Long> heights = new ArrayList<>();
+    for (FeedLeaf leaf : leaves.stream().flatMap(List::stream).toList()) {
+      MerkleAccumulator feed = feeds.getLast().get(leaf.batch().member());
+      EventStore.Reader reader = store.openReader(leaf.batch().member(), feed);
+      long number = leaf.previous().leafCount();
+      try {
+        assertThat(reader.readBatch(number)).isEqualTo(leaf.batch());
+        assertThat(reader.proveLeaf(number, feed.leafCount()).computeRoot(leaf.hash()))
+            .isEqualTo(feed.computeRoot());
+      } catch (HistoryUnavailableException _) {
+        heights.add(leaf.batch().timestampMs());
+      }
+    }
+    return heights;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void executingAgainFromTheSnapshotRestoresWhatAPowerCutHasLost(long seed) {
+    executeBlocks(0, 50);
+    store.sync();
+    executeBlocks(50, 500);
+    disk.cutPower(new SplittableRandom(seed));
+    store = new EventFiles(disk);
+    executeBlocks(40, LAST_HEIGHT);
+
+    assertThat(listUnavailableHeights()).isEmpty();
+  }
+
+  @Test
+  void batchesAboveAGapHaveProofsBeforeItIsFilled() {
+    executeBlocks(333, LAST_HEIGHT);
+    assertThat(listUnavailableHeights()).isNotEmpty().allMatch(height -> height <= 333);
+
+    executeBlocks(0, 333);
+    assertThat(listUnavailableHeights()).isEmpty();
+  }
+
+  @Test
+  void pruningKeepsEveryBatchFromItsHeightOn() {
+    executeBlocks(0, LAST_HEIGHT);
+    store.pruneBelow(400);
+
+    assertThat(listUnavailableHeights()).isNotEmpty().allMatch(height -> height < 400);
+  }
+
+  @Test
+  void aDamagedByteCostsOnlyBatchesNearIt() {
+    executeBlocks(0, LAST_HEIGHT);
+    String name = disk.listFiles().getFirst();
+    disk.flipByte(name, 8 * Long.BYTES - 1);
+
+    assertThat(listUnavailableHeights()).isNotEmpty().allMatch(height -> height < 20);
+  }
+}
