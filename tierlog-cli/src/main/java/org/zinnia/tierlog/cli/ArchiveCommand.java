@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.core.port.PrunedStart;
+import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -12,6 +14,7 @@ import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.ArchiveImport;
+import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import org.zinnia.tierlog.server.config.ConfigValidator;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.Archiver;
@@ -71,7 +74,7 @@ final class ArchiveCommand {
       TieredDisk disk = config.openDisk();
       Disk source = archive.openSegments(disk::isLinkedTo);
       // Refuses a wrong source before the data directory is created.
-      var _ = new LogCursor(source, clusterId);
+      PrunedStart start = new LogCursor(source, clusterId).findPrunedStart();
       EpochChain epochs = fetchEpochs(genesis);
       try (SegmentStore store =
           SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions())) {
@@ -89,8 +92,19 @@ final class ArchiveCommand {
                   output.printPeriodicProgress(() -> "imported " + blockCount + " blocks");
                 });
         List<ArchiveImport.Failure> failures =
-            importer.importBlocks(
-                height -> LogCursor.openAtHeight(source, clusterId, height), endHeight);
+            Optional.ofNullable(start)
+                .flatMap(
+                    pruned ->
+                        importer.importHorizon(
+                            pruned,
+                            new SettlementLedger(
+                                genesis, ApplicationDirectory.resolveBeside(config.genesisFile()))))
+                .map(List::of)
+                .orElseGet(
+                    () ->
+                        importer.importBlocks(
+                            height -> LogCursor.openAtHeight(source, clusterId, height),
+                            endHeight));
         Result result =
             new Result(
                 importer.getImportedBlockCount(),

@@ -140,6 +140,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private Report auditDisk(Auditor auditor, Optional<AuditStateFile> state, Hash clusterId) {
     LogCursor cursor = new LogCursor(openDisk(), clusterId);
+    Optional.ofNullable(cursor.findPrunedStart()).ifPresent(auditor::startFrom);
     long firstHeight = auditor.getFirstHeight();
     cursor.skipToHeight(firstHeight);
     // A state above damage would hide that from the next audit.
@@ -181,6 +182,10 @@ final class AuditCommand implements Callable<Integer> {
       if (logEnd != null) {
         auditor.requireCheckpoint(logEnd);
       }
+      new ReplicaBaseSource(client, source, context.getEpochs())
+          .findPrunedStart(
+              new SettlementLedger(context.getGenesis(), cluster.resolveApplications()))
+          .ifPresent(auditor::startFrom);
       long firstHeight = auditor.getFirstHeight();
       BlockSource blocks =
           new ReplicaBlockSource(client, source, firstHeight, logEnd == null ? 0 : logEnd.height());

@@ -257,7 +257,8 @@ final class ReadCommand implements Callable<Integer> {
 
   /** Prints each page as it arrives, so memory does not grow with the range. */
   private void printRange(TierlogClient client) {
-    long startIndex = Objects.requireNonNullElse(firstIndex, 0L);
+    long startIndex =
+        Objects.requireNonNullElseGet(firstIndex, () -> client.findFirstIndex().join());
     long maxCount = Objects.requireNonNullElse(count, isFollowing ? Long.MAX_VALUE : DEFAULT_COUNT);
     Checks.checkRange("--from", startIndex, 0, Limits.MAX_COUNTER);
     Checks.checkRange("--count", maxCount, 1, Long.MAX_VALUE);

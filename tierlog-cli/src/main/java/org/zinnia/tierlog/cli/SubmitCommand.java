@@ -19,6 +19,7 @@ import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
 import org.zinnia.tierlog.client.PreparedSubmission;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.RevokedException;
@@ -48,8 +49,8 @@ final class SubmitCommand implements Callable<Integer> {
   private static final long MAX_TOTAL_BYTES = 256 << 20;
 
   /**
-   * What became of one instruction. {@code status} is saved, conflict, token_reused, revoked or
-   * timeout.
+   * What became of one instruction. {@code status} is saved, conflict, token_reused, pruned,
+   * revoked or timeout.
    */
   record Result(
       String id,
@@ -303,6 +304,12 @@ final class SubmitCommand implements Callable<Integer> {
       if (e.getCause() instanceof RevokedException revoked) {
         output.printProgress(id + ": " + revoked.getMessage());
         return new Result(id, "revoked", null, null, null);
+      }
+      if (e.getCause() instanceof PrunedHistoryException pruned) {
+        output.printProgress(
+            pruned.getMessage()
+                + ". An earlier run with this token may have saved it. Do not submit it again.");
+        return new Result(id, "pruned", null, null, null);
       }
       if (!(e.getCause() instanceof ConflictException conflict)) {
         throw e;

@@ -49,7 +49,8 @@ public final class LogFollower implements AutoCloseable {
   /**
    * Returns the entries that follow the last page. A page without entries reports a newer
    * checkpoint of an idle log. The future has no timeout; only one may be incomplete at a time. It
-   * fails if a recovery plan has discarded the checkpoint of the last page.
+   * fails if a recovery plan has discarded the checkpoint of the last page, or with a {@link
+   * PrunedHistoryException}.
    */
   public CompletableFuture<LogPage> readNextPage() {
     CompletableFuture<LogPage> page = new CompletableFuture<>();
@@ -133,6 +134,7 @@ public final class LogFollower implements AutoCloseable {
     private long minIndex = cluster.getFloor();
     private @Nullable RangeResponse heldResponse;
     private long deliveredPageCount;
+    private boolean hasResponded;
     private long waitStartMs;
 
     /** What has arrived since the last delivered page. */
@@ -183,13 +185,34 @@ public final class LogFollower implements AutoCloseable {
 
     @Override
     public void onMessage(RangeResponse response) {
+      hasResponded = true;
       heldResponse = response;
       verifyHeldResponse();
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      fail(ReplicaFailure.fromStatus(status));
+      // After a response, a claim of pruning may be about a later index. The next call repeats it.
+      if (status.getCode() != Status.Code.OUT_OF_RANGE || hasResponded) {
+        fail(ReplicaFailure.fromStatus(status));
+      } else if (isCurrent()) {
+        cluster.handleResult(
+            new HorizonCheck(cluster, replica, cluster.getStallTimeoutMs())
+                .explainFailure(
+                    FollowRequest.newBuilder().setFirstIndex(nextIndex).build(),
+                    status.asRuntimeException()),
+            _ -> {},
+            error ->
+                PrunedHistoryException.findIn(error)
+                    .ifPresentOrElse(this::failPage, () -> fail(ReplicaFailure.fromError(error))));
+      }
+    }
+
+    private void failPage(PrunedHistoryException error) {
+      if (isCurrent()) {
+        cancelCall();
+        Objects.requireNonNull(nextPage).completeExceptionally(error);
+      }
     }
 
     private boolean isCurrent() {

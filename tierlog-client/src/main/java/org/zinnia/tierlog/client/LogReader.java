@@ -373,6 +373,12 @@ final class LogReader {
             startQueuedReads();
           },
           error -> {
+            Optional<PrunedHistoryException> pruned = PrunedHistoryException.findIn(error);
+            if (pruned.isPresent()) {
+              lastAnswerMs = ClusterAccess.getNowMs();
+              fail(pruned.get());
+              return;
+            }
             ReplicaFailure failure = ReplicaFailure.fromError(error);
             if (failure.kind() == ReplicaFailure.Kind.STALLED) {
               // A large answer on a slow link must fit into some attempt.

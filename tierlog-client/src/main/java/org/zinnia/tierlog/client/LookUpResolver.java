@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.zinnia.tierlog.client.failover.SubmitFailover;
@@ -128,12 +129,25 @@ final class LookUpResolver {
                       return ordered.getRun().getInstructionCount();
                     });
     // At once, since another look-up of the round may never return.
-    return runLength.whenComplete(
-        (_, _) -> {
-          if (bundle.isResolved()) {
-            onResolved.accept(requestId);
-          }
-        });
+    return runLength
+        .exceptionally(error -> resolvePruned(bundle, id, error))
+        .whenComplete(
+            (_, _) -> {
+              if (bundle.isResolved()) {
+                onResolved.accept(requestId);
+              }
+            });
+  }
+
+  /**
+   * Fails the bundle's instructions that {@code error} proves to be pruned, and rethrows any other
+   * error.
+   */
+  private static int resolvePruned(PendingBundle bundle, InstructionId id, Throwable error) {
+    PrunedHistoryException pruned =
+        PrunedHistoryException.findIn(error).orElseThrow(() -> new CompletionException(error));
+    bundle.failBelowSequence(pruned.getFirstSequence(), pruned);
+    return Math.clamp(pruned.getFirstSequence() - id.sequence(), 1, Limits.MAX_BUNDLE_INSTRUCTIONS);
   }
 
   private static <T> T requireFound(Optional<T> answer, InstructionId id) {

@@ -209,6 +209,22 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
             || !receipt.getInstruction().equals(bundle.getInstruction(getPosition(receipt))));
   }
 
+  /**
+   * Ends the instructions below {@code endSequence}, whose identifiers are used, without a receipt
+   * or a conflict.
+   */
+  void failBelowSequence(long endSequence, Throwable error) {
+    int count = Math.clamp(endSequence - header.firstSequence(), 0, receipts.size());
+    if (!unresolved.isEmpty()) {
+      unresolved.clear(0, count);
+      if (unresolved.isEmpty()) {
+        // As after a conflict, the owner must find out anew where the stream continues.
+        owner.onResolved(/* hasConflict= */ true);
+      }
+    }
+    receipts.subList(0, count).forEach(receipt -> receipt.completeExceptionally(error));
+  }
+
   void fail(Throwable error) {
     receipts.forEach(receipt -> receipt.completeExceptionally(error));
   }

@@ -455,6 +455,10 @@ final class ReplicaQueries {
       Attempt attempt, MethodDescriptor<Q, R> method, Q request) {
     return cluster
         .getConnections()
-        .callUnary(attempt.replica(), method, request, attempt.timeoutMs());
+        .callUnary(attempt.replica(), method, request, attempt.timeoutMs())
+        .exceptionallyCompose(
+            error ->
+                new HorizonCheck(cluster, attempt.replica(), attempt.timeoutMs())
+                    .explainFailure(request, error));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +22,8 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotRequest;
+import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
@@ -518,6 +521,39 @@ public final class TierlogClient implements AutoCloseable {
             cluster
                 .getConnections()
                 .callUnary(replica, LogGrpc.getReadBlocksMethod(), request, timeoutMs));
+  }
+
+  /**
+   * Asks one replica for its horizon, or for a page of the state there. Nothing in the answer is
+   * verified.
+   */
+  public CompletableFuture<ReadBaseSnapshotResponse> fetchReplicaBase(
+      int replica, ReadBaseSnapshotRequest request, long timeoutMs) {
+    checkMember("replica", replica);
+    return runOnLoop(
+        () ->
+            cluster
+                .getConnections()
+                .callUnary(replica, LogGrpc.getReadBaseSnapshotMethod(), request, timeoutMs));
+  }
+
+  /**
+   * Returns the first index above the retention horizon of some replica, which is 0 if that has
+   * pruned nothing.
+   */
+  public CompletableFuture<Long> findFirstIndex() {
+    return readRange(0, 1)
+        .handle(
+            (_, error) ->
+                error == null
+                    ? 0L
+                    : PrunedHistoryException.findIn(error)
+                        .orElseThrow(
+                            () ->
+                                error instanceof CompletionException wrapped
+                                    ? wrapped
+                                    : new CompletionException(error))
+                        .getFirstIndex());
   }
 
   /** Closes a client that has started nothing, without the event loop, which may have ended. */

@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.port.OutcomeTransfer.MissingOutcomes;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
@@ -330,5 +331,10 @@ public final class MemoryStore implements ReplicaStore {
         throw new UnsupportedOperationException();
       }
     };
+  }
+
+  @Override
+  public RetentionStore getRetention() {
+    throw new UnsupportedOperationException();
   }
 }

@@ -66,7 +66,7 @@ public final class BlockExecutor {
   private int checkedBoundaryCount;
   private long certifiedHeight;
   private boolean isStarted;
-  private long executedHeight;
+  private volatile long executedHeight;
   private long storedHeight;
   private long bytesSinceStored;
   private volatile @Nullable CertifiedState certifiedState;
@@ -157,7 +157,14 @@ public final class BlockExecutor {
       return true;
     }
     checkedBoundaryCount = boundaries.size();
-    return baseHeight != log.getSpans().getLast().baseHeight();
+    return hasLaterSpan();
+  }
+
+  /** A base that has only followed the horizon, up to an executed block, starts no new span. */
+  boolean hasLaterSpan() {
+    List<Span> spans = log.getSpans();
+    long lastBaseHeight = spans.getLast().baseHeight();
+    return lastBaseHeight != baseHeight && (spans.size() > 1 || executedHeight < lastBaseHeight);
   }
 
   /** Stores the outcomes up to {@code height}, which is certified, now and as they are computed. */

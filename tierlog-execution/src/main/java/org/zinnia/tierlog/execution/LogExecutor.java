@@ -8,7 +8,6 @@ import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
-import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -76,14 +75,13 @@ public final class LogExecutor implements StateTransfer {
    * @throws IllegalStateException if the log certifies another state than this replica computed
    */
   public boolean executeNextBlock() {
-    List<Span> spans = log.getSpans();
-    if (live.getBaseHeight() != spans.getLast().baseHeight()) {
+    if (live.hasLaterSpan()) {
       // The earlier span may have a lost block, above which nothing can be executed again.
       storeCertifiedState();
       store.syncOutcomes();
       certifiedState = null;
       failure = null;
-      live = createExecutor(spans.getLast().baseHeight());
+      live = createExecutor(log.getSpans().getLast().baseHeight());
     } else if (live.isObsolete()) {
       restartExecution();
     }

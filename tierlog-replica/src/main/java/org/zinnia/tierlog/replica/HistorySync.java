@@ -75,6 +75,7 @@ final class HistorySync {
             store,
             listener,
             services.misbehavior(),
+            states,
             options);
     this.nextEpochProbe = new Deadline(clock);
   }
@@ -141,6 +142,7 @@ final class HistorySync {
           SyncMessage.BatchesEnd _,
           SyncMessage.Runs _,
           SyncMessage.Orphans _,
+          SyncMessage.BaseAnswer _,
           SyncMessage.Codes _,
           SyncMessage.Leaves _ ->
           backfill.onAnswer(sender, message);

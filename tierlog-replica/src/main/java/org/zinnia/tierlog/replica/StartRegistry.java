@@ -71,7 +71,8 @@ final class StartRegistry {
   /** Starts a query if a trusted log lacks blocks above its last nonce. */
   void checkSkippedBlocks(RandomGenerator random) {
     if (trust.isTopLayerTrusted()
-        && store.getContiguousHeight(store.getNonceHeight()) < store.getCommittedHeight()) {
+        && store.getContiguousHeight(Math.max(store.getNonceHeight(), store.getHorizonHeight()))
+            < store.getCommittedHeight()) {
       queryNonce = Nonce.draw(random);
       answeredPeers.clear();
       nextQuery.expire();

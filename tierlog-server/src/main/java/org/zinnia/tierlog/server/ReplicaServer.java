@@ -164,6 +164,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
               () -> clockReference.followReplica(protocol)));
       fileCheck = addResource(new FileCheckThread(store, disk, lifecycle));
       addResource(new ScrubThread(store, lifecycle));
+      addResource(new PruneThread(store, epochs, workers.getStateTransfer(), lifecycle));
       ArchiveConfig archive = config.archive();
       archiver =
           archive == null ? null : addResource(new ArchiveThread(disk, archive)).getArchiver();

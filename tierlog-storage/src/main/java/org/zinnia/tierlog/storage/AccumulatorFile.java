@@ -1,7 +1,10 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -17,15 +20,34 @@ final class AccumulatorFile {
   /** Replaces a damaged node that could not be recomputed. */
   private static final Hash UNKNOWN_NODE = Hash.ZERO;
 
+  private static final int RECENT_NODES_PER_LEVEL = 8;
+
+  private record NodeKey(int level, long index) {}
+
   private final EntryFile file;
-  private final MerkleAccumulator base;
+
+  /** The number of leaves below the file's first entry, which pruning does not change. */
+  private final long originLeafCount;
+
+  /** The last nodes of each level, with which the paths of recent leaves need no archived part. */
+  private final Map<NodeKey, Hash> recentNodes = new ConcurrentHashMap<>();
+
+  private volatile MerkleAccumulator base;
   private volatile MerkleAccumulator accumulator;
 
   AccumulatorFile(
       DamageReporter reporter, String name, MerkleAccumulator base, MerkleAccumulator accumulator) {
     this.base = base;
+    this.originLeafCount = base.leafCount();
     this.accumulator = accumulator;
     this.file = new EntryFile(reporter, name, Hash.BYTES, countOwnNodes(accumulator.leafCount()));
+    for (int level = 0; accumulator.leafCount() >> level > 0; level++) {
+      long index = (accumulator.leafCount() >> level) - 1;
+      Hash peak = findPeak(accumulator, level, index);
+      if (peak != null) {
+        recentNodes.put(new NodeKey(level, index), peak);
+      }
+    }
   }
 
   /** Returns the nodes of the whole accumulator, as far as the spans' {@code files} have them. */
@@ -54,7 +76,31 @@ final class AccumulatorFile {
   }
 
   synchronized void appendLeaf(Hash leaf) {
-    accumulator = accumulator.appendLeaf(leaf, file::appendEntry);
+    List<Hash> completed = new ArrayList<>();
+    MerkleAccumulator next = accumulator.appendLeaf(leaf, completed::add);
+    for (int level = 0; level < completed.size(); level++) {
+      long index = getLeafCount() >> level;
+      file.appendEntry(completed.get(level));
+      recentNodes.put(new NodeKey(level, index), completed.get(level));
+      recentNodes.remove(new NodeKey(level, index - RECENT_NODES_PER_LEVEL));
+    }
+    accumulator = next;
+  }
+
+  /** Gives up the nodes that {@code newBase} covers. A shorter accumulator continues from it. */
+  synchronized void pruneTo(MerkleAccumulator newBase) {
+    base = newBase;
+    file.pruneBelow(countOwnNodes(newBase.leafCount()));
+    if (newBase.leafCount() > getLeafCount()) {
+      accumulator = newBase;
+    }
+  }
+
+  private Hash readNode(int level, long index) {
+    long entryIndex = getEntryIndex(level, index);
+    Hash recent =
+        file.mayBeArchived(entryIndex) ? recentNodes.get(new NodeKey(level, index)) : null;
+    return recent == null ? Hash.decode(file.readEntry(entryIndex)) : recent;
   }
 
   /**
@@ -63,13 +109,14 @@ final class AccumulatorFile {
   @Nullable Hash findNode(int level, long index) {
     long lastLeaf = ((index + 1) << level) - 1;
     if (lastLeaf >= base.leafCount()) {
-      Hash node =
-          lastLeaf < getLeafCount()
-              ? Hash.decode(file.readEntry(getEntryIndex(level, index)))
-              : UNKNOWN_NODE;
+      Hash node = lastLeaf < getLeafCount() ? readNode(level, index) : UNKNOWN_NODE;
       return node.equals(UNKNOWN_NODE) ? null : node;
     }
     return findPeak(base, level, index);
+  }
+
+  long getOriginLeafCount() {
+    return originLeafCount;
   }
 
   MerkleAccumulator getBase() {
@@ -127,7 +174,7 @@ final class AccumulatorFile {
   }
 
   private long countOwnNodes(long leafCount) {
-    return countNodes(leafCount) - countNodes(base.leafCount());
+    return countNodes(leafCount) - countNodes(originLeafCount);
   }
 
   static long countNodes(long leafCount) {

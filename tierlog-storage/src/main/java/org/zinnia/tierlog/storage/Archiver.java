@@ -1,15 +1,20 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
  * Copies sealed segments to the archive, oldest first, reads each copy back, and deletes the oldest
- * local segments whose copy was equal. It keeps nothing that a restart needs. One thread at a time
- * calls {@link #runStep}; any thread reads the counts.
+ * local segments whose copy was equal. It moves old parts of the indexes likewise, copies the
+ * horizon, and then deletes what is below that. It keeps nothing that a restart needs. One thread
+ * at a time calls {@link #runStep}; any thread reads the counts.
  */
 public final class Archiver {
 
@@ -24,16 +29,19 @@ public final class Archiver {
   private @Nullable Transfer transfer;
   private boolean hasSetForeignCopiesAside;
 
+  /** The files of the current horizon whose copies this process has verified. */
+  private final Set<String> verifiedHorizonFiles = new HashSet<>();
+
   /** How many segments, counted from the log's first, need no copy or have one. */
   private volatile int copiedSegmentCount;
 
   private final AtomicLong archivedBytes = new AtomicLong();
 
-  /** The work on one segment. */
+  /** The work on one file. */
   private static final class Transfer {
     final Archive archive;
-    final long start;
     final String name;
+    final Runnable onVerified;
     final long size;
 
     /** Whether this transfer makes the copy, and does not only compare an earlier one. */
@@ -44,10 +52,10 @@ public final class Archiver {
 
     long offset;
 
-    Transfer(Disk local, Archive archive, long start) {
+    Transfer(Disk local, Archive archive, String name, Runnable onVerified) {
       this.archive = archive;
-      this.start = start;
-      this.name = Positions.getFileName(start);
+      this.name = name;
+      this.onVerified = onVerified;
       this.size = local.getSize(name);
       this.isNewCopy = !archive.hasFile(name);
       if (isNewCopy) {
@@ -95,7 +103,10 @@ public final class Archiver {
       if (current == null) {
         return startTransfer();
       }
-      if (current.draft != null) {
+      if (!local.hasFile(current.name)) {
+        // It has been pruned.
+        abandonTransfer();
+      } else if (current.draft != null) {
         copyNextBytes(current, current.draft);
       } else {
         compareNextBytes(current);
@@ -123,7 +134,23 @@ public final class Archiver {
       disk.prepareArchive();
     }
     disk.writeLink();
-    List<Long> starts = Positions.listSegmentStarts(local);
+    // This is read first, so that it releases nothing above the horizon.
+    Predicate<String> isPruned = disk.getReleasedFiles().get();
+    StoredHorizon horizon = disk.getHorizon();
+    if (horizon != null && startHorizonTransfer(horizon.getHeight())) {
+      return true;
+    }
+    if (isPruned != null) {
+      deletePrunedFiles(isPruned);
+    }
+    List<Long> localStarts = local.listSegmentStarts();
+    List<Long> starts =
+        localStarts.stream()
+            .filter(
+                start ->
+                    start
+                        >= Math.min(StoredHorizon.getFirstPosition(horizon), localStarts.getLast()))
+            .toList();
     List<Long> pending =
         starts.stream()
             .filter(start -> start >= verifiedPosition && start < starts.getLast())
@@ -131,8 +158,21 @@ public final class Archiver {
     disk.refreshTiers();
     int sealedCount = Positions.getSegmentNumber(starts.getLast());
     copiedSegmentCount = sealedCount - pending.size();
-    if (starts.size() > retainedSegmentCount && starts.getFirst() < verifiedPosition) {
+    // A restart takes the segments from the first local one on to be local.
+    if (starts.equals(localStarts)
+        && starts.size() > retainedSegmentCount
+        && starts.getFirst() < verifiedPosition) {
       return deleteOldestSegment(starts.getFirst());
+    }
+    FilePart part = disk.getParts().startMove();
+    if (part != null) {
+      transfer =
+          new Transfer(
+              local,
+              disk.prepareArchive(),
+              part.getName(),
+              () -> disk.getParts().deleteLocalCopy(part));
+      return true;
     }
     if (pending.isEmpty()) {
       return false;
@@ -154,8 +194,43 @@ public final class Archiver {
     if (!hasSetForeignCopiesAside && !archive.hasFile(name)) {
       setForeignCopiesAside(archive);
     }
-    transfer = new Transfer(local, archive, start);
+    long size = local.getSize(name);
+    transfer =
+        new Transfer(
+            local,
+            archive,
+            name,
+            () -> {
+              verifiedPosition = Positions.getNextSegmentStart(start);
+              archivedBytes.addAndGet(size);
+            });
     return true;
+  }
+
+  /**
+   * With these files, an archive can be audited and imported without its data directory. Returns
+   * false if it has them.
+   */
+  private boolean startHorizonTransfer(long height) {
+    List<String> names = new ArrayList<>(StoredHorizon.listNames(height));
+    names.addFirst(BaseFile.formatName(height));
+    verifiedHorizonFiles.retainAll(names);
+    for (String name : names) {
+      if (!verifiedHorizonFiles.contains(name) && local.hasFile(name)) {
+        transfer =
+            new Transfer(local, disk.prepareArchive(), name, () -> verifiedHorizonFiles.add(name));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void deletePrunedFiles(Predicate<String> isPruned) {
+    Archive archive = disk.prepareArchive();
+    archive.listFiles().stream().filter(isPruned).forEach(archive::deleteFile);
+    archive.syncNames();
+    disk.getParts().deleteMarkers(isPruned);
+    disk.getReleasedFiles().compareAndSet(isPruned, null);
   }
 
   /**
@@ -204,8 +279,7 @@ public final class Archiver {
     current.offset += stepBytes;
     if (current.offset >= current.size) {
       current.archive.syncNames();
-      verifiedPosition = Positions.getNextSegmentStart(current.start);
-      archivedBytes.addAndGet(current.size);
+      current.onVerified.run();
       transfer = null;
     }
   }
@@ -217,9 +291,21 @@ public final class Archiver {
     if (current.isNewCopy) {
       current.archive.deleteFile(current.name);
       throw new IllegalStateException(
-          "the copy of " + current.name + " in " + current.archive + " differs from the segment");
+          "the copy of "
+              + current.name
+              + " in "
+              + current.archive
+              + " differs from the "
+              + (Positions.isSegmentName(current.name) ? "segment" : "local file"));
     }
-    setForeignCopiesAside(current.archive);
+    if (FilePart.parseName(current.name) != null) {
+      // A repair has changed the part, and reads use the local one.
+      current.archive.deleteFile(current.name);
+      return;
+    }
+    if (Positions.isSegmentName(current.name)) {
+      setForeignCopiesAside(current.archive);
+    }
     if (current.archive.hasFile(current.name)) {
       setCopyAside(current.archive, current.name);
     }

@@ -5,9 +5,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BatchRecord;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
@@ -81,7 +81,11 @@ final class CommittedLog implements LogStore {
     return result == null ? null : result.record();
   }
 
-  DamagedStoreException reportDamage(long position) {
+  /** Returns what a failed read throws. Its record may have been pruned since it started. */
+  RuntimeException reportDamage(long position) {
+    if (position < index.getFirstPosition()) {
+      return new BelowHorizonException(Positions.getFileName(position));
+    }
     return reporter.reportDamage(Positions.getFileName(position), Positions.getOffset(position));
   }
 
@@ -98,6 +102,12 @@ final class CommittedLog implements LogStore {
     if (span.getBase().height() == 0) {
       return null;
     }
+    long baseHeight = span.getBase().height();
+    StoredHorizon horizon = index.getHorizon();
+    if (horizon != null && baseHeight == horizon.getHeight()) {
+      return CommittedBlock.createFromProposal(horizon.base().manifest().block());
+    }
+    index.checkRetained(baseHeight);
     Proposal block =
         span.getBase().hasState() ? readBaseSnapshot(span).block() : readSpanStart(span).block();
     return CommittedBlock.createFromProposal(block);
@@ -108,6 +118,7 @@ final class CommittedLog implements LogStore {
    */
   LogTip readTipAfter(@Nullable CommittedBlock block) {
     long height = block == null ? 0 : block.getHeight();
+    // The last read throws if the horizon has passed the block meanwhile.
     return new LogTip(
         block, index.getSpanAt(height + 1).readNextSequences(height), readAccumulator(height));
   }
@@ -138,6 +149,7 @@ final class CommittedLog implements LogStore {
   /** Returns null if the block's commit record is damaged. */
   @Nullable CommittedBlock findBlock(long height) {
     Checks.checkRange("height", height, 1, index.getHeight());
+    index.checkRetained(height);
     CommittedBlock cached = recentBlocks.get(getCacheSlot(height));
     if (cached != null && cached.getHeight() == height) {
       return cached;

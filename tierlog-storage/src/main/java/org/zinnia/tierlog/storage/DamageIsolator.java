@@ -87,6 +87,7 @@ final class DamageIsolator {
     }
     if (result.record() instanceof CommitEntry(CommittedBlock block)
         && !state.queryDamage(damage -> damage.hasAllBatches(block))
+        && block.getHeight() > index.getHorizonHeight()
         && block.getHeight() <= index.getSpanAt(block.getHeight()).getEndHeight()
         && index.readPosition(block.getHeight()) == position) {
       // The read marks the block as lost.
@@ -127,7 +128,9 @@ final class DamageIsolator {
             findOrphans(
                 searchHeight > range.baseHeight()
                     ? index.readPosition(searchHeight)
-                    : findEarlierSegment(index.readPosition(range.baseHeight() + 1)),
+                    : Math.max(
+                        index.getFirstPosition(),
+                        findEarlierSegment(index.readPosition(range.baseHeight() + 1))),
                 start));
       }
       addBlocksWithLostBatches(new Span(nextHeight - 1, range.endHeight()), start, end, lost);

@@ -17,7 +17,7 @@ import org.zinnia.tierlog.storage.UncommittedState.StoredProposal;
 
 /**
  * Where the log is unreadable, and where the intact records are that the damage has cut off from
- * the spans. All of it is empty in a store that has never been damaged.
+ * the spans. All of it is empty in a store that has never been damaged or pruned.
  */
 final class DamageMap implements Encodable {
   /** The end of each hole by its start. A hole is never overwritten or cut. */
@@ -89,6 +89,24 @@ final class DamageMap implements Encodable {
     holes.put(start, mergedEnd);
     runsRecords.values().removeIf(position -> start <= position && position < end);
     addOrphans(uncommitted);
+  }
+
+  /** Forgets the damage below {@code horizon}. The deleted segments become one known hole. */
+  void applyHorizon(StoredHorizon horizon) {
+    long firstPosition = horizon.base().firstPosition();
+    if (firstPosition > 0) {
+      long end = skipHole(firstPosition);
+      holes.headMap(end).clear();
+      holes.put(0L, end);
+    }
+    Span pruned = new Span(0, horizon.getHeight());
+    lostBlocks.removeRange(pruned);
+    incompleteBlocks.removeRange(pruned);
+    detachedBlocks.headMap(horizon.getHeight(), true).clear();
+    detachedBlocks.values().removeIf(position -> position < firstPosition);
+    runsRecords.headMap(horizon.base().outcomeAccumulator().leafCount()).clear();
+    runsRecords.values().removeIf(position -> position < firstPosition);
+    orphans.values().removeIf(orphan -> orphan.position() < firstPosition);
   }
 
   HeightRanges getLostBlocks() {

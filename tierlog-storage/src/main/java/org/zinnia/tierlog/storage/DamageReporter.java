@@ -5,7 +5,12 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 /**
  * Turns damage that a read found into an exception and, unless read-only, a repair at next open.
  */
-record DamageReporter(Disk disk, boolean isReadOnly) {
+record DamageReporter(Disk disk, boolean isReadOnly, PartLayout layout) {
+  static DamageReporter createReadOnly(Disk disk) {
+    return new DamageReporter(
+        disk, /* isReadOnly= */ true, PartLayout.read(disk, StoreOptions.DEFAULT.segmentBytes()));
+  }
+
   DamagedStoreException reportDamage(String fileName, long offset) {
     return reportDamage(fileName, offset, 0);
   }
@@ -28,14 +33,6 @@ record DamageReporter(Disk disk, boolean isReadOnly) {
       }
     }
     return exception;
-  }
-
-  /** Reports a file that was deleted or truncated, which a write at its expected end would hide. */
-  void checkSize(String fileName, long expectedBytes) {
-    long size = disk.getSize(fileName);
-    if (size < expectedBytes) {
-      throw reportDamage(fileName, size);
-    }
   }
 
   static String describeDamage(String fileName, long offset) {

@@ -45,6 +45,11 @@ final class DerivedState implements Encodable {
   /** The height of the highest execution snapshot at the opening. It is not encoded. */
   private long snapshotHeight;
 
+  /**
+   * The horizon above which the indexes are valid, once it has been applied again after decoding.
+   */
+  private long horizonHeight;
+
   /** Creates the state of an empty log. */
   DerivedState(DamageReporter reporter) {
     index = new LogIndex(reporter);
@@ -70,6 +75,10 @@ final class DerivedState implements Encodable {
       damage.getIncompleteBlocks().decodeRanges(in);
       damage.decodeRunsRecords(in);
     }
+    // A checkpoint of release 0.3.0 ends here.
+    if (in.hasRemaining()) {
+      horizonHeight = in.readLong();
+    }
   }
 
   @Override
@@ -79,6 +88,33 @@ final class DerivedState implements Encodable {
     index.encodeGapNodes(out);
     out.write(damage.getIncompleteBlocks());
     damage.encodeRunsRecords(out);
+    out.writeLong(horizonHeight);
+  }
+
+  /** Creates the state before the first record that {@code horizon} retains. */
+  static DerivedState createAt(DamageReporter reporter, @Nullable StoredHorizon horizon) {
+    DerivedState state = new DerivedState(reporter);
+    state.tryApplyHorizon(horizon);
+    return state;
+  }
+
+  /** Returns false if this state is that of a later horizon, which makes it unusable. */
+  synchronized boolean tryApplyHorizon(@Nullable StoredHorizon horizon) {
+    if (horizon == null || horizon.getHeight() < horizonHeight) {
+      return horizonHeight == 0;
+    }
+    horizonHeight = horizon.getHeight();
+    index.applyHorizon(horizon);
+    damage.applyHorizon(horizon);
+    uncommitted.removeSuperseded(horizon.base().manifest().block());
+    return true;
+  }
+
+  /** Returns the lowest position of an uncommitted proposal, or {@code limit} if that is lower. */
+  synchronized long findFirstProposalPosition(long limit) {
+    return uncommitted.getProposals().stream()
+        .mapToLong(StoredProposal::position)
+        .reduce(limit, Math::min);
   }
 
   LogIndex getIndex() {
@@ -161,6 +197,7 @@ final class DerivedState implements Encodable {
 
   synchronized void addLostRange(Span range) {
     damage.getLostBlocks().addRange(range);
+    damage.getLostBlocks().removeRange(new Span(0, horizonHeight));
   }
 
   synchronized <T> T queryDamage(Function<DamageMap, T> query) {
@@ -196,7 +233,8 @@ final class DerivedState implements Encodable {
   boolean isIntact(SegmentReader reader) {
     SpanIndex last = index.getSpans().getLast();
     return index.getFiles().stream().allMatch(EntryFile::isComplete)
-        && (last.getEndHeight() == 0 || reader.readRecord(last.getLastEntry().position()) != null)
+        && (last.getEndHeight() == horizonHeight
+            || reader.readRecord(last.getLastEntry().position()) != null)
         && uncommitted.getCurrentProposals().stream()
             .allMatch(proposal -> reader.readRecord(proposal.position()) != null);
   }
@@ -231,6 +269,10 @@ final class DerivedState implements Encodable {
    */
   private void applyCommit(long position, CommittedBlock block) {
     long height = block.getHeight();
+    if (height <= horizonHeight) {
+      uncommitted.removeSuperseded(block.proposal());
+      return;
+    }
     long nextHeight = index.getSpanAt(height).getEndHeight() + 1;
     boolean isComplete = damage.hasAllBatches(block);
     // A block is copied without its runs if the log root below it is unknown.

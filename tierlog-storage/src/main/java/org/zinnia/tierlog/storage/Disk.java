@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.function.Predicate;
+
 /**
  * One flat directory. A power loss keeps any subset of the changes that have not been synced: those
  * to a file's content by {@link DiskFile#sync}, and those to names by {@link #syncDirectory}.
@@ -55,6 +57,12 @@ public interface Disk extends FileSource {
   void deleteFile(String name);
 
   void syncDirectory();
+
+  /**
+   * Lets the archive, if there is one, delete the files whose names pass {@code isPruned}. It does
+   * not wait for that.
+   */
+  default void releaseArchivedFiles(Predicate<String> isPruned) {}
 
   /** Returns the secret of a new log. No client can predict that of a real disk. */
   long drawSecret();

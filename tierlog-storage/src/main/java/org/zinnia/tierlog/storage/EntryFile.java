@@ -19,9 +19,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 final class EntryFile {
   private static final int SCRUB_READ_ENTRIES = 4096;
 
-  private final Disk disk;
-  private final DamageReporter reporter;
-  private final String name;
+  private final PartitionedFile file;
   private final int contentBytes;
   private final int entryBytes;
   private final List<Bytes> buffer = new ArrayList<>();
@@ -30,9 +28,7 @@ final class EntryFile {
 
   /** Continues after {@code entryCount} entries that were synced. */
   EntryFile(DamageReporter reporter, String name, int contentBytes, long entryCount) {
-    this.disk = reporter.disk();
-    this.reporter = reporter;
-    this.name = name;
+    this.file = new PartitionedFile(reporter, name);
     this.contentBytes = contentBytes;
     this.entryBytes = contentBytes + Checksums.BYTES;
     this.writtenCount = entryCount;
@@ -51,9 +47,9 @@ final class EntryFile {
   }
 
   Decoder readEntry(long index) {
-    Decoder content = findEntry(index);
+    Decoder content = index < getFirstIndex() ? null : findEntry(index);
     if (content == null) {
-      throw reporter.reportDamage(name, index * entryBytes, entryBytes);
+      throw file.reportDamage(index * entryBytes, entryBytes);
     }
     return content;
   }
@@ -62,7 +58,7 @@ final class EntryFile {
   @Nullable Decoder findEntry(long index) {
     Bytes entry = findBufferedEntry(index);
     if (entry == null) {
-      entry = disk.read(name, index * entryBytes, entryBytes);
+      entry = file.read(index * entryBytes, entryBytes);
     }
     return Checksums.verifyChecksum(index, entry, contentBytes);
   }
@@ -70,9 +66,7 @@ final class EntryFile {
   /** Overwrites an entry in the file. The caller is the thread that appends and writes. */
   void replaceEntry(long index, Encodable content) {
     writeBuffer(0);
-    try (DiskFile file = disk.openFile(name)) {
-      file.write(index * entryBytes, List.of(encodeEntry(index, content)));
-    }
+    file.write(index * entryBytes, List.of(encodeEntry(index, content)));
   }
 
   private Bytes encodeEntry(long index, Encodable content) {
@@ -85,8 +79,11 @@ final class EntryFile {
     return new Scrub.Part(
         endOffset,
         offset -> {
+          if (offset < file.getFirstOffset()) {
+            return file.getFirstOffset();
+          }
           int length = (int) Math.min((long) SCRUB_READ_ENTRIES * entryBytes, endOffset - offset);
-          Bytes entries = disk.read(name, offset, length);
+          Bytes entries = file.read(offset, length);
           for (int start = 0; start < length; start += entryBytes) {
             if (start + entryBytes > entries.getLength()
                 || Checksums.verifyChecksum(
@@ -94,7 +91,7 @@ final class EntryFile {
                         entries.slice(start, entryBytes),
                         contentBytes)
                     == null) {
-              throw reporter.reportDamage(name, offset + start, entryBytes);
+              throw file.reportDamage(offset + start, entryBytes);
             }
           }
           return offset + length;
@@ -102,7 +99,33 @@ final class EntryFile {
   }
 
   String getName() {
-    return name;
+    return file.getName();
+  }
+
+  PartitionedFile getStorage() {
+    return file;
+  }
+
+  long getFirstIndex() {
+    return file.getFirstOffset() / entryBytes;
+  }
+
+  /** Returns whether an entry is so old that its part may be archived. */
+  boolean mayBeArchived(long index) {
+    return (getEntryCount() - index) * entryBytes > file.getPartBytes();
+  }
+
+  /**
+   * Gives up the entries below {@code index}. A shorter array continues there. No write may be in
+   * progress.
+   */
+  synchronized void pruneBelow(long index) {
+    file.pruneBelow(index * entryBytes);
+    if (index >= getEntryCount()) {
+      buffer.clear();
+      writtenCount = index;
+      syncedCount = index;
+    }
   }
 
   /** Returns whether the written entries from {@code firstIndex} on pass the scrub. */
@@ -120,18 +143,16 @@ final class EntryFile {
 
   /** Returns whether the file is long enough for the entries that should be in it. */
   boolean isComplete() {
-    return disk.getSize(name) >= getWrittenBytes();
+    return file.isComplete(getWrittenBytes());
   }
 
   void checkSize() {
-    reporter.checkSize(name, getWrittenBytes());
+    file.checkSize(getWrittenBytes());
   }
 
   /** Removes what a crash left after the last written entry. */
   void truncateFile() {
-    try (DiskFile file = disk.openFile(name)) {
-      file.truncate(getWrittenBytes());
-    }
+    file.truncate(getWrittenBytes());
   }
 
   /** Writes the buffer if it holds more than {@code thresholdBytes}. */
@@ -144,9 +165,7 @@ final class EntryFile {
       entries = List.copyOf(buffer);
     }
     checkSize();
-    try (DiskFile file = disk.openFile(name)) {
-      file.write(getWrittenBytes(), entries);
-    }
+    file.write(getWrittenBytes(), entries);
     synchronized (this) {
       buffer.subList(0, entries.size()).clear();
       writtenCount += entries.size();
@@ -155,9 +174,7 @@ final class EntryFile {
 
   void sync() {
     writeBuffer(0);
-    try (DiskFile file = disk.openFile(name)) {
-      file.sync();
-    }
+    file.sync();
     synchronized (this) {
       syncedCount = writtenCount;
     }

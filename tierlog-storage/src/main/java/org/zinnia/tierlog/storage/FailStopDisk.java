@@ -5,6 +5,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.FastReads;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -109,6 +111,9 @@ final class FailStopDisk extends ForwardingDisk {
     checkNotStopped();
     try {
       return change.get();
+    } catch (HistoryUnavailableException | FastReads.SlowReadException e) {
+      // An archived part could not be read, and nothing has changed.
+      throw e;
     } catch (RuntimeException e) {
       stopChanges(e);
       throw e;

@@ -11,6 +11,11 @@ public interface FileSource {
   /** Returns the names of all files in ascending order; none if the directory is missing. */
   List<String> listFiles();
 
+  /** Returns the position at which each segment starts, archived or not, in ascending order. */
+  default List<Long> listSegmentStarts() {
+    return Positions.listSegmentStarts(this, listFiles());
+  }
+
   boolean hasFile(String name);
 
   /** Returns the size of a file in bytes, which is 0 for a missing one. */

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -41,5 +42,15 @@ public abstract class ForwardingDisk implements Disk {
   @Override
   public long drawSecret() {
     return disk.drawSecret();
+  }
+
+  @Override
+  public List<Long> listSegmentStarts() {
+    return disk.listSegmentStarts();
+  }
+
+  @Override
+  public void releaseArchivedFiles(Predicate<String> isPruned) {
+    disk.releaseArchivedFiles(isPruned);
   }
 }

@@ -43,8 +43,12 @@ record Frame(long address, int payloadLength, Bytes tag, int payloadChecksum) {
   /** Returns null if the header is missing or damaged. */
   static @Nullable Frame readHeader(
       FileSource disk, String name, long offset, long address, int tagBytes) {
+    return parseHeader(disk.read(name, offset, getHeaderBytes(tagBytes)), address, tagBytes);
+  }
+
+  /** Like {@link #readHeader}, for bytes that have been read. */
+  static @Nullable Frame parseHeader(Bytes bytes, long address, int tagBytes) {
     int headerBytes = getHeaderBytes(tagBytes);
-    Bytes bytes = disk.read(name, offset, headerBytes);
     Decoder header = Checksums.verifyChecksum(address, bytes, headerBytes - Checksums.BYTES);
     if (header == null) {
       return null;
@@ -64,7 +68,11 @@ record Frame(long address, int payloadLength, Bytes tag, int payloadChecksum) {
 
   /** Reads the payload of the frame at {@code offset}. Returns null if it is short or damaged. */
   @Nullable Bytes readPayload(Disk disk, String name, long offset) {
-    Bytes payload = disk.read(name, offset + getHeaderBytes(tag.getLength()), payloadLength);
+    return verifyPayload(disk.read(name, offset + getHeaderBytes(tag.getLength()), payloadLength));
+  }
+
+  /** Like {@link #readPayload}, for bytes that have been read. */
+  @Nullable Bytes verifyPayload(Bytes payload) {
     return payload.getLength() == payloadLength
             && Checksums.computeChecksum(address, List.of(payload)) == payloadChecksum
         ? payload

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  */
 final class IndexHistory {
   static final int INTERVAL_SEGMENTS = 16;
+  private static final String FILE_NAME = "index-history";
 
   private final Disk disk;
   private int lastInterval;
@@ -31,12 +32,20 @@ final class IndexHistory {
     file.publishDraft();
   }
 
-  /** Lazily reads the intact checkpoints below {@code position}, in ascending order. */
-  static Stream<IndexCheckpoint> readCheckpoints(Disk disk, long position) {
-    return IntStream.rangeClosed(1, getInterval(position))
+  /**
+   * Lazily reads the intact checkpoints after the interval of {@code firstPosition} and below
+   * {@code position}, in ascending order.
+   */
+  static Stream<IndexCheckpoint> readCheckpoints(Disk disk, long firstPosition, long position) {
+    return IntStream.rangeClosed(getInterval(firstPosition) + 1, getInterval(position))
         .mapToObj(interval -> IndexCheckpoint.readFile(getFile(disk, interval)))
         .filter(Objects::nonNull)
         .filter(checkpoint -> checkpoint.position() < position);
+  }
+
+  /** Returns the first file that a log which starts at {@code firstPosition} uses. */
+  static FilePart getFirstPart(long firstPosition) {
+    return new FilePart(FILE_NAME, getInterval(firstPosition) + 1L);
   }
 
   private static int getInterval(long position) {
@@ -44,6 +53,6 @@ final class IndexHistory {
   }
 
   private static ChunkFile getFile(Disk disk, int interval) {
-    return new ChunkFile(disk, "index-history-" + interval);
+    return new ChunkFile(disk, new FilePart(FILE_NAME, interval).getName());
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 
 /**
@@ -14,9 +15,11 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 final class IndexRepair {
   private final Disk disk;
   private final DamageReporter reporter;
+  private final @Nullable StoredHorizon horizon;
   private int replayedSegmentCount;
 
-  IndexRepair(DamageReporter reporter) {
+  IndexRepair(DamageReporter reporter, @Nullable StoredHorizon horizon) {
+    this.horizon = horizon;
     this.disk = reporter.disk();
     this.reporter = reporter;
   }
@@ -27,16 +30,22 @@ final class IndexRepair {
    */
   boolean tryRepair() {
     IndexCheckpoint latest = IndexCheckpoint.read(disk);
+    long firstPosition = StoredHorizon.getFirstPosition(horizon);
     if (latest == null
         || VerifyFlag.isSetForLog(disk)
-        || IndexHistory.readCheckpoints(disk, latest.position()).findAny().isEmpty()) {
+        || IndexHistory.readCheckpoints(disk, firstPosition, latest.position())
+            .findAny()
+            .isEmpty()) {
       return false;
     }
     // A replay that fails, or that a crash ends, may leave wrong entries with valid checksums.
     VerifyFlag.setDurably(disk);
-    IndexCheckpoint start = new IndexCheckpoint(0, new DerivedState(reporter).toBytes());
+    IndexCheckpoint start =
+        new IndexCheckpoint(firstPosition, new DerivedState(reporter).toBytes());
     Iterator<IndexCheckpoint> checkpoints =
-        Stream.concat(IndexHistory.readCheckpoints(disk, latest.position()), Stream.of(latest))
+        Stream.concat(
+                IndexHistory.readCheckpoints(disk, firstPosition, latest.position()),
+                Stream.of(latest))
             .iterator();
     while (checkpoints.hasNext()) {
       IndexCheckpoint end = checkpoints.next();
@@ -58,7 +67,11 @@ final class IndexRepair {
 
   private boolean tryRepairInterval(IndexCheckpoint start, IndexCheckpoint end) {
     DerivedState state = start.decodeState(reporter);
-    LogIndex expected = end.decodeState(reporter).getIndex();
+    DerivedState endState = end.decodeState(reporter);
+    if (!state.tryApplyHorizon(horizon) || !endState.tryApplyHorizon(horizon)) {
+      return false;
+    }
+    LogIndex expected = endState.getIndex();
     Map<String, Long> startCounts = countEntries(state.getIndex());
     if (expected.getFiles().stream()
         .allMatch(file -> file.isIntactFrom(startCounts.getOrDefault(file.getName(), 0L)))) {

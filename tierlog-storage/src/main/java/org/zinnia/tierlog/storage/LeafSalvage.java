@@ -1,9 +1,9 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -15,37 +15,41 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * indexes now count. If a block's commit record is lost everywhere, its leaf has no other copy.
  */
 final class LeafSalvage {
+  /** An entry beyond the end of its file reads as a damaged one. */
+  private static final long MAX_ENTRY_COUNT = 1L << 48;
+
   private record NodeFile(EntryFile entries, long firstNodeIndex) {}
 
   private final List<NodeFile> files = new ArrayList<>();
 
   LeafSalvage(Disk disk, LogIndex index, OutcomeStore outcomes) {
-    DamageReporter reporter = new DamageReporter(disk, /* isReadOnly= */ true);
-    Map<Long, Long> leafCountsByHeight = new HashMap<>();
+    DamageReporter reporter = DamageReporter.createReadOnly(disk);
+    Map<Long, Long> leafCountsByHeight = new TreeMap<>();
     outcomes
         .listOutcomes()
-        .forEach(span -> leafCountsByHeight.put(span.getBaseHeight(), span.getFirstLeafIndex()));
+        .forEach(
+            span ->
+                leafCountsByHeight.put(span.getBaseHeight(), span.getNodes().getOriginLeafCount()));
     index
         .getSpans()
         .forEach(
             span ->
                 leafCountsByHeight.put(
-                    span.getBase().height(), span.getNodes().getBase().leafCount()));
+                    span.getOrigin().height(), span.getNodes().getOriginLeafCount()));
     for (AccumulatorFile nodes : index.getGapNodes()) {
       files.add(
           new NodeFile(nodes.getFile(), AccumulatorFile.countNodes(nodes.getBase().leafCount())));
     }
-    for (long height : SpanBase.listBaseHeights(disk, SpanIndex.NODES_FILE)) {
-      String name = SpanBase.getFileName(height, SpanIndex.NODES_FILE);
-      Long leafCount = leafCountsByHeight.get(height);
-      if (leafCount != null) {
-        long entryCount = disk.getSize(name) / (Hash.BYTES + Checksums.BYTES);
-        files.add(
-            new NodeFile(
-                new EntryFile(reporter, name, Hash.BYTES, entryCount),
-                AccumulatorFile.countNodes(leafCount)));
-      }
-    }
+    leafCountsByHeight.forEach(
+        (height, leafCount) ->
+            files.add(
+                new NodeFile(
+                    new EntryFile(
+                        reporter,
+                        SpanBase.getFileName(height, SpanIndex.NODES_FILE),
+                        Hash.BYTES,
+                        MAX_ENTRY_COUNT),
+                    AccumulatorFile.countNodes(leafCount))));
   }
 
   /**

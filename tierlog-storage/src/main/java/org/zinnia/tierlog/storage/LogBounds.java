@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,11 +13,13 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * The evidence of how far a log was synced, and the means to step over its damage. It is collected
  * before any record is read, since a writer may be live.
  *
+ * @param segmentStarts those that {@code horizon} retains
  * @param syncedPosition a position that the log is known to have been synced to
  * @param secret the newest known one; null if no frame at a known position is intact
  */
 record LogBounds(
     Disk disk,
+    @Nullable StoredHorizon horizon,
     List<Long> segmentStarts,
     @Nullable RecordStamp watermark,
     @Nullable IndexCheckpoint checkpoint,
@@ -28,15 +31,19 @@ record LogBounds(
           + Frame.countBytes(RecordCodec.encodeRecord(new LogRecord.SegmentHeader(Hash.ZERO, 0)));
 
   static LogBounds readBounds(Disk disk) {
-    List<Long> starts = Positions.listSegmentStarts(disk);
+    List<Long> listed = disk.listSegmentStarts();
     IndexCheckpoint checkpoint = IndexCheckpoint.read(disk);
+    StoredHorizon horizon = StoredHorizon.read(disk);
+    int firstIndex = Collections.binarySearch(listed, StoredHorizon.getFirstPosition(horizon));
+    List<Long> starts =
+        listed.subList(firstIndex < 0 ? -firstIndex - 1 : firstIndex, listed.size());
     RecordStamp watermark = SyncWatermark.readStamp(disk);
     long syncedPosition =
         Math.max(
             watermark == null ? 0 : watermark.syncedPosition(),
             Math.max(
                 checkpoint == null ? 0 : checkpoint.position(),
-                starts.isEmpty() ? 0 : starts.getLast()));
+                starts.isEmpty() ? StoredHorizon.getFirstPosition(horizon) : starts.getLast()));
     Long secret =
         Stream.concat(
                 Stream.ofNullable(watermark),
@@ -47,7 +54,11 @@ record LogBounds(
             .findFirst()
             .map(RecordStamp::secret)
             .orElse(null);
-    return new LogBounds(disk, starts, watermark, checkpoint, syncedPosition, secret);
+    return new LogBounds(disk, horizon, starts, watermark, checkpoint, syncedPosition, secret);
+  }
+
+  long getFirstPosition() {
+    return StoredHorizon.getFirstPosition(horizon);
   }
 
   /** Returns whether an unreadable record is damage, and not the log's end or its torn tail. */

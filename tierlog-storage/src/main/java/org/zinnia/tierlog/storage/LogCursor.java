@@ -14,6 +14,7 @@ import org.zinnia.tierlog.core.port.CommitReader;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.OrderedBlock;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -48,6 +49,7 @@ public final class LogCursor implements BlockSource, CommitReader {
   private final SegmentReader reader;
   private final Hash clusterId;
   private final long endPosition;
+  private final long horizonHeight;
   private final DamageMap holes = new DamageMap();
   private final List<DamagedRange> newDamage = new ArrayList<>();
   private final LongPredicate isKnownDamage;
@@ -82,15 +84,27 @@ public final class LogCursor implements BlockSource, CommitReader {
             : Positions.getNextSegmentStart(lastStart);
     IndexCheckpoint checkpoint = bounds.checkpoint();
     DerivedState state =
-        checkpoint == null
-            ? null
-            : checkpoint.decodeState(new DamageReporter(disk, /* isReadOnly= */ true));
+        checkpoint == null ? null : checkpoint.decodeState(DamageReporter.createReadOnly(disk));
     this.isKnownDamage =
         start -> state != null && state.queryDamage(damage -> damage.skipHole(start)) > start;
     this.repeatedRecords =
         new RepeatedRecords(
             reader, batch -> holes.isIntact(batch) && !isKnownDamage.test(batch.position()));
     readRecord(bounds.segmentStarts().getFirst());
+    StoredHorizon horizon = bounds.horizon();
+    this.horizonHeight = horizon == null ? 0 : horizon.getHeight();
+    skipToHeight(horizonHeight + 1);
+  }
+
+  /** Returns null if the log starts at the genesis. Nothing in the result is verified. */
+  public @Nullable PrunedStart findPrunedStart() {
+    StoredHorizon horizon = bounds.horizon();
+    return horizon == null
+        ? null
+        : new PrunedStart(
+            horizon.toHorizon(),
+            horizon.boundaries(),
+            new BaseFile(bounds.disk(), horizonHeight)::readState);
   }
 
   /** Opens a cursor whose next block is that at {@code height}. */
@@ -105,7 +119,7 @@ public final class LogCursor implements BlockSource, CommitReader {
     nextHeight = height;
     List<Long> starts = bounds.segmentStarts();
     int low = 0;
-    for (int high = height == 1 ? 0 : starts.size() - 1; low < high; ) {
+    for (int high = height <= horizonHeight + 1 ? 0 : starts.size() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
       if (findFirstCommitHeight(starts.get(middle)) <= height) {
         low = middle;
@@ -113,7 +127,7 @@ public final class LogCursor implements BlockSource, CommitReader {
         high = middle - 1;
       }
     }
-    position = low == 0 ? 0 : starts.get(low);
+    position = low == 0 ? bounds.getFirstPosition() : starts.get(low);
     firstHeight = height;
     firstPosition = position;
   }
@@ -164,6 +178,9 @@ public final class LogCursor implements BlockSource, CommitReader {
   /** Prefers a record whose batches are intact, since a repair appends the block again. */
   @Override
   public @Nullable CommittedBlock readNextCommit() {
+    if (nextHeight <= horizonHeight) {
+      throw new DamagedStoreException("block " + nextHeight + " is below the retention horizon");
+    }
     CommittedBlock found = null;
     long startPosition = position;
     boolean isSecondLap = false;
@@ -177,7 +194,7 @@ public final class LogCursor implements BlockSource, CommitReader {
           break;
         }
         isSecondLap = true;
-        position = 0;
+        position = bounds.getFirstPosition();
       }
       if (isSecondLap && position >= startPosition) {
         break;

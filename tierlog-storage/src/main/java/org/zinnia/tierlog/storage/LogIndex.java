@@ -10,6 +10,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -40,6 +42,7 @@ final class LogIndex implements Encodable {
 
   private volatile List<OrderCertificate> boundaries;
   private Relocations relocations;
+  private volatile @Nullable StoredHorizon horizon;
 
   /** The nodes of each {@link LogLeaves}. Immutable. */
   private volatile List<AccumulatorFile> gapNodes = List.of();
@@ -63,6 +66,55 @@ final class LogIndex implements Encodable {
   @Override
   public void encode(Encoder out) {
     out.writeList(spans).writeList(boundaries);
+  }
+
+  @Nullable StoredHorizon getHorizon() {
+    return horizon;
+  }
+
+  long getHorizonHeight() {
+    StoredHorizon current = horizon;
+    return current == null ? 0 : current.getHeight();
+  }
+
+  /** Returns the position below which segments may have been deleted. */
+  long getFirstPosition() {
+    return StoredHorizon.getFirstPosition(horizon);
+  }
+
+  /** Makes the log start at {@code next}, whether or not the indexes have reached it. */
+  void applyHorizon(StoredHorizon next) {
+    horizon = next;
+    SpanIndex first =
+        spans.stream()
+            .filter(span -> span.getOrigin().equals(next.origin()))
+            .findAny()
+            .orElseGet(() -> new SpanIndex(reporter, next.origin()));
+    first.pruneTo(next.createSpanBase(), next.firstStreamEntry());
+    List<SpanIndex> previous = spans;
+    spans =
+        concatenate(
+            List.of(first),
+            previous.stream().filter(span -> span.getBase().height() > next.getHeight()).toList());
+    // A scrub or a read may still hold the files of the other spans.
+    previous.stream()
+        .filter(span -> !spans.contains(span))
+        .flatMap(span -> span.getFiles().stream())
+        .forEach(file -> file.pruneBelow(file.getEntryCount()));
+    boundaries =
+        concatenate(
+            boundaries,
+            next.boundaries().stream()
+                .skip(boundaries.size())
+                .filter(boundary -> boundary.checkpoint().height() <= next.getHeight())
+                .toList());
+  }
+
+  /** Throws {@link BelowHorizonException} if the block at {@code height} is pruned. */
+  void checkRetained(long height) {
+    if (0 < height && height <= getHorizonHeight()) {
+      throw new BelowHorizonException("block " + height);
+    }
   }
 
   /** Restores the encoding of {@link #getRelocations}, before the indexes are used. */
@@ -141,6 +193,7 @@ final class LogIndex implements Encodable {
     if (BlockRuns.isAliasHeight(height)) {
       return BlockRuns.toLeafIndex(height);
     }
+    checkRetained(height);
     return isGapEnd(height) ? readLeafCount(height) - 1 : getSpanAt(height).getLeafIndex(height);
   }
 
@@ -169,7 +222,8 @@ final class LogIndex implements Encodable {
   /** Returns the log size after {@code leafCount} non-empty blocks, unless that is inside a gap. */
   OptionalLong findLogSize(long leafCount) {
     SpanIndex span = findLastSpan(spans, base -> base.entry().leafCount() <= leafCount);
-    if (leafCount > span.getLastEntry().leafCount()) {
+    if (leafCount < span.getBase().entry().leafCount()
+        || leafCount > span.getLastEntry().leafCount()) {
       return OptionalLong.empty();
     }
     long height =
@@ -184,6 +238,7 @@ final class LogIndex implements Encodable {
 
   /** Returns the position of the current commit record of the block at {@code height}. */
   long readPosition(long height) {
+    checkRetained(height);
     return relocations
         .findPosition(height)
         .orElseGet(() -> getSpanAt(height).readEntry(height).position());
@@ -295,6 +350,7 @@ final class LogIndex implements Encodable {
 
   SpanIndex getSpanFrom(long baseHeight) {
     SpanIndex span = getSpanAt(baseHeight + 1);
+    checkRetained(baseHeight + 1);
     Checks.checkArgument(
         span.getBase().height() == baseHeight, "no span has base height %d", baseHeight);
     return span;
@@ -341,15 +397,24 @@ final class LogIndex implements Encodable {
       Function<SpanIndex, OptionalLong> search,
       Supplier<String> description) {
     List<SpanIndex> currentSpans = spans;
-    if (isBelowItem.test(currentSpans.getLast().getBase()) || !isBelowItem.test(SpanBase.GENESIS)) {
-      return search.apply(currentSpans.getLast());
+    boolean isInLastSpan = isBelowItem.test(currentSpans.getLast().getBase());
+    OptionalLong height =
+        (isInLastSpan ? Stream.of(currentSpans.getLast()) : currentSpans.reversed().stream())
+            .filter(span -> isBelowItem.test(span.getBase()))
+            .map(search)
+            .flatMapToLong(OptionalLong::stream)
+            .findFirst();
+    if (!isBelowItem.test(SpanBase.GENESIS)) {
+      return height;
     }
-    return currentSpans.reversed().stream()
-        .filter(span -> isBelowItem.test(span.getBase()))
-        .map(search)
-        .filter(OptionalLong::isPresent)
-        .findFirst()
-        .orElseThrow(() -> new HistoryUnavailableException(description.get()));
+    // The horizon may have passed the item during the search.
+    if (!isBelowItem.test(spans.getFirst().getBase())) {
+      throw new BelowHorizonException(description.get());
+    }
+    if (height.isEmpty() && !isInLastSpan) {
+      throw new HistoryUnavailableException(description.get());
+    }
+    return height;
   }
 
   MerkleNodes joinNodes() {

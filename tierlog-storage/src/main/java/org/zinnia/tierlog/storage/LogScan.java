@@ -42,14 +42,15 @@ final class LogScan {
     this.owner = owner;
     firstOwnPosition = findFirstOwnPosition(disk);
     bounds = LogBounds.readBounds(disk);
-    readOwnRecord(0);
+    readOwnRecord(bounds.getFirstPosition());
     readOwnRecord(Positions.getSegmentStart(bounds.syncedPosition()));
     secret = Objects.requireNonNullElseGet(bounds.secret(), disk::drawSecret);
     IndexCheckpoint checkpoint = bounds.checkpoint();
     DerivedState restored = checkpoint == null ? null : restoreState(checkpoint, reporter);
     isFromCheckpoint = restored != null;
-    state = restored == null ? new DerivedState(reporter) : restored;
-    position = checkpoint == null || restored == null ? 0 : checkpoint.position();
+    state = restored == null ? DerivedState.createAt(reporter, bounds.horizon()) : restored;
+    position =
+        checkpoint == null || restored == null ? bounds.getFirstPosition() : checkpoint.position();
   }
 
   /** Applies all intact records up to the end of the log or its torn tail. */
@@ -133,11 +134,14 @@ final class LogScan {
   private @Nullable DerivedState restoreState(IndexCheckpoint checkpoint, DamageReporter reporter) {
     long end = checkpoint.position();
     if (VerifyFlag.isSet(disk)
+        || end < bounds.getFirstPosition()
         || disk.getSize(Positions.getFileName(end)) < Positions.getOffset(end)) {
       return null;
     }
     DerivedState restored = checkpoint.decodeState(reporter);
-    return restored.isIntact(reader) ? restored : null;
+    return restored.tryApplyHorizon(bounds.horizon()) && restored.isIntact(reader)
+        ? restored
+        : null;
   }
 
   private static long findFirstOwnPosition(Disk disk) {

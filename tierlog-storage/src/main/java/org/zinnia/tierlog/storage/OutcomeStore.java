@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
+import org.zinnia.tierlog.core.port.OutcomeTransfer.MissingOutcomes;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -62,7 +63,12 @@ final class OutcomeStore implements OutcomeTransfer {
     for (long height : baseHeights) {
       SpanOutcomes outcomes =
           SpanOutcomes.open(
-              reporter, height, bases.get(height), indexBufferBytes, isVerificationDue);
+              reporter,
+              height,
+              bases.get(height),
+              index.getHorizon(),
+              indexBufferBytes,
+              isVerificationDue);
       if (outcomes != null) {
         outcomesByBaseHeight.put(height, outcomes);
       }
@@ -140,6 +146,10 @@ final class OutcomeStore implements OutcomeTransfer {
         outcomes ->
             outcomes.getFirstLeafIndex() <= leafIndex
                 && leafIndex <= outcomes.getNodes().getLeafCount());
+  }
+
+  void applyHorizon(StoredHorizon horizon) {
+    outcomesByBaseHeight.values().removeIf(outcomes -> !outcomes.applyHorizon(horizon));
   }
 
   void sync() {
@@ -236,8 +246,9 @@ final class OutcomeStore implements OutcomeTransfer {
   private HeightRanges findMissingLeaves() {
     HeightRanges missing = new HeightRanges();
     long leafCount = Math.max(getLastBase().entry().leafCount(), openingAccumulator.leafCount());
-    if (leafCount > 0) {
-      missing.addRange(new Span(0, leafCount));
+    long prunedCount = index.getSpans().getFirst().getBase().entry().leafCount();
+    if (leafCount > prunedCount) {
+      missing.addRange(new Span(prunedCount, leafCount));
     }
     streamHeldLeaves().forEach(missing::removeRange);
     return missing;
@@ -315,7 +326,7 @@ final class OutcomeStore implements OutcomeTransfer {
     return getOutcomes(
         streamBasesWithState()
             .filter(base -> base.height() < height)
-            .reduce(SpanBase.GENESIS, (_, later) -> later));
+            .reduce(index.getSpans().getFirst().getOrigin(), (_, later) -> later));
   }
 
   /** Returns all outcomes by ascending base height. */
@@ -329,11 +340,11 @@ final class OutcomeStore implements OutcomeTransfer {
   }
 
   private Stream<SpanBase> streamBasesWithState() {
-    return index.getSpans().stream().map(SpanIndex::getBase).filter(SpanBase::hasState);
+    return index.getSpans().stream().map(SpanIndex::getOrigin).filter(SpanBase::hasState);
   }
 
   private SpanBase getLastBase() {
-    return index.getSpans().getLast().getBase();
+    return index.getSpans().getLast().getOrigin();
   }
 
   private SpanOutcomes getLastOutcomes() {

@@ -1,11 +1,11 @@
 package org.zinnia.tierlog.storage;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 
 /**
@@ -14,8 +14,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
  * is when the segment is sealed. Thread-safe.
  */
 final class OwnSegments {
-  private static final String FILE_NAME = "segment-ends";
-  private static final long ENTRY_BYTES = Frame.getHeaderBytes(SegmentIdentity.BYTES);
+  private static final int MAX_CACHED_RESULTS = 1024;
   private static final System.Logger LOGGER = System.getLogger(OwnSegments.class.getName());
 
   private final Disk local;
@@ -63,6 +62,9 @@ final class OwnSegments {
         recordIdentity(start, actual);
       }
     }
+    if (isForeignByStart.size() > MAX_CACHED_RESULTS) {
+      isForeignByStart.values().removeIf(result -> !result);
+    }
     Boolean wasForeign = isForeignByStart.put(start, isForeign);
     if (isForeign && !Objects.equals(wasForeign, true)) {
       LOGGER.log(
@@ -83,28 +85,15 @@ final class OwnSegments {
 
   /** Forgets the segments from {@code start} on, which a restore over newer files leaves. */
   synchronized void removeFrom(long start) {
-    if (local.getSize(FILE_NAME) > getOffset(start)) {
-      try (DiskFile file = local.openFile(FILE_NAME)) {
-        file.truncate(getOffset(start));
-        file.sync();
-      }
-    }
+    SegmentTable.ENDS.removeFrom(local, start);
   }
 
   static @Nullable SegmentIdentity findRecordedIdentity(Disk local, long start) {
-    Frame frame =
-        Frame.readHeader(local, FILE_NAME, getOffset(start), start, SegmentIdentity.BYTES);
-    return frame == null ? null : Decoder.decodeAll(frame.tag(), SegmentIdentity::decode);
+    Bytes value = SegmentTable.ENDS.findValue(local, start);
+    return value == null ? null : Decoder.decodeAll(value, SegmentIdentity::decode);
   }
 
   private synchronized void recordIdentity(long start, SegmentIdentity identity) {
-    try (DiskFile file = local.openFile(FILE_NAME)) {
-      file.write(getOffset(start), Frame.encode(start, identity, List.of()));
-      file.sync();
-    }
-  }
-
-  private static long getOffset(long start) {
-    return Positions.getSegmentNumber(start) * ENTRY_BYTES;
+    SegmentTable.ENDS.writeValue(local, start, identity);
   }
 }

@@ -50,7 +50,7 @@ final class Positions {
 
   /** Returns the start of each segment on the disk, in ascending order. */
   static List<Long> listSegmentStarts(FileSource disk) {
-    return listSegmentStarts(disk, disk.listFiles());
+    return disk.listSegmentStarts();
   }
 
   /** Returns the start of each segment among {@code names}, a listing of the disk. */

@@ -64,7 +64,10 @@ public record ReadOnlyDisk(FileSource files) implements Disk {
   }
 
   private static boolean isVisible(String name) {
-    return Positions.isSegmentName(name) || name.equals(SyncWatermark.FILE_NAME);
+    return Positions.isSegmentName(name)
+        || name.equals(SyncWatermark.FILE_NAME)
+        || StoredHorizon.parseHeight(name).isPresent()
+        || BaseFile.parseHeight(name).isPresent();
   }
 
   private UnsupportedOperationException createRefusal() {

@@ -41,6 +41,7 @@ public final class SegmentCheck {
    */
   public void checkNextSegments(long firstLocalPosition, long syncedPosition) {
     long endPosition = Positions.getSegmentStart(syncedPosition);
+    paddedSizesByStart.keySet().removeIf(padded -> padded < state.getIndex().getFirstPosition());
     long start = Math.max(nextLocalStart, firstLocalPosition);
     for (int count = 0; count < LOCAL_SEGMENTS_PER_STEP && start < endPosition; count++) {
       start = checkSegment(start);

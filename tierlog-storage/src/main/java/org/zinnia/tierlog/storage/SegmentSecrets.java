@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.storage;
 
-import java.util.List;
 import java.util.Optional;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 
@@ -10,7 +9,6 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
  * segment whose first frames are damaged.
  */
 final class SegmentSecrets {
-  private static final String FILE_NAME = "segment-secrets";
 
   /** The bits that all secrets of one log share. */
   private static final long LOG_MASK = -1L << 48;
@@ -25,13 +23,12 @@ final class SegmentSecrets {
     long secret =
         (previousSecret & LOG_MASK)
             | ((disk.drawSecret() + Positions.getSegmentNumber(start)) & ~LOG_MASK);
-    try (DiskFile file = disk.openFile(FILE_NAME)) {
-      if (findFirstSecret(disk).isEmpty()) {
-        writeEntry(file, 0, previousSecret);
-      }
-      writeEntry(file, start, secret);
-      file.sync();
+    if (findSecret(disk, Positions.getSegmentStart(start - 1))
+        .or(() -> findFirstSecret(disk))
+        .isEmpty()) {
+      SegmentTable.SECRETS.writeValue(disk, 0, out -> out.writeLong(previousSecret));
     }
+    SegmentTable.SECRETS.writeValue(disk, start, out -> out.writeLong(secret));
     return secret;
   }
 
@@ -47,21 +44,12 @@ final class SegmentSecrets {
     return readEntry(disk, 0);
   }
 
-  private static void writeEntry(DiskFile file, long start, long secret) {
-    file.write(getOffset(start), Frame.encode(start, out -> out.writeLong(secret), List.of()));
-  }
-
   private static Optional<Long> readEntry(Disk disk, long start) {
-    return Optional.ofNullable(
-            Frame.readHeader(disk, FILE_NAME, getOffset(start), start, Long.BYTES))
-        .map(frame -> new Decoder(frame.tag()).readLong());
+    return Optional.ofNullable(SegmentTable.SECRETS.findValue(disk, start))
+        .map(value -> new Decoder(value).readLong());
   }
 
   static boolean areOfOneLog(long first, long second) {
     return ((first ^ second) & LOG_MASK) == 0;
-  }
-
-  private static long getOffset(long start) {
-    return (long) Positions.getSegmentNumber(start) * Frame.getHeaderBytes(Long.BYTES);
   }
 }

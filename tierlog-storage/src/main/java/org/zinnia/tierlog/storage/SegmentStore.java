@@ -16,6 +16,7 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
@@ -68,6 +70,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final DamageIsolator isolator;
   private final SegmentCheck segmentCheck;
   private final LogSalvage salvage;
+  private final HorizonStore horizons;
   private volatile RecoveredState recoveredState;
 
   /** Guards {@link #tailSize} and the order of appends. No I/O is done under it. */
@@ -92,11 +95,13 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     this.disk = disk;
     this.directoryLock = directoryLock;
     this.options = options;
-    DamageReporter reporter = new DamageReporter(disk, /* isReadOnly= */ false);
+    DamageReporter reporter =
+        new DamageReporter(
+            disk, /* isReadOnly= */ false, PartLayout.read(disk, options.segmentBytes()));
     LogScan scan = new LogScan(reporter, owner);
     findings = new ArrayList<>();
     boolean isVerificationDue = !scan.isFromCheckpoint();
-    IndexRepair indexRepair = new IndexRepair(reporter);
+    IndexRepair indexRepair = new IndexRepair(reporter, scan.getBounds().horizon());
     if (isVerificationDue && indexRepair.tryRepair()) {
       findings.add(indexRepair.describeRepair());
       scan = new LogScan(reporter, owner);
@@ -126,6 +131,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       segmentCheck = new SegmentCheck(disk, state, isolator);
       salvage = new LogSalvage(disk, state, log, snapshots);
       restoreSafetyCopy();
+      horizons = new HorizonStore(disk, this, state, outcomes);
       if (tailSize.isCheckpointDue(options)) {
         writeCheckpoint();
       }
@@ -194,7 +200,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * @throws DamagedStoreException if the end of the log is damaged, or has yet to be restored
    */
   public static LogStore openReadOnly(Disk disk, Hash clusterId, int member) {
-    DamageReporter reporter = new DamageReporter(disk, /* isReadOnly= */ true);
+    DamageReporter reporter = DamageReporter.createReadOnly(disk);
     LogScan scan = new LogScan(reporter, new SegmentHeader(clusterId, member));
     scan.replayRecords(() -> {});
     if (scan.isEndLost() || scan.getState().getTipLag() > 0) {
@@ -203,6 +209,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     }
     Checks.checkArgument(scan.getPosition() > 0, "%s holds no log", disk);
     return new CommittedLog(reporter, scan.getState().getIndex(), null, 1);
+  }
+
+  /** Returns the horizon of a running or stopped replica, or null if it has pruned nothing. */
+  public static @Nullable Horizon findHorizon(Disk disk) {
+    StoredHorizon horizon = StoredHorizon.read(disk);
+    return horizon == null ? null : horizon.toHorizon();
   }
 
   /**
@@ -284,6 +296,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     parts.add(new Scrub.Part(sync(), isolator::checkRecord));
     state.getIndex().getFiles().forEach(file -> parts.add(file.createScrubPart()));
     parts.addAll(outcomes.createScrubParts());
+    parts.add(horizons.createScrubPart());
     return new Scrub(disk, parts);
   }
 
@@ -361,6 +374,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     long nextHeight = state.getIndex().getSpanAt(block.getHeight()).getEndHeight() + 1;
     Checks.checkArgument(
         block.getHeight() == nextHeight
+            || block.getHeight() <= getHorizonHeight()
             || listGaps().stream().anyMatch(gap -> gap.containsHeight(block.getHeight()))
             || state.queryDamage(
                 damage -> damage.getLostBlocks().containsHeight(block.getHeight())),
@@ -423,6 +437,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public void appendLeaves(LogLeaves leaves) {
     appendRecord(new LeavesEntry(leaves));
+  }
+
+  @Override
+  public RetentionStore getRetention() {
+    return horizons;
   }
 
   @Override
@@ -612,6 +631,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       return outcomes.readOutcomes(height, BlockRuns.toLeafIndex(height));
     }
     Checks.checkRange("height", height, 0, getCommittedHeight());
+    state.getIndex().checkRetained(height);
     CommittedBlock gapEnd = salvage.findGapEnd(height);
     boolean isEmpty =
         gapEnd == null
@@ -677,8 +697,10 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public List<Bytes> readBaseState(long baseHeight) {
-    return largeStates.readState(
-        baseHeight, log.readBaseSnapshot(state.getIndex().getSpanFrom(baseHeight)).chunks());
+    SpanIndex span = state.getIndex().getSpanFrom(baseHeight);
+    return baseHeight <= getHorizonHeight()
+        ? horizons.readBaseState(baseHeight)
+        : largeStates.readState(baseHeight, log.readBaseSnapshot(span).chunks());
   }
 
   /** Syncs and writes an index checkpoint, unless the store has failed, and releases the lock. */
@@ -701,14 +723,35 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     }
   }
 
+  /** Makes the safety state independent of all earlier segments. Any thread may call it. */
+  void syncSafetyStateCopy() {
+    disk.checkNotStopped();
+    synchronized (appendLock) {
+      enqueueRecord(new SafetyEntry(state.getSafetyState()));
+    }
+    sync();
+  }
+
+  void applyHorizon(StoredHorizon horizon) {
+    synchronized (writeLock) {
+      state.tryApplyHorizon(horizon);
+    }
+    requestCheckpoint();
+  }
+
+  private long enqueueRecord(LogRecord record) {
+    long position = writer.enqueueRecord(record);
+    state.applyRecord(position, record);
+    unsyncedTail.onAppended(position, record);
+    tailSize.addRecord(position, writer.getAppendedPosition());
+    return position;
+  }
+
   private long appendRecord(LogRecord record) {
     disk.checkNotStopped();
     long position;
     synchronized (appendLock) {
-      position = writer.enqueueRecord(record);
-      state.applyRecord(position, record);
-      unsyncedTail.onAppended(position, record);
-      tailSize.addRecord(position, writer.getAppendedPosition());
+      position = enqueueRecord(record);
     }
     if (writer.isQueueFull()) {
       synchronized (writeLock) {
@@ -719,7 +762,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     return position;
   }
 
-  private void requestCheckpoint() {
+  void requestCheckpoint() {
     synchronized (appendLock) {
       tailSize.requestCheckpoint();
     }

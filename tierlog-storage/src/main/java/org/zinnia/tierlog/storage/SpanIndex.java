@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
@@ -25,14 +26,18 @@ final class SpanIndex implements Encodable {
   static final String NODES_FILE = "log-nodes.index";
   private static final String STREAMS_FILE = "streams.index";
 
-  private final SpanBase base;
+  /** The base at the creation, which names the files and their first entries. */
+  private final SpanBase origin;
+
   private final EntryFile heights;
   private final AccumulatorFile nodes;
   private final StreamIndex streams;
   private HeightEntry lastEntry;
+  private volatile SpanBase base;
 
   /** Creates the indexes of an empty span. */
   SpanIndex(DamageReporter reporter, SpanBase base) {
+    this.origin = base;
     this.base = base;
     heights = new EntryFile(reporter, base.getFileName(HEIGHTS_FILE), HeightEntry.BYTES, 0);
     lastEntry = base.entry();
@@ -42,7 +47,8 @@ final class SpanIndex implements Encodable {
 
   /** Restores what {@link #encode} wrote. */
   SpanIndex(DamageReporter reporter, Decoder in) {
-    base = SpanBase.decode(in);
+    origin = SpanBase.decode(in);
+    base = origin;
     heights =
         new EntryFile(reporter, base.getFileName(HEIGHTS_FILE), HeightEntry.BYTES, in.readLong());
     lastEntry = HeightEntry.decode(in);
@@ -52,12 +58,31 @@ final class SpanIndex implements Encodable {
 
   @Override
   public synchronized void encode(Encoder out) {
-    out.write(base).writeLong(heights.getEntryCount()).write(lastEntry);
+    out.write(origin).writeLong(heights.getEntryCount()).write(lastEntry);
     out.write(nodes.getLatestAccumulator()).write(streams);
   }
 
   SpanBase getBase() {
     return base;
+  }
+
+  SpanBase getOrigin() {
+    return origin;
+  }
+
+  long findFirstStreamEntryAbove(long height) {
+    return streams.findFirstEntryAbove(height);
+  }
+
+  /** Gives up the blocks up to {@code newBase}. A span that ends below it continues from there. */
+  synchronized void pruneTo(SpanBase newBase, long firstStreamEntry) {
+    if (newBase.height() >= getEndHeight()) {
+      lastEntry = newBase.entry();
+    }
+    base = newBase;
+    heights.pruneBelow(newBase.height() - origin.height());
+    nodes.pruneTo(newBase.logAccumulator());
+    streams.pruneBelow(firstStreamEntry);
   }
 
   AccumulatorFile getNodes() {
@@ -78,7 +103,7 @@ final class SpanIndex implements Encodable {
   }
 
   synchronized long getEndHeight() {
-    return base.height() + heights.getEntryCount();
+    return origin.height() + heights.getEntryCount();
   }
 
   synchronized HeightEntry getLastEntry() {
@@ -113,9 +138,13 @@ final class SpanIndex implements Encodable {
     if (height > getEndHeight()) {
       throw new HistoryUnavailableException("block " + height);
     }
-    return height == base.height()
-        ? base.entry()
-        : HeightEntry.decode(heights.readEntry(height - base.height() - 1));
+    SpanBase current = base;
+    if (height < current.height()) {
+      throw new BelowHorizonException("block " + height);
+    }
+    return height == current.height()
+        ? current.entry()
+        : HeightEntry.decode(heights.readEntry(height - origin.height() - 1));
   }
 
   /** Returns the index of a block's leaf in both accumulators, or none for an empty block. */
@@ -137,8 +166,15 @@ final class SpanIndex implements Encodable {
     if (index < base.entry().logSize() || index >= getLastEntry().logSize()) {
       return OptionalLong.empty();
     }
+    // The range doubles from the end, so that a recent index needs no archived entry.
+    long endHeight = getEndHeight();
+    long length = 1;
+    while (endHeight - length > base.height() && readEntry(endHeight - length).logSize() > index) {
+      endHeight -= length;
+      length *= 2;
+    }
     return OptionalLong.of(
-        new Span(base.height(), getEndHeight())
+        new Span(Math.max(base.height(), endHeight - length), endHeight)
             .findFirstHeight(height -> readEntry(height).logSize() > index));
   }
 

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.Checks;
@@ -40,7 +41,8 @@ final class SpanOutcomes {
   private final EntryFile offsets;
 
   private final AccumulatorFile nodes;
-  private final String dataFileName;
+  private final PartitionedFile data;
+  private final MerkleAccumulator originAccumulator;
   private final ChunkFile snapshotFile;
 
   /** See {@link OutcomeCheckpoint#lostLeaves}. It is its own lock, under which no I/O is done. */
@@ -49,6 +51,9 @@ final class SpanOutcomes {
   private long dataBytes;
   private boolean isSyncDue;
   private volatile @Nullable SnapshotHeader snapshot;
+
+  /** The state at the horizon, if that has replaced the base. */
+  private volatile @Nullable SpanBase prunedBase;
 
   private SpanOutcomes(
       DamageReporter reporter,
@@ -71,7 +76,8 @@ final class SpanOutcomes {
             SpanBase.getFileName(baseHeight, NODES_FILE),
             checkpoint.baseAccumulator(),
             checkpoint.accumulator());
-    this.dataFileName = SpanBase.getFileName(baseHeight, DATA_FILE);
+    this.data = new PartitionedFile(reporter, SpanBase.getFileName(baseHeight, DATA_FILE));
+    this.originAccumulator = checkpoint.baseAccumulator();
     this.snapshotFile = getFile(disk, baseHeight, SNAPSHOT_FILE);
     this.lostLeaves = checkpoint.lostLeaves();
     this.dataBytes = checkpoint.dataBytes();
@@ -87,7 +93,8 @@ final class SpanOutcomes {
   }
 
   /**
-   * Opens the files of the span at {@code baseHeight}. Returns null if nothing describes them.
+   * Opens the files of the span at {@code baseHeight}. Returns null if nothing describes them, or
+   * all are pruned.
    *
    * @param base null if the log has lost the record that started the span
    * @param isVerificationDue whether to read every leaf and repair what is damaged
@@ -96,6 +103,7 @@ final class SpanOutcomes {
       DamageReporter reporter,
       long baseHeight,
       @Nullable SpanBase base,
+      @Nullable StoredHorizon horizon,
       int indexBufferBytes,
       boolean isVerificationDue) {
     SnapshotHeader header =
@@ -136,6 +144,9 @@ final class SpanOutcomes {
     }
     SpanOutcomes outcomes = new SpanOutcomes(reporter, baseHeight, indexBufferBytes, checkpoint);
     outcomes.snapshot = header;
+    if (horizon != null && !outcomes.applyHorizon(horizon)) {
+      return null;
+    }
     if (isVerificationDue || areLossesUnknown || !outcomes.isComplete()) {
       outcomes.repairLeaves();
     }
@@ -164,12 +175,80 @@ final class SpanOutcomes {
             baseHeight,
             indexBufferBytes,
             new OutcomeCheckpoint(
-                baseHeight, baseLogSize, nodes.getBase(), accumulator, dataBytes, lostLeaves));
+                baseHeight, baseLogSize, originAccumulator, accumulator, dataBytes, lostLeaves));
     truncated.snapshot = snapshot;
+    SpanBase base = prunedBase;
+    if (base != null) {
+      truncated.pruneTo(base, data.getFirstOffset());
+    }
     truncated.isSyncDue = true;
     truncated.sync();
     truncated.truncateFiles();
     return truncated;
+  }
+
+  /** Returns whether {@code horizon} leaves any use for these files. */
+  boolean outlives(StoredHorizon horizon) {
+    return baseHeight > horizon.getHeight()
+        || baseHeight == horizon.origin().height()
+        || nodes.getLeafCount() > horizon.base().outcomeAccumulator().leafCount();
+  }
+
+  /** Gives up the leaves and the snapshot up to {@code horizon}, and returns {@link #outlives}. */
+  synchronized boolean applyHorizon(StoredHorizon horizon) {
+    boolean isKept = outlives(horizon);
+    if (baseHeight == horizon.origin().height()) {
+      pruneTo(horizon.createSpanBase(), horizon.base().firstOutcomeOffset());
+    } else if (baseHeight <= horizon.getHeight()) {
+      pruneTo(horizon.createSpanBase(), isKept ? data.getFirstOffset() : dataBytes);
+    }
+    isSyncDue &= isKept;
+    return isKept;
+  }
+
+  private void pruneTo(SpanBase base, long firstOffset) {
+    prunedBase = base;
+    long leafCount = base.outcomeAccumulator().leafCount();
+    nodes.pruneTo(base.outcomeAccumulator());
+    offsets.pruneBelow(getEntryIndex(leafCount));
+    data.pruneBelow(firstOffset);
+    dataBytes = Math.max(dataBytes, firstOffset);
+    synchronized (lostLeaves) {
+      lostLeaves.removeRange(new Span(0, leafCount));
+    }
+  }
+
+  /**
+   * Returns the lowest offset of a frame of up to {@code maxCount} leaves from {@code firstIndex}
+   * on, or of any later frame.
+   */
+  synchronized long findFirstOffset(long firstIndex, long maxCount) {
+    return LongStream.range(firstIndex, nodes.getLeafCount())
+        .limit(maxCount)
+        .map(
+            leafIndex ->
+                hasOutcomes(leafIndex)
+                    ? offsets.readEntry(getEntryIndex(leafIndex)).readLong()
+                    : data.getFirstOffset())
+        .reduce(dataBytes, Math::min);
+  }
+
+  long getFirstOffset() {
+    return data.getFirstOffset();
+  }
+
+  List<PartitionedFile> getFiles() {
+    return List.of(data, offsets.getStorage(), nodes.getFile().getStorage());
+  }
+
+  private long getEntryIndex(long leafIndex) {
+    return leafIndex - originAccumulator.leafCount();
+  }
+
+  /** Returns the height from which execution starts without the snapshot. */
+  private long getStartHeight() {
+    SpanBase base = prunedBase;
+    return base == null ? baseHeight : base.height();
   }
 
   private static ChunkFile getFile(Disk disk, long baseHeight, String kind) {
@@ -195,7 +274,7 @@ final class SpanOutcomes {
 
   long getSnapshotHeight() {
     SnapshotHeader header = snapshot;
-    return header == null ? baseHeight : header.height();
+    return Math.max(getStartHeight(), header == null ? 0 : header.height());
   }
 
   SnapshotHeader.@Nullable ResumePoint getResumePoint() {
@@ -233,7 +312,7 @@ final class SpanOutcomes {
   }
 
   synchronized void checkFileSizes() {
-    reporter.checkSize(dataFileName, dataBytes);
+    data.checkSize(dataBytes);
     getIndexFiles().forEach(EntryFile::checkSize);
   }
 
@@ -243,6 +322,9 @@ final class SpanOutcomes {
    * @param codes null if only the hash is known
    */
   synchronized void writeLeaf(long leafIndex, Hash leaf, @Nullable Bytes codes) {
+    if (leafIndex < getFirstLeafIndex()) {
+      throw new BelowHorizonException("the outcome of leaf " + leafIndex);
+    }
     if (leafIndex == nodes.getLeafCount()) {
       long offset = codes == null ? NO_OFFSET : appendFrame(codes);
       if (codes == null) {
@@ -273,21 +355,19 @@ final class SpanOutcomes {
 
   private long appendFrame(Bytes codes) {
     long offset = dataBytes;
-    reporter.checkSize(dataFileName, offset);
+    data.checkSize(offset);
     List<Bytes> parts = Frame.encode(offset, _ -> {}, List.of(codes));
-    try (DiskFile file = disk.openFile(dataFileName)) {
-      file.write(offset, parts);
-    }
+    data.write(offset, parts);
     dataBytes += Frame.countBytes(parts);
     return offset;
   }
 
   /** Reads a leaf for which {@link #hasOutcomes} holds. */
   Bytes readOutcomes(long leafIndex) {
-    long offset = offsets.readEntry(leafIndex - getFirstLeafIndex()).readLong();
+    long offset = offsets.readEntry(getEntryIndex(leafIndex)).readLong();
     Bytes codes = findFrame(offset);
     if (codes == null) {
-      throw reporter.reportDamage(dataFileName, offset);
+      throw data.reportDamage(Math.max(0, offset), 0);
     }
     return codes;
   }
@@ -313,8 +393,10 @@ final class SpanOutcomes {
     Frame frame =
         offset == NO_OFFSET || offset >= dataBytes
             ? null
-            : Frame.readHeader(disk, dataFileName, offset, offset, 0);
-    return frame == null ? null : frame.readPayload(disk, dataFileName, offset);
+            : Frame.parseHeader(data.read(offset, Frame.getHeaderBytes(0)), offset, 0);
+    return frame == null
+        ? null
+        : frame.verifyPayload(data.read(offset + Frame.getHeaderBytes(0), frame.payloadLength()));
   }
 
   private static long countFrameBytes(Bytes codes) {
@@ -326,9 +408,7 @@ final class SpanOutcomes {
     if (!isSyncDue) {
       return;
     }
-    try (DiskFile file = disk.openFile(dataFileName)) {
-      file.sync();
-    }
+    data.sync();
     getIndexFiles().forEach(EntryFile::sync);
     for (String kind : OutcomeCheckpoint.FILE_NAMES) {
       ChunkFile checkpointFile = getFile(disk, baseHeight, kind);
@@ -342,7 +422,7 @@ final class SpanOutcomes {
     return new OutcomeCheckpoint(
         baseHeight,
         baseLogSize,
-        nodes.getBase(),
+        originAccumulator,
         nodes.getLatestAccumulator(),
         dataBytes,
         lostLeaves);
@@ -359,7 +439,11 @@ final class SpanOutcomes {
   }
 
   synchronized List<Bytes> readSnapshot() {
-    List<Bytes> chunks = snapshot == null ? List.of() : snapshotFile.openChunks();
+    SnapshotHeader header = snapshot;
+    List<Bytes> chunks =
+        header == null || (prunedBase != null && header.height() <= getStartHeight())
+            ? List.of()
+            : snapshotFile.openChunks();
     return chunks.isEmpty() ? chunks : chunks.subList(1, chunks.size());
   }
 
@@ -368,11 +452,12 @@ final class SpanOutcomes {
    * marks it as lost.
    */
   private void repairLeaves() {
-    long nextOffset = 0;
-    long intactBytes = 0;
-    long logIndex = baseLogSize;
+    long nextOffset = data.getFirstOffset();
+    long intactBytes = nextOffset;
+    SpanBase base = prunedBase;
+    long logIndex = base == null ? baseLogSize : base.entry().logSize();
     for (long leafIndex = getFirstLeafIndex(); leafIndex < nodes.getLeafCount(); leafIndex++) {
-      Decoder entry = offsets.findEntry(leafIndex - getFirstLeafIndex());
+      Decoder entry = offsets.findEntry(getEntryIndex(leafIndex));
       long offset = entry == null ? nextOffset : entry.readLong();
       Bytes codes = hasOutcomes(leafIndex) ? findFrame(offset) : null;
       Hash computed =
@@ -408,7 +493,7 @@ final class SpanOutcomes {
   }
 
   private void replaceOffset(long leafIndex, long offset) {
-    offsets.replaceEntry(leafIndex - getFirstLeafIndex(), out -> out.writeLong(offset));
+    offsets.replaceEntry(getEntryIndex(leafIndex), out -> out.writeLong(offset));
   }
 
   private List<EntryFile> getIndexFiles() {
@@ -416,14 +501,11 @@ final class SpanOutcomes {
   }
 
   private boolean isComplete() {
-    return disk.getSize(dataFileName) >= dataBytes
-        && getIndexFiles().stream().allMatch(EntryFile::isComplete);
+    return data.isComplete(dataBytes) && getIndexFiles().stream().allMatch(EntryFile::isComplete);
   }
 
   private void truncateFiles() {
-    try (DiskFile file = disk.openFile(dataFileName)) {
-      file.truncate(dataBytes);
-    }
+    data.truncate(dataBytes);
     getIndexFiles().forEach(EntryFile::truncateFile);
     disk.syncDirectory();
   }

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -98,10 +100,10 @@ final class StreamIndex implements Encodable {
   OptionalLong findHeight(Head head, long sequence) {
     Entry entry = readEntry(head.newest().entryIndex());
     while (entry.firstSequence() > sequence) {
-      if (entry.previousIndex() == NO_ENTRY) {
+      if (entry.previousIndex() < file.getFirstIndex()) {
         return OptionalLong.empty();
       }
-      Entry target = entry.jumpIndex() == NO_ENTRY ? null : readEntry(entry.jumpIndex());
+      Entry target = findJumpTarget(entry);
       entry =
           target != null && target.firstSequence() > sequence
               ? target
@@ -113,18 +115,43 @@ final class StreamIndex implements Encodable {
   /** Returns the stream's next sequence after the block at {@code height}. */
   long findNextSequence(Head head, long height) {
     long nextSequence = head.nextSequence();
-    for (long entryIndex = head.newest().entryIndex(); entryIndex != NO_ENTRY; ) {
+    for (long entryIndex = head.newest().entryIndex(); entryIndex >= file.getFirstIndex(); ) {
       Entry entry = readEntry(entryIndex);
       if (entry.height() <= height) {
         break;
       }
       nextSequence = entry.firstSequence();
+      Entry target = findJumpTarget(entry);
       entryIndex =
-          entry.jumpIndex() != NO_ENTRY && readEntry(entry.jumpIndex()).height() > height
-              ? entry.jumpIndex()
-              : entry.previousIndex();
+          target != null && target.height() > height ? entry.jumpIndex() : entry.previousIndex();
     }
     return nextSequence;
+  }
+
+  /**
+   * Returns null if there is none to read. A jump only shortens a search, so it must not need the
+   * archive.
+   */
+  private @Nullable Entry findJumpTarget(Entry entry) {
+    try {
+      return entry.jumpIndex() < file.getFirstIndex() ? null : readEntry(entry.jumpIndex());
+    } catch (HistoryUnavailableException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the index of the first entry of a block above {@code height}. Any thread may call it.
+   */
+  long findFirstEntryAbove(long height) {
+    return new Span(file.getFirstIndex() - 1, file.getEntryCount() - 1)
+        .findFirstHeight(entryIndex -> readEntry(entryIndex).height() > height);
+  }
+
+  /** Gives up the entries below {@code entryIndex}, and the streams that have no later one. */
+  void pruneBelow(long entryIndex) {
+    heads.values().removeIf(head -> head.newest().entryIndex() < entryIndex);
+    file.pruneBelow(entryIndex);
   }
 
   @Override

@@ -1,17 +1,18 @@
 package org.zinnia.tierlog.storage;
 
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -28,6 +29,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * the archive starts above the first segment, as after the loss of an earlier archive, the name
  * ends with the number of its own first segment.
  *
+ * <p>Old parts of the indexes move too; see {@link ArchivedParts}.
+ *
  * <p>A sealed segment that is {@link OwnSegments foreign} reads as an empty file, in either tier.
  */
 public final class TieredDisk extends ForwardingDisk {
@@ -37,6 +40,7 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   static final String LINK_PREFIX = "archive-";
+  private static final int COPY_BYTES = 1 << 20;
 
   private static final Pattern LINK_NAME =
       Pattern.compile(LINK_PREFIX + "([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
@@ -48,6 +52,10 @@ public final class TieredDisk extends ForwardingDisk {
   private volatile @Nullable String link;
   private final FileSource tiers = new BothTiers();
   private final OwnSegments ownSegments;
+  private final ArchivedParts parts;
+  private volatile @Nullable StoredHorizon horizon;
+  private final AtomicReference<@Nullable Predicate<String>> releasedFiles =
+      new AtomicReference<>();
   private volatile ReadRunner archiveReads = Supplier::get;
 
   /** The start of the newest segment. Those below it are sealed. */
@@ -71,6 +79,8 @@ public final class TieredDisk extends ForwardingDisk {
     this.local = local;
     this.archiveOpener = archiveOpener;
     this.ownSegments = new OwnSegments(local, tiers, this::hasOtherVersion);
+    this.parts = new ArchivedParts(local);
+    this.horizon = StoredHorizon.read(local);
     refreshTiers();
     if (link != null && !isArchivePresent()) {
       String message =
@@ -91,18 +101,37 @@ public final class TieredDisk extends ForwardingDisk {
     return new TieredDisk(local, location == null ? null : location::openArchive);
   }
 
-  /** Names the segments that the archive should have, since listing years of them is slow. */
+  /** Computes the segments that the archive should have, since listing years of them is slow. */
   @Override
-  public List<String> listFiles() {
-    List<String> localNames = local.listFiles();
+  public List<Long> listSegmentStarts() {
+    List<Long> localStarts = local.listSegmentStarts();
     refreshTiers();
-    Stream<String> archivedNames =
-        Stream.iterate(
-                firstArchivedPosition,
-                start -> start < (archive == null ? firstLocalPosition : lastLocalPosition),
-                Positions::getNextSegmentStart)
-            .map(Positions::getFileName);
-    return Stream.concat(localNames.stream(), archivedNames).distinct().sorted().toList();
+    long start = getFirstArchivedPosition();
+    long end = Math.max(start, archive == null ? firstLocalPosition : lastLocalPosition);
+    List<Long> earlier = localStarts.stream().filter(other -> other < start).toList();
+    List<Long> later = localStarts.stream().filter(other -> other >= end).toList();
+    int laterIndex = earlier.size() + Positions.getSegmentNumber(end - start);
+    return new AbstractList<>() {
+      @Override
+      public Long get(int index) {
+        if (index < earlier.size()) {
+          return earlier.get(index);
+        }
+        return index < laterIndex
+            ? start + (index - earlier.size()) * Positions.getNextSegmentStart(0)
+            : later.get(index - laterIndex);
+      }
+
+      @Override
+      public int size() {
+        return laterIndex + later.size();
+      }
+    };
+  }
+
+  @Override
+  public void releaseArchivedFiles(Predicate<String> isPruned) {
+    releasedFiles.set(isPruned);
   }
 
   @Override
@@ -144,12 +173,42 @@ public final class TieredDisk extends ForwardingDisk {
         lastLocalPosition = start;
       }
     }
-    return local.openFile(name, access);
+    FilePart part = archiveOpener == null ? null : FilePart.parseName(name);
+    return part == null
+        ? local.openFile(name, access)
+        : parts.openPart(
+            part,
+            () -> {
+              restorePart(part);
+              return local.openFile(name, access);
+            });
+  }
+
+  /** Copies an archived part back, so that a repair can change it. */
+  private void restorePart(FilePart part) {
+    String name = part.getName();
+    if (!parts.hasArchivedCopy(part) || local.hasFile(name)) {
+      return;
+    }
+    long size = tiers.getSize(name);
+    String draftName = name + ".draft";
+    try (DiskFile draft = local.openFile(draftName)) {
+      draft.truncate(0);
+      for (long offset = 0; offset < size; offset += COPY_BYTES) {
+        draft.write(offset, List.of(tiers.read(name, offset, COPY_BYTES)));
+      }
+      draft.sync();
+    }
+    local.renameFile(draftName, name);
+    local.syncDirectory();
   }
 
   @Override
   public void renameFile(String source, String target) {
     local.renameFile(source, target);
+    if (StoredHorizon.parseHeight(target).isPresent()) {
+      horizon = StoredHorizon.read(local);
+    }
   }
 
   @Override
@@ -216,6 +275,26 @@ public final class TieredDisk extends ForwardingDisk {
     }
   }
 
+  ArchivedParts getParts() {
+    return parts;
+  }
+
+  @Nullable StoredHorizon getHorizon() {
+    return horizon;
+  }
+
+  /**
+   * Holds the last argument of {@link #releaseArchivedFiles} until the archiver has deleted those
+   * files.
+   */
+  AtomicReference<@Nullable Predicate<String>> getReleasedFiles() {
+    return releasedFiles;
+  }
+
+  private long getFirstArchivedPosition() {
+    return Math.max(firstArchivedPosition, StoredHorizon.getFirstPosition(horizon));
+  }
+
   Disk getLocal() {
     return local;
   }
@@ -262,14 +341,22 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   private <T> T readTier(String name, Function<FileSource, T> read, Predicate<T> isFound) {
+    boolean isSegment = Positions.isSegmentName(name);
     if (!isArchived(name)) {
       T result = read.apply(local);
-      if (isFound.test(result) || archiveOpener == null || !Positions.isSegmentName(name)) {
+      if (isFound.test(result) || archiveOpener == null) {
+        return result;
+      }
+      FilePart part = FilePart.parseName(name);
+      if (part == null && !isSegment) {
         return result;
       }
       refreshTiers();
-      if (!isArchived(name) && (archive == null || !isSealed(name) || local.hasFile(name))) {
-        return result;
+      boolean hasCopy =
+          archive != null && (part == null ? isSealed(name) : parts.hasArchivedCopy(part));
+      if (!isArchived(name) && (!hasCopy || local.hasFile(name))) {
+        // A writer may have restored the part since the first read.
+        return part == null ? result : read.apply(local);
       }
     }
     FastReads.checkSlowReadAllowed();
@@ -277,7 +364,10 @@ public final class TieredDisk extends ForwardingDisk {
     try {
       T result = archiveReads.runRead(() -> read.apply(Objects.requireNonNull(archive)));
       if (isFound.test(result)
-          || archiveReads.runRead(() -> isArchivePresent(Positions.parseSegmentStart(name) + 1))) {
+          || archiveReads.runRead(
+              () ->
+                  isArchivePresent(
+                      isSegment ? Positions.parseSegmentStart(name) + 1 : Long.MAX_VALUE))) {
         return result;
       }
       throw HistoryUnavailableException.createForArchive(archive + " has no segments");
@@ -312,13 +402,14 @@ public final class TieredDisk extends ForwardingDisk {
    */
   private boolean isArchivePresent(long endPosition) {
     Archive current = archive;
-    return Math.max(endPosition, firstLocalPosition) <= firstArchivedPosition
+    return Math.max(endPosition, firstLocalPosition) <= getFirstArchivedPosition()
         || (current != null && current.isPresent());
   }
 
   /** Catches up with another process that archives. */
   synchronized void refreshTiers() {
     List<String> names = local.listFiles();
+    parts.readMarkers(names);
     lastLocalPosition =
         Positions.listSegmentStarts(local, names).stream().reduce(lastLocalPosition, Math::max);
     Matcher match =

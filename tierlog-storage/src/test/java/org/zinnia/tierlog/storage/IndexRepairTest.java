@@ -79,7 +79,7 @@ class IndexRepairTest {
   @Test
   void replaysTheWholeLogIfTheHistoryIsNotThatOfTheLog() {
     List<IndexCheckpoint> history =
-        IndexHistory.readCheckpoints(disk, IndexCheckpoint.read(disk).position()).toList();
+        IndexHistory.readCheckpoints(disk, 0, IndexCheckpoint.read(disk).position()).toList();
     new IndexHistory(disk, 0)
         .writeCheckpoint(
             new IndexCheckpoint(history.getLast().position(), history.getFirst().encodedState()));

@@ -25,7 +25,7 @@ public record SnapshotManifest(
     MerkleAccumulator logAccumulator,
     long byteCount)
     implements Encodable {
-  static SnapshotManifest decode(Decoder in) {
+  public static SnapshotManifest decode(Decoder in) {
     return new SnapshotManifest(
         OrderCertificate.decode(in),
         StateSummary.decode(in),

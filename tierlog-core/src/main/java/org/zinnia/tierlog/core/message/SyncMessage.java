@@ -2,6 +2,8 @@ package org.zinnia.tierlog.core.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BasePage;
+import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -192,6 +194,16 @@ public sealed interface SyncMessage extends Encodable {
    * Answers an {@link OrphansRequest}. A {@link ListedBatchRequest} of any height gets each batch.
    */
   record Orphans(List<ProposalRef> batches) implements SyncMessage {}
+
+  /**
+   * Asks for the receiver's horizon if {@code height} is 0, and otherwise for a page of the state
+   * there.
+   */
+  record BaseRequest(long height, long cursor) implements Request {}
+
+  /** Answers {@code request} with what it asks for, if the sender has that. */
+  record BaseAnswer(BaseRequest request, @Nullable Horizon horizon, @Nullable BasePage page)
+      implements SyncMessage {}
 
   /** A run, and whether the sender has the batch with its bundle. */
   record OfferedRun(Run run, boolean hasBatch) {}

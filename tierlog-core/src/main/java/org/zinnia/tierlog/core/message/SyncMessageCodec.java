@@ -16,6 +16,8 @@ import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
+import org.zinnia.tierlog.core.port.BasePage;
+import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -48,6 +50,8 @@ final class SyncMessageCodec {
   private static final int CODES = 17;
   private static final int ORPHANS_REQUEST = 18;
   private static final int ORPHANS = 19;
+  private static final int BASE_REQUEST = 20;
+  private static final int BASE_ANSWER = 21;
 
   private SyncMessageCodec() {}
 
@@ -93,6 +97,11 @@ final class SyncMessageCodec {
               .writeLong(m.nextOutcomesIndex());
       case SyncMessage.OrphansRequest _ -> out.writeByte(ORPHANS_REQUEST);
       case SyncMessage.Orphans m -> out.writeByte(ORPHANS).writeList(m.batches());
+      case SyncMessage.BaseRequest m -> writeFields(out.writeByte(BASE_REQUEST), m);
+      case SyncMessage.BaseAnswer m ->
+          writeFields(out.writeByte(BASE_ANSWER), m.request())
+              .writeOptional(m.horizon())
+              .writeOptional(m.page());
       case HashedBatch m -> encode(m.batch(), out);
       case BatchesEnd m -> writeFields(out.writeByte(BATCHES_END), m.request());
     }
@@ -131,6 +140,12 @@ final class SyncMessageCodec {
               in.readList(Runs.MAX_BATCHES, ProposalRef::decode));
       case LISTED_BATCH_REQUEST ->
           new SyncMessage.ListedBatchRequest(in.readLong(), ProposalRef.decode(in));
+      case BASE_REQUEST -> readBaseRequest(in);
+      case BASE_ANSWER ->
+          new SyncMessage.BaseAnswer(
+              readBaseRequest(in),
+              in.readOptional(Horizon::decode),
+              in.readOptional(BasePage::decode));
       case ORPHANS_REQUEST -> new SyncMessage.OrphansRequest();
       case ORPHANS -> new SyncMessage.Orphans(in.readList(Runs.MAX_BATCHES, ProposalRef::decode));
       case CODES_REQUEST -> readCodesRequest(in);
@@ -196,5 +211,13 @@ final class SyncMessageCodec {
 
   private static BatchesRequest readBatchesRequest(Decoder in) {
     return new BatchesRequest(in.readLong(), in.readInt(), ProposalRef.decode(in), in.readLong());
+  }
+
+  private static SyncMessage.BaseRequest readBaseRequest(Decoder in) {
+    return new SyncMessage.BaseRequest(in.readLong(), in.readLong());
+  }
+
+  private static Encoder writeFields(Encoder out, SyncMessage.BaseRequest request) {
+    return out.writeLong(request.height()).writeLong(request.cursor());
   }
 }

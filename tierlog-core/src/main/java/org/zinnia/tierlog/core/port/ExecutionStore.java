@@ -67,6 +67,8 @@ public interface ExecutionStore {
   /** Starts the download of a state of about {@code byteCount} bytes, and ends any earlier one. */
   ChunkSink openStateDownload(long height, long byteCount);
 
+  RetentionStore getRetention();
+
   /** Makes all recorded outcomes durable. */
   void syncOutcomes();
 
@@ -79,6 +81,9 @@ public interface ExecutionStore {
   /** Returns false for a span from a {@link SpanStart}. */
   boolean hasBaseState(long baseHeight);
 
-  /** Returns the chunks of the {@link CertifiedSnapshot} that started a span above the genesis. */
+  /**
+   * Returns the chunks of the {@link CertifiedSnapshot} that started a span above the genesis, or
+   * of the state at the horizon.
+   */
   List<Bytes> readBaseState(long baseHeight);
 }

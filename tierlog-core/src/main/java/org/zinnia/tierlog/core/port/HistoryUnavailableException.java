@@ -2,9 +2,10 @@ package org.zinnia.tierlog.core.port;
 
 /**
  * A read needs history that lies in a gap between two {@link Span}s, or is damaged, or is in an
- * archive that cannot be read. The data exists, and another replica can serve it.
+ * archive that cannot be read. Another replica may serve the data.
  */
-public final class HistoryUnavailableException extends RuntimeException {
+public sealed class HistoryUnavailableException extends RuntimeException
+    permits BelowHorizonException {
   private static final long serialVersionUID = 1;
 
   /** Names the missing data by {@code description}, such as "block 7". */
@@ -12,7 +13,7 @@ public final class HistoryUnavailableException extends RuntimeException {
     this("this replica has not backfilled ", description + " yet");
   }
 
-  private HistoryUnavailableException(String subject, String detail) {
+  HistoryUnavailableException(String subject, String detail) {
     super(subject + detail);
   }
 

@@ -24,8 +24,16 @@ public interface LogStore {
 
   BatchRecord readBatch(long position);
 
-  /** Returns the spans in ascending order. The last one ends at the committed height. */
+  /**
+   * Returns the spans in ascending order. The first one starts at the horizon, and the last one
+   * ends at the committed height.
+   */
   List<Span> getSpans();
+
+  /** Returns the height of the last pruned block, or 0. */
+  default long getHorizonHeight() {
+    return getSpans().getFirst().baseHeight();
+  }
 
   /** Returns the greatest height up to which the store has every block above {@code height}. */
   default long getContiguousHeight(long height) {

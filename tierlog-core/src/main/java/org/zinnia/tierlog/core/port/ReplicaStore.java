@@ -21,6 +21,8 @@ public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
 
   OutcomeTransfer getOutcomeTransfer();
 
+  RetentionStore getRetention();
+
   /** Returns the state that the block after {@code height} extends. */
   LogTip readTip(long height);
 

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -180,7 +181,11 @@ public final class ProofBuilder {
 
   /** A missing block counts as the next intact one, so it fails only a search that ends at it. */
   private boolean isLater(long height, long timeMs) {
-    return height > 0 && log.readNextBlock(height).getCheckpoint().timestampMs() > timeMs;
+    return height > 0
+        && readAboveHorizon(Math.max(height, log.getHorizonHeight()), log::readNextBlock)
+                .getCheckpoint()
+                .timestampMs()
+            > timeMs;
   }
 
   private BlockBoundsProof proveBounds(long height) {
@@ -193,8 +198,19 @@ public final class ProofBuilder {
       return proveCheckpoint(height, next -> blocks.getBlock(next).getBlock());
     } catch (HistoryUnavailableException _) {
       // A certificate may have been copied from a peer since its block was cached.
-      return proveCheckpoint(height, log::readBlock);
+      return proveCheckpoint(height, next -> readAboveHorizon(next, log::readBlock));
     }
+  }
+
+  /**
+   * Also returns the block at the horizon, without its batches, since it bounds the first retained
+   * one.
+   */
+  private CommittedBlock readAboveHorizon(long height, LongFunction<CommittedBlock> reader) {
+    Horizon horizon = executionStore.getRetention().findHorizon();
+    return horizon != null && horizon.getHeight() == height
+        ? CommittedBlock.createFromProposal(horizon.base().block())
+        : reader.apply(height);
   }
 
   private static CheckpointProof proveCheckpoint(long height, LongFunction<CommittedBlock> reader) {

@@ -77,6 +77,11 @@ final class CheckCommand {
     }
 
     @Override
+    public long readFirstIndex() throws IOException {
+      return logs.readFirstIndex();
+    }
+
+    @Override
     public boolean isRemote(int member) {
       return logs.isRemote(member);
     }

@@ -72,6 +72,9 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Also empty and restore any number of data directories.")
   boolean hasDiskLoss;
 
+  @Option(names = "--retention", description = "Also prune history that is a few seconds old.")
+  boolean hasRetention;
+
   @Option(
       names = "--threads",
       paramLabel = "T",
@@ -97,7 +100,8 @@ final class SimulateCommand implements Callable<Integer> {
             committeeCount,
             networkFile == null ? null : NetworkProfile.readFile(networkFile),
             hasGovernance,
-            hasDiskLoss);
+            hasDiskLoss,
+            hasRetention);
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null, loadApplication())
             .runSeeds(
@@ -156,7 +160,7 @@ final class SimulateCommand implements Callable<Integer> {
         committeeCount == null ? "" : " --committees " + committeeCount,
         networkFile == null ? "" : " --network " + networkFile,
         hasGovernance ? " --governance" : "",
-        hasDiskLoss ? " --disk-loss" : "",
+        (hasDiskLoss ? " --disk-loss" : "") + (hasRetention ? " --retention" : ""),
         applicationOptions.formatOptions());
   }
 

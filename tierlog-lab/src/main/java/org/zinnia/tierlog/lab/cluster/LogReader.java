@@ -3,17 +3,18 @@ package org.zinnia.tierlog.lab.cluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.client.EvidenceFile;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /** Reads a replica's committed log from its own disk, whether or not the replica is running. */
@@ -46,20 +47,40 @@ public final class LogReader {
   }
 
   /**
-   * Passes on, by index, every instruction that was committed at the call, up to the first block
-   * that the replica has yet to backfill. Throws on damage.
+   * Passes on, by index, every instruction that was committed and not pruned at the call, up to the
+   * first block that the replica has yet to backfill. Throws on damage.
    *
    * @return the blocks that the replica holds above that gap
    */
   public static List<BlockRange> readLog(LabDirectory lab, int member, Consumer<LogEntry> consumer)
       throws IOException {
+    List<BlockRange> ranges = listRanges(lab, member);
+    ranges.getFirst().readEntries(consumer);
+    return ranges.subList(1, ranges.size());
+  }
+
+  /**
+   * Returns the blocks from the replica's horizon to its first gap, which may be none, and then
+   * those above that gap.
+   */
+  public static List<BlockRange> listRanges(LabDirectory lab, int member) throws IOException {
     LogStore store = openLog(lab, member);
-    long prefixHeight = store.getContiguousHeight(0);
-    new BlockRange(store, 1, prefixHeight).readEntries(consumer);
-    return store.getSpans().stream()
-        .filter(span -> span.baseHeight() > prefixHeight && span.endHeight() > span.baseHeight())
-        .map(span -> new BlockRange(store, span.baseHeight() + 1, span.endHeight()))
+    long prefixHeight = store.getContiguousHeight(store.getHorizonHeight());
+    return Stream.concat(
+            Stream.of(new BlockRange(store, store.getHorizonHeight() + 1, prefixHeight)),
+            store.getSpans().stream()
+                .filter(
+                    span ->
+                        span.baseHeight() > prefixHeight && span.endHeight() > span.baseHeight())
+                .map(span -> new BlockRange(store, span.baseHeight() + 1, span.endHeight())))
         .toList();
+  }
+
+  /** Returns the first index above the replica's horizon. */
+  public static long readFirstIndex(LabDirectory lab, int member) throws IOException {
+    Horizon horizon =
+        SegmentStore.findHorizon(new FileDisk(lab.getReplica(member).findDataDirectory()));
+    return horizon == null ? 0 : horizon.base().summary().logSize();
   }
 
   /** Returns each piece of evidence that a block below the first gap records, in log order. */
@@ -70,16 +91,16 @@ public final class LogReader {
   /** Does the same for an open log. */
   public static List<EvidenceFile> collectEvidence(LogStore store, Hash clusterId) {
     List<EvidenceFile> files = new ArrayList<>();
-    List<OrderCertificate> boundaries = new ArrayList<>();
-    long lastHeight = store.getContiguousHeight(0);
-    for (long height = 1; height <= lastHeight; height++) {
+    long lastHeight = store.getContiguousHeight(store.getHorizonHeight());
+    for (long height = store.getHorizonHeight() + 1; height <= lastHeight; height++) {
       CommittedBlock block = store.readBlock(height);
       LaneEvidence evidence = block.proposal().getBlock().evidence();
       if (evidence != null) {
-        files.add(new EvidenceFile(clusterId, evidence, boundaries));
-      }
-      if (block.getCheckpoint().isBoundary()) {
-        boundaries.add(Objects.requireNonNull(block.getOrderCertificate()));
+        files.add(
+            new EvidenceFile(
+                clusterId,
+                evidence,
+                store.getBoundaries().subList(0, (int) block.getCheckpoint().epoch())));
       }
     }
     return files;

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 public final class HistoryChecker implements AutoCloseable {
   private static final int MAX_FAULTS = 10_000;
   private static final int MAX_EPOCHS = 100_000;
+  private static final int MAX_MERGE_ATTEMPTS = 8;
 
   private final int memberCount;
 
@@ -28,7 +29,7 @@ public final class HistoryChecker implements AutoCloseable {
   private final SubmitTable submits = new SubmitTable(violations);
   private final ReadChecker reads = new ReadChecker(violations);
   private final OrderChecker order = new OrderChecker(violations);
-  private final MergedLog log = new MergedLog(violations);
+  private MergedLog log = new MergedLog();
   private final List<HistoryEvent.Fault> faults = new ArrayList<>();
   private final SortedMap<Long, HistoryEvent.EpochStart> epochsByNumber = new TreeMap<>();
   private long extendedDeadlineCount;
@@ -75,7 +76,7 @@ public final class HistoryChecker implements AutoCloseable {
     }
   }
 
-  private CheckReport checkPromises(LogSource logs) {
+  private CheckReport checkPromises(LogSource logs) throws IOException {
     FaultTimeline timeline = new FaultTimeline(faults, epochsByNumber.values());
     Set<Integer> liars = timeline.findLiars();
     List<Integer> members = IntStream.range(0, memberCount).boxed().toList();
@@ -86,8 +87,14 @@ public final class HistoryChecker implements AutoCloseable {
     Checks.checkArgument(
         !honestMembers.isEmpty(),
         "every replica on this host is a liar in this history; check it on a host with an honest one");
-    log.mergeLogs(logs, honestMembers, timeline.findMembersWithDamagedDisks());
+    mergeLogs(logs, honestMembers, timeline.findMembersWithDamagedDisks());
     List<String> notes = new ArrayList<>(log.getNotes());
+    if (log.getFirstIndex() > 0) {
+      notes.add(
+          "the logs are pruned below index "
+              + log.getFirstIndex()
+              + ", where receipts and reads were compared only with each other");
+    }
     int remoteCount = (int) members.stream().filter(logs::isRemote).count();
     if (remoteCount > 0) {
       notes.add("the logs of " + remoteCount + " replicas are on other hosts and were not checked");
@@ -119,6 +126,27 @@ public final class HistoryChecker implements AutoCloseable {
         notes);
   }
 
+  /**
+   * A replica that prunes while it is read seems to lack entries, so such a failure of pruned logs
+   * counts only if it persists.
+   */
+  private void mergeLogs(LogSource logs, List<Integer> members, Set<Integer> damagedMembers)
+      throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      log.mergeLogs(logs, members, damagedMembers);
+      if (log.getFindings().isEmpty()
+          || attempt == MAX_MERGE_ATTEMPTS
+          || log.getFindings().stream().anyMatch(MergedLog.Finding::isConflict)
+          || logs.readFirstIndex() == 0) {
+        break;
+      }
+      log.close();
+      log = new MergedLog();
+    }
+    log.getFindings()
+        .forEach(finding -> violations.addViolation(finding.promise(), "%s", finding.message()));
+  }
+
   private void checkReceipt(Submit submit, long line, int requiredLogCount, long replicatedSize) {
     InstructionId id = submit.id();
     if (id == null) {
@@ -131,6 +159,7 @@ public final class HistoryChecker implements AutoCloseable {
     }
     long index = completion.index();
     LogSource.Entry expected = new LogSource.Entry(index, id, submit.payloadHash());
+    log.addPrunedEntry(expected);
     LogSource.Entry actual = log.getEntry(index);
     if (!expected.equals(actual)) {
       violations.addViolation(

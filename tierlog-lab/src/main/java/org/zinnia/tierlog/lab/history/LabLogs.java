@@ -10,6 +10,18 @@ import org.zinnia.tierlog.lab.cluster.LogReader;
 
 /** The logs in a lab's data directories, whether their replicas run or not. */
 public record LabLogs(LabDirectory lab) implements LogSource {
+
+  @Override
+  public long readFirstIndex() throws IOException {
+    long firstIndex = 0;
+    for (int member : lab.getMembers()) {
+      if (lab.getReplica(member).isLocal()) {
+        firstIndex = Math.max(firstIndex, LogReader.readFirstIndex(lab, member));
+      }
+    }
+    return firstIndex;
+  }
+
   @Override
   public boolean isRemote(int member) {
     return lab.hasSeveralHosts() && !lab.getReplica(member).isLocal();

@@ -29,4 +29,9 @@ public interface LogSource {
   default boolean isRemote(int member) {
     return false;
   }
+
+  /** Returns the lowest index that no replica has pruned. */
+  default long readFirstIndex() throws IOException {
+    return 0;
+  }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.history;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,18 +26,24 @@ final class MergedLog implements AutoCloseable {
   private static final int PAYLOAD_HASH = 3;
 
   private final MappedTable rows = new MappedTable(PAYLOAD_HASH + MappedTable.HASH_COLUMNS);
-  private final Violations violations;
+  private final List<Finding> findings = Collections.synchronizedList(new ArrayList<>());
 
   /** By index: how many more logs hold that index than the one before it. */
-  private final NavigableMap<Long, Integer> copyCountChanges = new TreeMap<>(Map.of(0L, 0));
+  private final NavigableMap<Long, Integer> copyCountChanges = new TreeMap<>();
 
   private final List<String> notes = new ArrayList<>();
 
   /** Rows below it are immutable, and the volatile write publishes them. */
   private volatile long size;
 
-  MergedLog(Violations violations) {
-    this.violations = violations;
+  /** The rows below it are pruned, and hold only what receipts have stated. */
+  private long firstIndex;
+
+  /** A violation. It is a conflict if a log has a wrong entry, and does not only lack one. */
+  record Finding(Promise promise, boolean isConflict, String message) {}
+
+  List<Finding> getFindings() {
+    return findings;
   }
 
   /**
@@ -44,9 +51,12 @@ final class MergedLog implements AutoCloseable {
    *
    * @param damagedMembers those whose disks a fault has altered, so that a read error is expected
    */
-  void mergeLogs(LogSource source, List<Integer> members, Set<Integer> damagedMembers) {
+  void mergeLogs(LogSource source, List<Integer> members, Set<Integer> damagedMembers)
+      throws IOException {
+    firstIndex = source.readFirstIndex();
+    size = firstIndex;
     List<LogComparison> comparisons = new ArrayList<>();
-    members.forEach(member -> comparisons.add(new LogComparison(member, 0)));
+    members.forEach(member -> comparisons.add(new LogComparison(member, firstIndex)));
     comparisons.parallelStream().forEach(comparison -> comparison.compareLog(source));
     comparisons.addAll(mergeRangesAboveGaps(comparisons));
     for (LogComparison comparison : comparisons) {
@@ -62,7 +72,7 @@ final class MergedLog implements AutoCloseable {
       if (damagedMembers.contains(comparison.member)) {
         notes.add(message);
       } else {
-        violations.addViolation(Promise.P1, "%s", message);
+        findings.add(new Finding(Promise.P1, /* isConflict= */ false, message));
       }
     }
   }
@@ -91,6 +101,26 @@ final class MergedLog implements AutoCloseable {
       }
     }
     return comparisons;
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /**
+   * Stores a receipt's entry if its index is pruned and still free, so that later receipts and
+   * reads are compared with it.
+   */
+  void addPrunedEntry(LogSource.Entry entry) {
+    if (entry.index() < firstIndex && getEntry(entry.index()) == null) {
+      setEntry(entry);
+    }
+  }
+
+  private void setEntry(LogSource.Entry entry) {
+    rows.setLong(entry.index(), STREAM_CODE, StreamCodes.encodeStream(entry.id()));
+    rows.setLong(entry.index(), SEQUENCE, entry.id().sequence());
+    rows.setHash(entry.index(), PAYLOAD_HASH, entry.payloadHash());
   }
 
   long getSize() {
@@ -136,9 +166,7 @@ final class MergedLog implements AutoCloseable {
       for (long row = size; row <= index; row++) {
         rows.setLong(row, SOURCE_MEMBER, member);
       }
-      rows.setLong(index, STREAM_CODE, StreamCodes.encodeStream(entry.id()));
-      rows.setLong(index, SEQUENCE, entry.id().sequence());
-      rows.setHash(index, PAYLOAD_HASH, entry.payloadHash());
+      setEntry(entry);
       size = index + 1;
     }
   }
@@ -162,8 +190,8 @@ final class MergedLog implements AutoCloseable {
 
     LogComparison(int member, long firstIndex) {
       this.member = member;
-      this.firstIndex = firstIndex;
-      this.prefixSize = firstIndex;
+      this.firstIndex = Math.max(firstIndex, getFirstIndex());
+      this.prefixSize = this.firstIndex;
     }
 
     void compareLog(LogSource source) {
@@ -176,17 +204,17 @@ final class MergedLog implements AutoCloseable {
 
     @Override
     public void accept(LogSource.Entry entry) {
-      if (hasDiverged) {
+      if (hasDiverged || entry.index() < getFirstIndex()) {
         return;
       }
       if (entry.index() < prefixSize) {
         hasDiverged = true;
-        violations.addViolation(
-            Promise.P2,
-            "member %d lists index %d after index %d",
-            member,
-            entry.index(),
-            prefixSize - 1);
+        findings.add(
+            new Finding(
+                Promise.P2,
+                /* isConflict= */ true,
+                "member %d lists index %d after index %d"
+                    .formatted(member, entry.index(), prefixSize - 1)));
         return;
       }
       if (entry.index() >= size) {
@@ -204,14 +232,17 @@ final class MergedLog implements AutoCloseable {
         return;
       }
       hasDiverged = true;
-      violations.addViolation(
-          Promise.P2,
-          "at index %d, member %d holds %s, but member %d holds %s",
-          prefixSize,
-          member,
-          describeEntry(entry),
-          rows.getLong(prefixSize, SOURCE_MEMBER),
-          describeEntry(expected));
+      findings.add(
+          new Finding(
+              Promise.P2,
+              entry != null && expected != null,
+              "at index %d, member %d holds %s, but member %d holds %s"
+                  .formatted(
+                      prefixSize,
+                      member,
+                      describeEntry(entry),
+                      rows.getLong(prefixSize, SOURCE_MEMBER),
+                      describeEntry(expected))));
     }
   }
 }

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.lab.history;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.lab.table.MappedTable;
 
@@ -46,6 +48,7 @@ final class OrderChecker implements AutoCloseable {
   void checkLog(MergedLog log, SubmitTable submits) {
     extendObservationsToPrefixes();
     Map<Integer, Long> nextSequences = new HashMap<>();
+    Set<Integer> retainedStreams = new HashSet<>();
     for (long index = 0; index < log.getSize(); index++) {
       LogSource.Entry entry = log.getEntry(index);
       if (entry == null) {
@@ -54,7 +57,13 @@ final class OrderChecker implements AutoCloseable {
       Long nextSequence =
           nextSequences.put(StreamCodes.encodeStream(entry.id()), entry.id().sequence() + 1);
       long expectedSequence = nextSequence == null ? 0 : nextSequence;
-      if (entry.id().sequence() != expectedSequence) {
+      // Up to a stream's first retained entry, only those with a receipt are known.
+      boolean maySkip =
+          log.getFirstIndex() > 0
+              && (index < log.getFirstIndex()
+                  || retainedStreams.add(StreamCodes.encodeStream(entry.id())));
+      if (entry.id().sequence() < expectedSequence
+          || (entry.id().sequence() > expectedSequence && !maySkip)) {
         violations.addViolation(
             Promise.P1,
             "index %d holds %s, but the stream's next sequence was %d",

@@ -83,7 +83,7 @@ final class ReadChecker implements AutoCloseable {
 
   private void checkEntry(MergedLog log, long line, long index, Hash payloadHash) {
     LogSource.Entry entry = log.getEntry(index);
-    if (entry == null || !entry.payloadHash().equals(payloadHash)) {
+    if (entry == null ? index >= log.getFirstIndex() : !entry.payloadHash().equals(payloadHash)) {
       violations.addViolation(
           Promise.P3,
           "line %d: the read returned payload_sha256 %s at index %d, where the log holds %s",

@@ -41,14 +41,32 @@ public record Scenario(
    *
    * @param hasGovernance whether the configuration changes at random during the faults
    * @param hasDiskLoss whether any number of data directories are emptied or restored
+   * @param hasRetention whether replicas prune history that is a few seconds old
    */
   public record Overrides(
       @Nullable Integer memberCount,
       @Nullable Integer committeeCount,
       @Nullable NetworkProfile network,
       boolean hasGovernance,
-      boolean hasDiskLoss) {
+      boolean hasDiskLoss,
+      boolean hasRetention) {
     public static final Overrides NONE = new Overrides(null, null, null, false, false);
+
+    /** Creates overrides for clusters that keep all history. */
+    public Overrides(
+        @Nullable Integer memberCount,
+        @Nullable Integer committeeCount,
+        @Nullable NetworkProfile network,
+        boolean hasGovernance,
+        boolean hasDiskLoss) {
+      this(
+          memberCount,
+          committeeCount,
+          network,
+          hasGovernance,
+          hasDiskLoss,
+          /* hasRetention= */ false);
+    }
 
     public Overrides {
       if (memberCount != null) {
@@ -95,6 +113,7 @@ public record Scenario(
 
   private static final int HUNG_DISK_REMAINDER = 7;
   private static final int LONG_RUN_FACTOR = 8;
+  private static final long MIN_RETENTION_TIMEOUTS = 4;
   private static final int LATER_MEMBER_COUNT = 3;
 
   public static Scenario draw(long seed, Overrides overrides) {
@@ -122,11 +141,24 @@ public record Scenario(
                   sync.stateRangeBytes(),
                   HEAVY_BACKFILL_BYTES_PER_SECOND));
     }
+    if (hasSmallWindow) {
+      cluster = cluster.withSmallestLaneWindow();
+    }
+    if (overrides.hasRetention()) {
+      long retentionS =
+          Math.ceilDiv(
+              (MIN_RETENTION_TIMEOUTS << Math.floorMod(seed, 3))
+                  * cluster.parameters().blockTimeoutMs(),
+              1000);
+      cluster =
+          cluster
+              .withParameters(cluster.parameters().withRetentionS(retentionS))
+              .withStoreOptions(StoreOptions.TINY);
+    }
     Scenario scenario =
         new Scenario(
             seed,
-            (hasSmallWindow ? cluster.withSmallestLaneWindow() : cluster)
-                .withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0),
+            cluster.withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0),
             clientCount,
             isHeavy ? 60 : pickValue(random, List.of(60, 200, 200, 1500)),
             isHeavy ? LARGE_ATTACHMENT_BYTES / (hasSmallWindow ? clientCount : 1) : 0,

@@ -10,11 +10,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.port.BlockSource;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.OrderedBlock;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
@@ -22,6 +24,7 @@ import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.execution.ExecutionState;
+import org.zinnia.tierlog.execution.StateHeader;
 import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.ordering.block.LogState;
 import org.zinnia.tierlog.ordering.block.Sequencer;
@@ -38,6 +41,8 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /**
  * Recomputes a log from its batches and compares it with what quorums have certified: each block's
@@ -75,6 +80,9 @@ public final class Auditor {
   private Checkpoint verified = Checkpoint.GENESIS;
   private @Nullable Checkpoint missingCheckpoint;
   private long byteCount;
+
+  /** The height of the base snapshot from which this audit has started, or 0. */
+  private long baseHeight;
 
   /**
    * Creates an auditor of the empty log. {@code machine} must be in its genesis state.
@@ -116,6 +124,48 @@ public final class Auditor {
   }
 
   /**
+   * Starts at the horizon of a pruned log, unless an earlier audit has passed it.
+   *
+   * @throws IllegalArgumentException if that audit has ended below the horizon
+   * @throws IllegalStateException if the horizon is not proven, or its state is not the certified
+   *     one
+   */
+  public void startFrom(PrunedStart start) {
+    SnapshotManifest base = start.horizon().base();
+    if (lastState != null) {
+      Checks.checkArgument(
+          getFirstHeight() > base.getHeight(),
+          "the earlier audit ended at block %d, and the source is pruned up to block %d. Use another source, or a new state file to skip the blocks in between",
+          getFirstHeight(),
+          base.getHeight());
+      return;
+    }
+    try {
+      EpochChain epochs = start.verifyHorizon(firstEpoch);
+      Epoch epoch = epochs.getEpochAfter(base.getHeight());
+      List<Bytes> chunks = start.stateReader().get();
+      Checks.checkArgument(!chunks.isEmpty(), "its state is damaged or missing");
+      var _ = new StateHeader(base.summary(), chunks.getFirst());
+      counters.advance(state.restoreChunks(chunks, epoch.getConfiguration()));
+      epochs
+          .getBoundaries(epoch.getNumber())
+          .forEach(boundary -> boundaries.add(boundary.checkpoint()));
+      end =
+          EpochStart.createAtTip(
+              epoch,
+              new LogTip(
+                  CommittedBlock.createFromProposal(base.block()), Map.of(), base.logAccumulator()),
+              List.of());
+    } catch (InvalidProofException | DecodeException | IllegalArgumentException e) {
+      throw new IllegalStateException(
+          "the horizon at height " + base.getHeight() + " is invalid: " + e.getMessage(), e);
+    }
+    baseHeight = base.getHeight();
+    execution.startFrom(base.summary());
+    verified = base.block().getBlock().checkpoint();
+  }
+
+  /**
    * Requires the source to contain {@code checkpoint}, which is later than any earlier audit. Its
    * height alone proves nothing, since a recovery plan reuses the heights of the blocks that it
    * discards.
@@ -126,7 +176,7 @@ public final class Auditor {
 
   /** Returns the height at which the source of {@link #auditLog} must start. */
   public long getFirstHeight() {
-    return lastState == null ? 1 : lastState.block().getHeight();
+    return lastState == null ? baseHeight + 1 : lastState.block().getHeight();
   }
 
   /** Returns the state after a recent verified block, or null before there is one. */
@@ -355,7 +405,9 @@ public final class Auditor {
             };
     long height = checkpoint.executedHeight();
     boolean isResumable =
-        block.certificate() != null && block.getHeight() - height <= MAX_RESUMABLE_LAG_BLOCKS;
+        block.getCheckpoint().executedHeight() >= baseHeight
+            && block.certificate() != null
+            && block.getHeight() - height <= MAX_RESUMABLE_LAG_BLOCKS;
     checkCondition(
         execution.addBlock(
             block, runs, isResumable ? () -> captureState(block, log.accumulator()) : null),

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
+import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
  * Executes each audited block once a later checkpoint certifies its state. Until then, a {@link
@@ -34,8 +35,17 @@ final class CertifiedExecution {
   /** The digests that the last executed block, or a later one, may certify, by height. */
   private final NavigableMap<Long, Hash> stateDigests = new TreeMap<>();
 
+  /** The first blocks above a base snapshot certify earlier states, which are pruned. */
+  private long baseHeight;
+
   CertifiedExecution(ExecutionState state) {
     this.state = state;
+  }
+
+  /** Reports that the state has been restored from the base snapshot with {@code summary}. */
+  void startFrom(StateSummary summary) {
+    baseHeight = summary.block().height();
+    stateDigests.put(baseHeight, summary.computeDigest());
   }
 
   NavigableMap<Long, Hash> getStateDigests() {
@@ -61,7 +71,9 @@ final class CertifiedExecution {
     while (!pendingBlocks.isEmpty() && pendingBlocks.getFirst().ref().height() <= height) {
       executeBlock(pendingBlocks.removeFirst());
     }
-    return height == 0 || checkpoint.stateDigest().equals(stateDigests.get(height));
+    return height == 0
+        || height < baseHeight
+        || checkpoint.stateDigest().equals(stateDigests.get(height));
   }
 
   private void executeBlock(PendingBlock block) {

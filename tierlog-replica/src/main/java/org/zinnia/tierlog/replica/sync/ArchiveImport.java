@@ -2,19 +2,32 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import org.zinnia.tierlog.core.message.SnapshotManifest;
+import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommitReader;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.execution.ExecutionState;
+import org.zinnia.tierlog.execution.StateHeader;
+import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /**
  * Backfills a stopped replica's store from an archive, which it trusts no more than a peer. A
- * {@link SpanExtender} verifies each block and batch, and writes the store's own records. No
- * snapshot, run, Merkle node or safety state of the archive is used.
+ * {@link SpanExtender} verifies each block and batch, and writes the store's own records. No run,
+ * Merkle node or safety state of the archive is used, and no snapshot but the certified one at its
+ * horizon.
  */
 public final class ArchiveImport {
   /** A range's first block that the archive did not supply in a valid form. */
@@ -83,6 +96,53 @@ public final class ArchiveImport {
     }
     syncStore();
     return failures;
+  }
+
+  /**
+   * Moves the store's horizon to that of a pruned archive, if the store lacks the block there and
+   * may have it.
+   *
+   * @param machine checks the state
+   */
+  public Optional<Failure> importHorizon(PrunedStart start, StateMachine machine) {
+    SnapshotManifest base = start.horizon().base();
+    long height = base.getHeight();
+    boolean isAboveLog = height > store.getCommittedHeight();
+    if (isAboveLog
+        ? !isDiskUntrusted()
+        : store.listGaps().stream().noneMatch(gap -> gap.containsHeight(height))) {
+      return Optional.empty();
+    }
+    try {
+      EpochChain epochs = start.verifyHorizon(storeEpochs.getEpoch(0));
+      Checks.checkArgument(
+          !clusterEpochs.isDiscarded(start.horizon().expiry().certificate())
+              && store.getBoundaries().stream()
+                  .limit(start.boundaries().size())
+                  .allMatch(own -> epochs.hasBoundary(own.checkpoint())),
+          "it is that of another log");
+      Epoch epoch = epochs.getEpochAfter(height);
+      List<Bytes> chunks = start.stateReader().get();
+      Checks.checkArgument(!chunks.isEmpty(), "its state is damaged or missing");
+      CertifiedSnapshot snapshot =
+          new StateHeader(base.summary(), chunks.getFirst())
+              .createSnapshot(
+                  base,
+                  epochs.getBoundaries(epoch.getNumber()).stream()
+                      .skip(store.getBoundaries().size())
+                      .toList(),
+                  chunks);
+      new ExecutionState(epoch.getGenesis(), machine)
+          .restoreChunks(chunks, epoch.getConfiguration());
+      if (isAboveLog) {
+        store.appendSnapshot(snapshot);
+      }
+      store.getRetention().tryInstallHorizon(start.horizon(), start.boundaries(), snapshot);
+      return Optional.empty();
+    } catch (InvalidProofException | DecodeException | IllegalArgumentException e) {
+      return Optional.of(
+          new Failure(height, "the archive's horizon is invalid: " + e.getMessage()));
+    }
   }
 
   public long getImportedBlockCount() {

@@ -26,6 +26,7 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -35,8 +36,9 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * the rate of a {@link BackfillPacer}. A source keeps its turn for a limited time, and loses it at
  * once if it is much slower than others.
  *
- * <p>If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers
- * have of the rest.
+ * <p>If the lowest range stalls, a {@link HorizonFetcher} finds out whether peers have pruned it.
+ * If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers have
+ * of the rest.
  */
 public final class Backfill {
   private static final int TIMEOUTS_PER_TURN = 4;
@@ -68,6 +70,7 @@ public final class Backfill {
   private final CommitVerifier verifier;
   private final DeferredReads reads;
   private final PeerSweep sweep;
+  private final HorizonFetcher horizonFetcher;
 
   /** Whether the result of the sweep's last round has yet to be used. */
   private boolean isSweeping;
@@ -102,6 +105,7 @@ public final class Backfill {
       ReplicaStore store,
       ReplicaListener listener,
       MisbehaviorRecord misbehavior,
+      StateTransfer states,
       SyncOptions options) {
     this.clock = clock;
     this.outbox = outbox;
@@ -117,6 +121,7 @@ public final class Backfill {
         new PeerSweep(
             clock, outbox, random, epochs, store, listener, misbehavior, verifier, pacer, reads);
     this.retryDeadline = new Deadline(clock);
+    this.horizonFetcher = new HorizonFetcher(clock, epochs, store, listener, states, sources);
   }
 
   /** Reports that live traffic is late, on this replica or in the cluster. */
@@ -137,6 +142,7 @@ public final class Backfill {
   public long countMissingBlocks() {
     return store.getMissingBlockCount()
         + store.getSalvage().getTipLag()
+        + (store.getRetention().isBaseDamaged() ? 1 : 0)
         + store.getOutcomeTransfer().countBlocksWithoutOutcomes();
   }
 
@@ -151,10 +157,12 @@ public final class Backfill {
   public void poll() {
     try {
       if (clock.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
-        if (!sweep.isRunning()) {
+        if (!sweep.isRunning() && !horizonFetcher.isRunning()) {
           selectRange();
         }
-        if (sweep.isRunning()) {
+        if (horizonFetcher.isRunning()) {
+          pollHorizonFetcher();
+        } else if (sweep.isRunning()) {
           sweep.poll();
         } else if (extender != null) {
           extendRange(extender);
@@ -165,6 +173,13 @@ public final class Backfill {
       // A later poll repeats the step.
     } catch (HistoryUnavailableException _) {
       abandonRange();
+    }
+  }
+
+  private void pollHorizonFetcher() {
+    if (horizonFetcher.poll()) {
+      stalledHeight = 0;
+      listener.requestExecution();
     }
   }
 
@@ -212,7 +227,9 @@ public final class Backfill {
   /** Delivers an answer to a request of backfill or of its sweep. */
   public void onAnswer(int sender, SyncMessage answer) {
     try {
-      if (sweep.isRunning()) {
+      if (answer instanceof SyncMessage.BaseAnswer base) {
+        horizonFetcher.onAnswer(sender, base);
+      } else if (sweep.isRunning()) {
         sweep.onAnswer(sender, answer);
       } else if (answer instanceof Blocks blocks) {
         addBlocks(sender, blocks);
@@ -284,7 +301,9 @@ public final class Backfill {
   }
 
   private void selectRange() {
-    if (extender != null && !extender.isComplete()) {
+    long horizonHeight = store.getHorizonHeight();
+    stalledExtenders.keySet().removeIf(height -> height < horizonHeight);
+    if (extender != null && !extender.isComplete() && extender.getHeight() >= horizonHeight) {
       if (isExtendingTip || !(extender.needsRuns() || isStalled())) {
         return;
       }
@@ -292,6 +311,9 @@ public final class Backfill {
     }
     extender = null;
     requestsSinceProgress = 0;
+    if (horizonFetcher.isRunning()) {
+      return;
+    }
     long tipLag = store.getSalvage().getTipLag();
     isExtendingTip = tipLag > 0;
     if (isExtendingTip) {
@@ -309,11 +331,19 @@ public final class Backfill {
     }
     if (ranges.isEmpty() && store.getOutcomeTransfer().listMissingOutcomes().isEmpty()) {
       stalledHeight = 0;
+      if (store.getRetention().isBaseDamaged()) {
+        sources.acceptAnswer();
+        horizonFetcher.startRound(horizonHeight);
+      }
       // An idle search sets no timer: the next block causes a poll.
       nextSearchMs = clock.getNowMs() + getTimeoutMs();
       return;
     }
-    appendLostLeaves();
+    try {
+      appendLostLeaves();
+    } catch (HistoryUnavailableException _) {
+      // Their index is in an archive that is down, which must not hold up other ranges.
+    }
     for (Span range : ranges) {
       if (range.endHeight() > stalledHeight
           && tryExtend(new Span(Math.max(stalledHeight, range.baseHeight()), range.endHeight()))) {
@@ -341,20 +371,27 @@ public final class Backfill {
       // After a rebuild, a span starts at the block above the range.
       long lastHeight =
           Math.min(range.endHeight() + 1, store.getContiguousHeight(range.baseHeight()));
-      long firstIndex =
-          salvage.findMissingLeaf(store.readAccumulator(range.baseHeight()).leafCount());
-      long endIndex =
-          Math.min(firstIndex + remainingCount, store.readAccumulator(lastHeight).leafCount());
+      long firstIndex = salvage.findMissingLeaf(readLeafCount(range.baseHeight()));
+      long endIndex = Math.min(firstIndex + remainingCount, readLeafCount(lastHeight));
       if (firstIndex < endIndex) {
         store.appendLeaves(
-            new LogLeaves(
-                nodes.getAccumulator(firstIndex),
-                LongStream.range(firstIndex, endIndex)
-                    .mapToObj(index -> nodes.getNode(0, index))
-                    .toList()));
+            reads.runRead(
+                () ->
+                    new LogLeaves(
+                        nodes.getAccumulator(firstIndex),
+                        LongStream.range(firstIndex, endIndex)
+                            .mapToObj(index -> nodes.getNode(0, index))
+                            .toList()),
+                "lost leaves",
+                firstIndex,
+                endIndex));
         remainingCount -= endIndex - firstIndex;
       }
     }
+  }
+
+  private long readLeafCount(long height) {
+    return reads.runRead(() -> store.readAccumulator(height), "accumulator", height).leafCount();
   }
 
   /** Returns false if the block before {@code range} cannot be read. */
@@ -377,6 +414,9 @@ public final class Backfill {
   }
 
   private void onStall(SpanExtender stalled) {
+    if (stalledHeight <= store.getHorizonHeight()) {
+      horizonFetcher.startRound(stalled.getHeight() + 1);
+    }
     stalledHeight = stalled.getTargetHeight();
     sources.acceptAnswer();
     if (!stalled.needsRuns()) {
@@ -404,7 +444,10 @@ public final class Backfill {
       return false;
     }
     store.appendSpanStart(
-        SpanStart.create(base.proposal(), salvage.getLogNodes().getAccumulator(leafCount)));
+        SpanStart.create(
+            base.proposal(),
+            reads.runRead(
+                () -> salvage.getLogNodes().getAccumulator(leafCount), "peaks", leafCount)));
     return true;
   }
 

@@ -91,6 +91,7 @@ final class BlockCopy {
   private @Nullable CommittedBlock ownBlock;
 
   private @Nullable BatchChainCopy chainCopy;
+  private @Nullable Leaves storedLeaves;
 
   /**
    * Whether the store has the proposal before the offered block, which a {@link SpanExtender}
@@ -113,17 +114,25 @@ final class BlockCopy {
     this.verifier = verifier;
     this.missingHeight = missingHeight;
     this.missingRange =
-        BlockRuns.isAliasHeight(missingHeight) ? readAliasRange(store, range) : range;
+        BlockRuns.isAliasHeight(missingHeight) ? readAliasRange(store, reads, range) : range;
     this.gap = store.listGaps().contains(range) ? range : null;
     this.offer = new Runs(new RunsRequest(missingHeight, 0), 0, 0, false, 0, List.of(), List.of());
     this.request = offer.request();
   }
 
   /** Returns the alias heights of the non-empty blocks of a missing range. */
-  static Span readAliasRange(LogStore store, Span range) {
-    return new Span(
-        BlockRuns.toAliasHeight(store.readAccumulator(range.baseHeight()).leafCount() - 1),
-        BlockRuns.toAliasHeight(store.readAccumulator(range.endHeight()).leafCount() - 1));
+  static Span readAliasRange(LogStore store, StoreReads reads, Span range) {
+    return reads.runRead(
+        () ->
+            new Span(
+                BlockRuns.toAliasHeight(store.readAccumulator(range.baseHeight()).leafCount() - 1),
+                BlockRuns.toAliasHeight(store.readAccumulator(range.endHeight()).leafCount() - 1)),
+        "aliases",
+        range);
+  }
+
+  private MerkleAccumulator readAccumulator(long height) {
+    return reads.runRead(() -> store.readAccumulator(height), "accumulator", height);
   }
 
   boolean isAlias() {
@@ -176,6 +185,8 @@ final class BlockCopy {
     if (isOfferInRange()) {
       readOwnBlock(offer.height());
     }
+    // A slow read makes the sweep repeat an answer.
+    offeredRuns.subList(answer.request().firstRun(), offeredRuns.size()).clear();
     offeredRuns.addAll(answer.runs());
     if (!isOfferInRange() || offeredRuns.size() >= answer.runCount()) {
       requestLeaves();
@@ -219,16 +230,14 @@ final class BlockCopy {
   private boolean hasLeaves(long leafCount) {
     return leafCount > 0
         && (gap == null
-            || salvage.findMissingLeaf(store.readAccumulator(gap.baseHeight()).leafCount())
-                >= leafCount);
+            || salvage.findMissingLeaf(readAccumulator(gap.baseHeight()).leafCount()) >= leafCount);
   }
 
   /** Asks for the gap's leaves up to the offered block, or goes on to its proposal. */
   private void requestLeaves() {
     if (gap != null && offer.height() != gap.baseHeight() + 1) {
-      long leafCount = store.readAccumulator(gap.endHeight()).leafCount();
-      long firstIndex =
-          salvage.findMissingLeaf(store.readAccumulator(gap.baseHeight()).leafCount());
+      long leafCount = readAccumulator(gap.endHeight()).leafCount();
+      long firstIndex = salvage.findMissingLeaf(readAccumulator(gap.baseHeight()).leafCount());
       long endIndex = isOfferInRange() ? Math.min(getOfferedLeafCount(), leafCount) : leafCount;
       if (firstIndex < endIndex) {
         request =
@@ -246,11 +255,15 @@ final class BlockCopy {
   void onLeaves(Leaves answer) {
     if (answer.leaves().isEmpty()) {
       requestPeaks(answer.request().firstIndex() + 1);
-    } else if (answer.isProvenBy(store.readAccumulator(Objects.requireNonNull(gap).endHeight()))) {
-      store.appendLeaves(
-          new LogLeaves(
-              Objects.requireNonNull(answer.proof()).first().getPreviousAccumulator(),
-              answer.listHashes()));
+    } else if (answer.isProvenBy(readAccumulator(Objects.requireNonNull(gap).endHeight()))) {
+      if (!answer.equals(storedLeaves)) {
+        storedLeaves = answer;
+        reads.discardResults();
+        store.appendLeaves(
+            new LogLeaves(
+                Objects.requireNonNull(answer.proof()).first().getPreviousAccumulator(),
+                answer.listHashes()));
+      }
       hasProgressed = true;
       if (answer.leaves().size() == LeavesRequest.MAX_LEAVES) {
         requestLeaves();
@@ -267,7 +280,7 @@ final class BlockCopy {
    * {@code minIndex} on. The path of a leaf has the peaks below it.
    */
   private void requestPeaks(long minIndex) {
-    long leafCount = store.readAccumulator(Objects.requireNonNull(gap).endHeight()).leafCount();
+    long leafCount = readAccumulator(Objects.requireNonNull(gap).endHeight()).leafCount();
     for (long index = Math.max(minIndex, getOfferedLeafCount() - 1);
         index <= Math.min(getOfferedLeafCount(), leafCount - 1);
         index++) {
@@ -281,7 +294,8 @@ final class BlockCopy {
 
   private @Nullable MerkleAccumulator findAccumulator(long leafCount) {
     try {
-      return salvage.getLogNodes().getAccumulator(leafCount);
+      return reads.runRead(
+          () -> salvage.getLogNodes().getAccumulator(leafCount), "peaks", leafCount);
     } catch (HistoryUnavailableException _) {
       return null;
     }
@@ -358,12 +372,12 @@ final class BlockCopy {
     CommittedBlock copy = createCopy(known);
     MerkleAccumulator previous;
     if (gap == null || copy.getHeight() == gap.baseHeight() + 1) {
-      previous = store.readAccumulator(copy.getHeight() - 1);
+      previous = readAccumulator(copy.getHeight() - 1);
       isAppendDue |= gap != null;
     } else {
       long leafCount =
           copy.getHeight() == gap.endHeight()
-              ? store.readAccumulator(copy.getHeight()).leafCount()
+              ? readAccumulator(copy.getHeight()).leafCount()
               : offer.leafCount();
       MerkleAccumulator accumulator = leafCount == 0 ? null : findAccumulator(leafCount);
       if (accumulator != null && !startSpanAt(copy, accumulator)) {
@@ -393,6 +407,7 @@ final class BlockCopy {
   }
 
   private CommittedBlock createCopy(CommittedBlock known) {
+    runs.clear();
     offeredRuns.forEach(offered -> runs.add(new StoredRun(offered.run(), 0, 0, 0)));
     return new CommittedBlock(
         known.proposal(), known.certificate(), known.descendants(), batches, runs);

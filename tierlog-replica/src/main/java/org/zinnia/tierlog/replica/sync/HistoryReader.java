@@ -8,15 +8,18 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
 import org.zinnia.tierlog.core.message.SyncMessage.OrderedBatch;
+import org.zinnia.tierlog.core.port.BasePage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.dissemination.chunk.BatchAnswers;
 import org.zinnia.tierlog.protocol.Limits;
@@ -110,6 +113,17 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     List<Proposal> suffix = blocks.subList(start, blocks.size());
     network.send(peer, new BlockResponse(engine, suffix, null));
     return byteCount + (long) suffix.size() * RECORD_COST_BYTES;
+  }
+
+  long sendBase(int peer, SyncMessage.BaseRequest request) {
+    RetentionStore retention = store.getRetention();
+    SyncMessage.BaseAnswer answer =
+        request.height() == 0
+            ? new SyncMessage.BaseAnswer(request, retention.findHorizon(), null)
+            : new SyncMessage.BaseAnswer(
+                request, null, retention.readBasePage(request.height(), request.cursor()));
+    network.send(peer, new PeerMessage.Sync(answer));
+    return request.height() == 0 ? RECORD_COST_BYTES : BasePage.MAX_BYTES;
   }
 
   long sendBackfillBlocks(int peer, long height) {

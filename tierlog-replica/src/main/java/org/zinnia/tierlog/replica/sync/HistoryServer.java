@@ -165,7 +165,7 @@ public final class HistoryServer {
     EngineId engine = message.engine();
     int lastEpoch = store.getBoundaries().size();
     if (engine.epoch() > Math.min(lastEpoch, epochs.getLatestEpoch().getNumber())
-        || store.getContiguousHeight(0) < store.getCommittedHeight()
+        || store.getContiguousHeight(store.getHorizonHeight()) < store.getCommittedHeight()
         || !store.getSalvage().listLostRanges().isEmpty()) {
       return;
     }
@@ -205,6 +205,7 @@ public final class HistoryServer {
           case SyncMessage.ListedBatchRequest batch ->
               () -> sweepReader.sendListedBatch(peer, batch);
           case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
+          case SyncMessage.BaseRequest base -> () -> reader.sendBase(peer, base);
           case SyncMessage.OrphansRequest _ -> () -> sweepReader.sendOrphans(peer);
           case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
           case SyncMessage.BatchesRequest batches ->

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.FastReads;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -222,7 +223,7 @@ final class PeerSweep {
     }
     for (Span range : ranges) {
       if (range.endHeight() > cursor.aliasedHeight) {
-        Span aliases = BlockCopy.readAliasRange(store, range);
+        Span aliases = BlockCopy.readAliasRange(store, reads, range);
         long height = Math.max(cursor.aliasHeight, aliases.baseHeight() + 1);
         if (aliases.containsHeight(height)) {
           startCopy(range, height);
@@ -433,7 +434,11 @@ final class PeerSweep {
     isWriting = true;
     Runnable write =
         () -> {
-          store.getOutcomeTransfer().writeLeaves(previous, leaves);
+          try {
+            store.getOutcomeTransfer().writeLeaves(previous, leaves);
+          } catch (HistoryUnavailableException _) {
+            // The leaves have been pruned, or the archive is down and a later pass copies them.
+          }
           isWriting = false;
         };
     if (!listener.submitRead(write)) {

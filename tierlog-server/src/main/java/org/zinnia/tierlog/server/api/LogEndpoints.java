@@ -17,6 +17,8 @@ import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
+import org.zinnia.tierlog.protocol.api.GetHorizonRequest;
+import org.zinnia.tierlog.protocol.api.GetHorizonResponse;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesRequest;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
 import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
@@ -29,6 +31,8 @@ import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
+import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotRequest;
+import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotResponse;
 import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
@@ -61,6 +65,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   private final ReplicaHandle replica;
   private final SubmitHandler submitHandler;
   private final ReadHandlers handlers;
+  private final HorizonReads horizons;
   private final ReadScheduler reads;
 
   LogEndpoints(
@@ -69,12 +74,14 @@ final class LogEndpoints implements LogGrpc.AsyncService {
       ReplicaHandle replica,
       SubmitHandler submitHandler,
       ReadHandlers handlers,
+      HorizonReads horizons,
       ReadScheduler reads) {
     this.epochs = epochs;
     this.ownMember = ownMember;
     this.replica = replica;
     this.submitHandler = submitHandler;
     this.handlers = handlers;
+    this.horizons = horizons;
     this.reads = reads;
   }
 
@@ -146,6 +153,17 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   @Override
   public void readBlocks(ReadBlocksRequest request, StreamObserver<ReadBlocksResponse> response) {
     startUnaryRead(handlers::readBlocks, request, response);
+  }
+
+  @Override
+  public void getHorizon(GetHorizonRequest request, StreamObserver<GetHorizonResponse> response) {
+    startUnaryRead(horizons::getHorizon, request, response);
+  }
+
+  @Override
+  public void readBaseSnapshot(
+      ReadBaseSnapshotRequest request, StreamObserver<ReadBaseSnapshotResponse> response) {
+    startUnaryRead(horizons::readBaseSnapshot, request, response);
   }
 
   @Override

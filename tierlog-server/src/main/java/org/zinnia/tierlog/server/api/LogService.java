@@ -119,7 +119,14 @@ public final class LogService implements BindableService, AutoCloseable {
     definition =
         ServerInterceptors.intercept(
             LogGrpc.bindService(
-                new LogEndpoints(epochs, member, replica, submitHandler, handlers, reads)),
+                new LogEndpoints(
+                    epochs,
+                    member,
+                    replica,
+                    submitHandler,
+                    handlers,
+                    new HorizonReads(executionStore.getRetention()),
+                    reads)),
             new AccessInterceptor(epochs, member, this::isServing, limits));
     var _ =
         submitThread.scheduleWithFixedDelay(

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -192,6 +193,9 @@ final class ReadScheduler implements AutoCloseable {
         caller.reads().release();
         throw Status.UNAVAILABLE.withDescription("the replica's read queue is full").asException();
       } catch (ExecutionException e) {
+        if (e.getCause() instanceof BelowHorizonException pruned) {
+          throw Status.OUT_OF_RANGE.withDescription(pruned.getMessage()).asException();
+        }
         throw Status.UNAVAILABLE
             .withDescription("the replica failed to read: " + e.getCause())
             .asException();

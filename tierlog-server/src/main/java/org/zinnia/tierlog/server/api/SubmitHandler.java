@@ -214,8 +214,12 @@ final class SubmitHandler {
                 sendFromRead(
                     submission,
                     ByteString.EMPTY,
-                    submission.createRefused(
-                        String.valueOf(status.getDescription()), getRetryAfterMs()))));
+                    // The client's look-up then gets the proof that the bundle's sequences are
+                    // pruned.
+                    status.getCode() == Status.Code.OUT_OF_RANGE
+                        ? submission.createSuperseded()
+                        : submission.createRefused(
+                            String.valueOf(status.getDescription()), getRetryAfterMs()))));
   }
 
   private void lookUpOrderedBundle(Submission submission, ReadScheduler.Scope scope)

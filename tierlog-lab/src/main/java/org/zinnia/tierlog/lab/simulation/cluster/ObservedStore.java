@@ -15,6 +15,7 @@ import org.zinnia.tierlog.core.port.OutcomeTransfer;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
@@ -203,5 +204,10 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public MerkleProof proveBlock(long height, long checkpointHeight) {
     return store.proveBlock(height, checkpointHeight);
+  }
+
+  @Override
+  public RetentionStore getRetention() {
+    return store.getRetention();
   }
 }

@@ -27,6 +27,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.DiscardedEpochException;
+import org.zinnia.tierlog.replica.Pruner;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.api.AllowanceQueries;
@@ -38,6 +39,7 @@ import org.zinnia.tierlog.storage.SegmentStore;
 final class ReplicaProcess implements ReplicaListener {
   private static final int MAX_SYNC_STEP_MS = 2;
   private static final int MAX_READ_MS = 3;
+  private static final int PRUNE_INTERVAL_MS = 500;
   private static final long MAX_CLOCK_ORIGIN_MS = 1L << 40;
 
   /** With limited processors, events wait for a time slice, and one poll follows many of them. */
@@ -115,6 +117,22 @@ final class ReplicaProcess implements ReplicaListener {
   void startThreads() {
     queuePoll();
     requestExecution();
+    if (cluster.getSpec().parameters().retentionS() != null) {
+      schedulePruning(
+          new Pruner(store, store.getRetention(), epochs, executor, scheduler.getNowMs()));
+    }
+  }
+
+  private void schedulePruning(Pruner pruner) {
+    scheduleDiskTask(
+        PRUNE_INTERVAL_MS,
+        () -> {
+          pruner.runStep(scheduler.getNowMs());
+          if (store.isSynced()) {
+            observer.onSynced(machine);
+          }
+          schedulePruning(pruner);
+        });
   }
 
   void stopThreads() {

@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
@@ -144,7 +145,15 @@ public final class SimulatedClient {
 
   private void readSavedRuns(Machine source, LogStore store, SavedCheckpoint checkpoint) {
     while (usedProcesses.contains(source.getProcess())) {
-      long height = store.findHeightBySequence(stream, getSavedCount()).orElse(Long.MAX_VALUE);
+      long height;
+      try {
+        height = store.findHeightBySequence(stream, getSavedCount()).orElse(Long.MAX_VALUE);
+      } catch (BelowHorizonException _) {
+        // Like the SDK, the client ends an instruction that is proven to be ordered, without a
+        // receipt.
+        latenciesMs.add(scheduler.getNowMs() - creationTimesMs.get(getSavedCount()));
+        continue;
+      }
       if (height > checkpoint.order().checkpoint().height()) {
         return;
       }

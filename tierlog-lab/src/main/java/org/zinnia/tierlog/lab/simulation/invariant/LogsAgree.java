@@ -23,7 +23,9 @@ public final class LogsAgree implements Invariant {
 
   @Override
   public void checkFinalLog(Machine machine) {
-    for (long height = 1; height <= machine.getLog().getCommittedHeight(); height++) {
+    for (long height = machine.getLog().getHorizonHeight() + 1;
+        height <= machine.getLog().getCommittedHeight();
+        height++) {
       checkBlock(machine, machine.getLog().readBlock(height));
     }
   }

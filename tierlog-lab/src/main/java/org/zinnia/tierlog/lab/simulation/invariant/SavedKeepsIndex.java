@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -27,6 +28,7 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 public final class SavedKeepsIndex implements Invariant {
   private final Cluster cluster;
   private final NavigableMap<Long, Run> savedRunsByIndex = new TreeMap<>();
+  private final Map<Long, Long> logSizesByHeight = new HashMap<>();
 
   public SavedKeepsIndex(Cluster cluster) {
     this.cluster = cluster;
@@ -49,6 +51,7 @@ public final class SavedKeepsIndex implements Invariant {
 
   @Override
   public void onCommitted(Machine machine, BlockContents contents) {
+    logSizesByHeight.put(contents.block().getHeight(), contents.block().getCheckpoint().logSize());
     checkBlock(machine, contents.block());
   }
 
@@ -64,15 +67,15 @@ public final class SavedKeepsIndex implements Invariant {
   @Override
   public void checkFinalLog(Machine machine) {
     LogStore log = machine.getLog();
-    for (long height = 1; height <= log.getCommittedHeight(); height++) {
+    for (long height = log.getHorizonHeight() + 1; height <= log.getCommittedHeight(); height++) {
       checkBlock(machine, log.readBlock(height));
     }
     lookUpLastRun(machine, log);
   }
 
   private static long getLogSize(LogStore log) {
-    long height = log.getContiguousHeight(0);
-    return height == 0 ? 0 : log.readBlock(height).getCheckpoint().logSize();
+    long height = log.getContiguousHeight(log.getHorizonHeight());
+    return height == log.getHorizonHeight() ? 0 : log.readBlock(height).getCheckpoint().logSize();
   }
 
   private void checkBlock(Machine machine, CommittedBlock block) {
@@ -86,7 +89,7 @@ public final class SavedKeepsIndex implements Invariant {
 
   private void lookUpLastRun(Machine machine, LogStore log) {
     Map.Entry<Long, Run> last = savedRunsByIndex.lowerEntry(getLogSize(log));
-    if (last == null) {
+    if (last == null || last.getKey() < logSizesByHeight.getOrDefault(log.getHorizonHeight(), 0L)) {
       return;
     }
     Run run = last.getValue();

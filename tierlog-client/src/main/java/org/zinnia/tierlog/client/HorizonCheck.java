@@ -1,0 +1,102 @@
+package org.zinnia.tierlog.client;
+
+import io.grpc.Status;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.protocol.api.FindBlockRequest;
+import org.zinnia.tierlog.protocol.api.FollowRequest;
+import org.zinnia.tierlog.protocol.api.GetHorizonRequest;
+import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
+import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.api.LookUpRequest;
+import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
+import org.zinnia.tierlog.protocol.proof.HorizonProof;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
+
+/**
+ * Makes a replica prove its claim to have pruned what a request needs, so that a liar cannot hide
+ * retained history.
+ */
+record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
+  /**
+   * How far this host's clock may be behind the log's. Beyond it, the log's time may be wrong, and
+   * correct replicas keep the data.
+   */
+  private static final long MAX_CLOCK_LAG_MS = 120_000;
+
+  /**
+   * Returns a future that fails: with a {@link PrunedHistoryException} if {@code error} makes that
+   * claim and the replica proves it, and otherwise with a failure of the replica.
+   */
+  <T> CompletableFuture<T> explainFailure(Object request, Throwable error) {
+    if (Status.fromThrowable(error).getCode() != Status.Code.OUT_OF_RANGE) {
+      return CompletableFuture.failedFuture(error);
+    }
+    int member = request instanceof LookUpRequest lookUp ? lookUp.getMember() : 0;
+    return cluster
+        .getConnections()
+        .callUnary(
+            replica,
+            LogGrpc.getGetHorizonMethod(),
+            GetHorizonRequest.newBuilder().setMember(member).build(),
+            timeoutMs)
+        .thenCompose(
+            response -> {
+              HorizonProof proof = WireBytes.decodeField(response.getProof(), HorizonProof::decode);
+              StreamCountersProof counters =
+                  WireBytes.decodeField(response.getCounters(), StreamCountersProof::decode);
+              counters.verify(proof.summary(), member);
+              return cluster
+                  .verifyOrder(replica, WireBytes.encodeField(proof.expiry()), 0)
+                  .thenCompose(
+                      _ -> cluster.verifyOrder(replica, WireBytes.encodeField(proof.base()), 0))
+                  .thenCompose(
+                      _ -> CompletableFuture.failedFuture(verifyClaim(request, proof, counters)));
+            });
+  }
+
+  private RuntimeException verifyClaim(
+      Object request, HorizonProof proof, StreamCountersProof counters) {
+    long expiryMs = proof.verifyExpiryMs(cluster.getEpochs());
+    if (expiryMs > System.currentTimeMillis() + MAX_CLOCK_LAG_MS) {
+      return Status.UNAVAILABLE
+          .withDescription(
+              "the replica reports history as pruned that by this host's clock is retained until "
+                  + Instant.ofEpochMilli(expiryMs))
+          .asRuntimeException();
+    }
+    long firstIndex = proof.summary().logSize();
+    return switch (request) {
+      case LookUpRequest lookUp
+          when lookUp.getSequence() < counters.getNextSequence(lookUp.getStream()) ->
+          new PrunedHistoryException(
+              "the instruction that was ordered as "
+                  + new InstructionId(lookUp.getMember(), lookUp.getStream(), lookUp.getSequence()),
+              firstIndex,
+              counters.getNextSequence(lookUp.getStream()));
+      case FindBlockRequest find when !find.hasIndex() ->
+          confirmClaim(
+              find.getAfterTimeMs() < proof.base().checkpoint().timestampMs(),
+              "the time " + Instant.ofEpochMilli(find.getAfterTimeMs()),
+              firstIndex);
+      case FindBlockRequest find -> confirmIndex(find.getIndex(), firstIndex);
+      case ReadRangeRequest range -> confirmIndex(range.getFirstIndex(), firstIndex);
+      case FollowRequest follow -> confirmIndex(follow.getFirstIndex(), firstIndex);
+      case GetOutcomesRequest outcomes -> confirmIndex(outcomes.getIndex(), firstIndex);
+      default -> confirmClaim(false, "the requested data", firstIndex);
+    };
+  }
+
+  private static RuntimeException confirmIndex(long index, long firstIndex) {
+    return confirmClaim(index < firstIndex, "index " + index, firstIndex);
+  }
+
+  private static RuntimeException confirmClaim(boolean isPruned, String subject, long firstIndex) {
+    return isPruned
+        ? new PrunedHistoryException(subject, firstIndex)
+        : new InvalidProofException(
+            subject + " is reported as pruned, but is above the replica's horizon");
+  }
+}

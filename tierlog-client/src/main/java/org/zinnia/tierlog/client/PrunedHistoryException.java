@@ -1,0 +1,46 @@
+package org.zinnia.tierlog.client;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The operation needs history that is proven to be below the retention horizon. For a retry, the
+ * identifier was used and this attempt has had no effect. The earlier instruction is most likely
+ * this one, so do not submit it again.
+ */
+public final class PrunedHistoryException extends TierlogException {
+  private static final long serialVersionUID = 1;
+
+  private final long firstIndex;
+  private final long firstSequence;
+
+  /** Names the pruned data by {@code subject}, such as "index 7". */
+  public PrunedHistoryException(String subject, long firstIndex) {
+    this(subject, firstIndex, 0);
+  }
+
+  PrunedHistoryException(String subject, long firstIndex, long firstSequence) {
+    super(subject + " is below the retention horizon; the log now starts at index " + firstIndex);
+    this.firstIndex = firstIndex;
+    this.firstSequence = firstSequence;
+  }
+
+  /** Returns the exception among {@code error} and its causes, if there is one. */
+  public static Optional<PrunedHistoryException> findIn(Throwable error) {
+    return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+        .filter(PrunedHistoryException.class::isInstance)
+        .map(PrunedHistoryException.class::cast)
+        .findFirst();
+  }
+
+  /** Returns the first index that the answering replica retained. */
+  public long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /** Returns the first retained sequence of the stream of a look-up. */
+  long getFirstSequence() {
+    return firstSequence;
+  }
+}

@@ -1,0 +1,252 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.ExecutionStore;
+import org.zinnia.tierlog.core.port.Horizon;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.PrunedStart;
+import org.zinnia.tierlog.execution.LogExecutor;
+import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.ledger.SettlementLedger;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.audit.AuditReport;
+import org.zinnia.tierlog.replica.audit.Auditor;
+import org.zinnia.tierlog.replica.sync.ArchiveImport;
+import org.zinnia.tierlog.storage.Archiver;
+import org.zinnia.tierlog.storage.Disk;
+import org.zinnia.tierlog.storage.DiskArchive;
+import org.zinnia.tierlog.storage.LogCursor;
+import org.zinnia.tierlog.storage.ReadOnlyDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.StoreOptions;
+import org.zinnia.tierlog.storage.TieredDisk;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+/** Simulated clusters that delete their old history. */
+class RetentionTest {
+  private static final long RETENTION_S = 16;
+  private static final int RETENTION_BLOCKS = 320;
+
+  private final SnapshotCluster run = new SnapshotCluster(createSpec(), 1);
+
+  private static ClusterSpec createSpec() {
+    ClusterSpec spec = SnapshotCluster.createSpec(4, 1, 32 << 20).withEpochDurationMs(5000);
+    return spec.withParameters(spec.parameters().withRetentionS(RETENTION_S));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 64})
+  void keepsEveryInvariantUnderRandomFaults(long seed) {
+    Scenario scenario =
+        Scenario.draw(seed, new Scenario.Overrides(7, 1, null, seed % 2 == 1, false, true));
+
+    assertThat(new Simulation(scenario, null).runScenario().failure()).isNull();
+  }
+
+  @Test
+  void retainsTheWholePeriodAndLittleMore() {
+    for (int round = 0; round < 10; round++) {
+      waitUntilHorizonMoves(0);
+      LogStore log = run.getMachine(0).getLog();
+      long ageMs =
+          log.readBlock(log.getCommittedHeight()).getCheckpoint().timestampMs()
+              - log.readBlock(log.getHorizonHeight() + 1).getCheckpoint().timestampMs();
+
+      assertThat(ageMs).isBetween(RETENTION_S * 1000, RETENTION_S * 1250);
+    }
+  }
+
+  /** A lying leader can move the log's time by this much too. */
+  @Test
+  void clocksThatJumpAheadDeleteNothingEarly() {
+    run.commitBlocks(100);
+    run.cluster.getMachines().forEach(machine -> machine.setClockSkewMs(100_000));
+    run.commitBlocks(20);
+    LogStore log = run.getMachine(0).getLog();
+    assertThat(log.readBlock(log.getCommittedHeight()).getCheckpoint().timestampMs())
+        .isGreaterThan(Machine.START_UNIX_TIME_MS + 100_000);
+    waitUntilHorizonMoves(0);
+
+    assertThat(run.cluster.getScheduler().getNowMs()).isGreaterThan(RETENTION_S * 1000);
+  }
+
+  @Test
+  void aRestartOfAllReplicasAYearAheadDeletesNothingEarly() {
+    run.commitBlocks(100);
+    for (Machine machine : run.cluster.getMachines()) {
+      machine.killProcess();
+      machine.setClockSkewMs(Duration.ofDays(365).toMillis());
+    }
+    run.cluster.getMachines().forEach(Machine::startProcess);
+    waitUntilHorizonMoves(0);
+
+    assertThat(run.cluster.getScheduler().getNowMs()).isGreaterThan(RETENTION_S * 1000);
+    assertThat(run.getMachine(0).getLog().getHorizonHeight()).isLessThan(50);
+  }
+
+  @Test
+  void everyDiskCanBeReplacedInTurnWithoutLosingRetainedHistory() {
+    waitUntilHorizonMoves(0);
+    run.commitBlocks(100);
+    for (int member = 0; member < 4; member++) {
+      run.getMachine(member).wipeDisk();
+      run.getMachine(member).startProcess();
+      checkRetainedHistory(run.getMachine(member), run.getMachine((member + 1) % 4));
+    }
+  }
+
+  @Test
+  void aReplicaThatWasDownForLongerThanThePeriodDropsItsOldSpan() {
+    waitUntilHorizonMoves(3);
+    Machine machine = run.getMachine(3);
+    machine.killProcess();
+    run.commitBlocks(2 * RETENTION_BLOCKS);
+    machine.startProcess();
+    checkRetainedHistory(machine, run.getMachine(0));
+    run.waitUntil(() -> machine.getLog().getSpans().size() == 1, "one span is left");
+    waitUntilHorizonMoves(3);
+
+    machine.damageDisk(
+        disk ->
+            assertThat(disk.listFiles())
+                .filteredOn(name -> name.endsWith("outcomes-checkpoint"))
+                .hasSize(1));
+  }
+
+  @Test
+  void anAuditStartsAtTheHorizonAndRefusesOneThatIsNotProven() {
+    waitUntilHorizonMoves(0);
+    run.commitBlocks(RETENTION_BLOCKS);
+    LogCursor cursor = new LogCursor(copyDisk(), run.cluster.getEpoch(0).getClusterId());
+    PrunedStart start = Objects.requireNonNull(cursor.findPrunedStart());
+    Auditor auditor = createAuditor();
+    auditor.startFrom(start);
+    AuditReport report = auditor.auditLog(cursor, _ -> {});
+
+    assertThat(report.violation()).isNull();
+    assertThat(report.verified().executedHeight())
+        .isGreaterThan(run.cluster.getCommittedHeight() - 20);
+    Horizon early = new Horizon(start.horizon().base(), start.horizon().base().certificate());
+    assertThatThrownBy(
+            () ->
+                createAuditor()
+                    .startFrom(new PrunedStart(early, start.boundaries(), start.stateReader())))
+        .hasMessageContaining("younger than the retention period");
+    List<Bytes> chunks = start.stateReader().get();
+    assertThatThrownBy(
+            () ->
+                createAuditor()
+                    .startFrom(
+                        new PrunedStart(
+                            start.horizon(),
+                            start.boundaries(),
+                            () -> chunks.subList(0, chunks.size() - 1))))
+        .hasMessageContaining("is invalid");
+  }
+
+  @Test
+  void anEmptyDirectoryImportsAPrunedArchive() {
+    waitUntilHorizonMoves(0);
+    run.commitBlocks(RETENTION_BLOCKS);
+    MemoryDisk archive = new MemoryDisk();
+    long horizonHeight = run.getMachine(0).getLog().getHorizonHeight();
+    Archiver archiver =
+        new Archiver(new TieredDisk(copyDisk(), _ -> new DiskArchive(archive)), 2, 1 << 16);
+    while (archiver.runStep()) {}
+    Disk source = new ReadOnlyDisk(archive);
+    Hash clusterId = run.cluster.getEpoch(0).getClusterId();
+    SegmentStore store = SegmentStore.open(new MemoryDisk(), clusterId, 1, StoreOptions.TINY);
+    ArchiveImport importer =
+        new ArchiveImport(1, store, new EpochChain(run.cluster.getEpoch(0)), _ -> {});
+
+    assertThat(
+            importer.importHorizon(
+                Objects.requireNonNull(new LogCursor(source, clusterId).findPrunedStart()),
+                createLedger()))
+        .isEmpty();
+    assertThat(
+            importer.importBlocks(
+                height -> LogCursor.openAtHeight(source, clusterId, height), Limits.MAX_COUNTER))
+        .isEmpty();
+    LogExecutor executor =
+        new LogExecutor(
+            run.cluster.getEpoch(0).getGenesis(), store, store, this::createLedger, _ -> {});
+    while (executor.executeNextBlock()) {}
+
+    assertThat(store.getHorizonHeight()).isEqualTo(horizonHeight);
+    assertThat(store.getMissingBlockCount()).isZero();
+    assertThat(Objects.requireNonNull(executor.getCertifiedState()).summary().block().height())
+        .isGreaterThan(run.cluster.getCommittedHeight() - 30);
+  }
+
+  private MemoryDisk copyDisk() {
+    List<MemoryDisk> copies = new ArrayList<>();
+    ((SegmentStore) run.getMachine(0).getLog()).sync();
+    run.getMachine(0).damageDisk(disk -> copies.add(disk.copy()));
+    return copies.getFirst();
+  }
+
+  private StateMachine createLedger() {
+    return new SettlementLedger(run.cluster.getEpoch(0).getGenesis());
+  }
+
+  private Auditor createAuditor() {
+    return new Auditor(run.cluster.getEpoch(0), createLedger(), List::stream);
+  }
+
+  private void waitUntilHorizonMoves(int member) {
+    long height = run.getMachine(member).getLog().getHorizonHeight();
+    run.waitUntil(
+        () -> run.getMachine(member).getLog().getHorizonHeight() > height, "the horizon has moved");
+  }
+
+  /** Once {@code machine} reports nothing as missing, it must have the whole retention period. */
+  private void checkRetainedHistory(Machine machine, Machine reference) {
+    run.waitUntilActive(machine);
+    run.waitUntil(
+        () -> Objects.requireNonNull(machine.getStatus()).missingBlockCount() == 0,
+        machine + " has backfilled");
+    LogStore log = machine.getLog();
+    assertThat(log.readBlock(log.getHorizonHeight() + 1).getCheckpoint().timestampMs())
+        .isLessThanOrEqualTo(
+            Machine.START_UNIX_TIME_MS
+                + run.cluster.getScheduler().getNowMs()
+                - RETENTION_S * 1000);
+    long lastHeight = log.getCommittedHeight();
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    for (long height = Math.max(log.getHorizonHeight(), reference.getLog().getHorizonHeight()) + 1;
+        height <= lastHeight;
+        height++) {
+      assertThat(readContent(machine, height, lastHeight))
+          .isEqualTo(readContent(reference, height, lastHeight));
+    }
+  }
+
+  private static List<Object> readContent(Machine machine, long height, long lastHeight) {
+    LogStore log = machine.getLog();
+    ExecutionStore outcomes = SnapshotCluster.getOutcomes(machine);
+    CommittedBlock block = log.readBlock(height);
+    return block.runs().isEmpty()
+        ? List.of(block.proposal())
+        : List.of(
+            block.batches().stream().map(batch -> log.readBatch(batch.position())).toList(),
+            log.proveBlock(height, lastHeight),
+            outcomes.readOutcomes(height),
+            outcomes.proveOutcomes(height, lastHeight));
+  }
+}

@@ -1,0 +1,232 @@
+package org.zinnia.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.Horizon;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+class PruningTest {
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final PrunedStore replica = new PrunedStore(random);
+
+  @ParameterizedTest(name = "with an archive: {0}")
+  @ValueSource(booleans = {false, true})
+  void diskAndArchiveStopGrowing(boolean hasArchive) {
+    List<Long> sizes = new ArrayList<>();
+    List<Integer> fileCounts = new ArrayList<>();
+    replica.commitBlocks(10);
+    for (int round = 0; round < 6; round++) {
+      Horizon horizon = replica.addBase();
+      replica.commitBlocks(300);
+      replica.pruneTo(horizon);
+      if (hasArchive) {
+        replica.runArchiver();
+      }
+      sizes.add(countHistoryBytes(replica.local) + countHistoryBytes(replica.archive));
+      fileCounts.add(replica.local.listFiles().size() + replica.archive.listFiles().size());
+    }
+    replica.runScrub();
+    replica.checkReads();
+    replica.store.close();
+    replica.reopenStore();
+
+    assertThat(replica.store.getRepairReport()).isEmpty();
+    replica.checkReads();
+    assertThat(sizes.getLast()).isLessThan(sizes.get(1) * 5 / 4);
+    assertThat(fileCounts.getLast()).isLessThan(fileCounts.get(1) * 5 / 4);
+  }
+
+  @Test
+  void survivesAPowerCutAtEachStepOfPruning() {
+    boolean isComplete = false;
+    for (int operationCount = 0; !isComplete; operationCount++) {
+      PrunedStore crashed = new PrunedStore(new SplittableRandom(2));
+      crashed.model.appendEngineState(crashed.store);
+      crashed.commitBlocks(160);
+      Horizon horizon = crashed.addBase();
+      crashed.commitBlocks(20);
+      long safetyVersion = crashed.store.getSafetyVersion();
+      crashed.local.scheduleFailure(operationCount);
+      isComplete = catchThrowable(() -> crashed.pruneTo(horizon)) == null;
+      crashed.local.cutPower(random);
+      crashed.reopenStore();
+
+      assertThat(crashed.store.getHorizonHeight())
+          .isIn(isComplete ? horizon.getHeight() : 0, horizon.getHeight());
+      assertThat(crashed.store.getSafetyVersion()).isEqualTo(safetyVersion);
+      assertThat(crashed.store.getRecoveredState().marker()).isEqualTo(RecoveryMarker.NONE);
+      crashed.runScrub();
+      crashed.checkReads();
+    }
+  }
+
+  @Test
+  void rebuildsAnyMissingDerivedFileFromTheHorizon() {
+    pruneOnce(replica);
+    for (String name :
+        replica.local.listFiles().stream().filter(file -> !file.endsWith(".log")).toList()) {
+      PrunedStore damaged = new PrunedStore(new SplittableRandom(1));
+      Horizon horizon = pruneOnce(damaged);
+      damaged.local.deleteFile(name);
+      damaged.local.createEmptyFile("must-verify-indexes");
+      damaged.reopenStore();
+      damaged.executeBlocksAbove(horizon.getHeight());
+
+      assertThat(damaged.store.getHorizonHeight()).as(name).isEqualTo(horizon.getHeight());
+      assertThat(damaged.store.getRecoveredState().marker())
+          .as(name)
+          .isEqualTo(RecoveryMarker.NONE);
+      damaged.runScrub();
+      damaged.checkReads();
+      assertThat(damaged.store.getRetention().isBaseDamaged())
+          .as(name)
+          .isEqualTo(name.startsWith("base-"));
+    }
+  }
+
+  /**
+   * The indexes of a pruned store lack the counters of idle streams, with which a retry would be
+   * ordered again.
+   */
+  @Test
+  void trustsNoIndexWithoutItsHorizon() {
+    Horizon horizon = pruneOnce(replica);
+    StoredHorizon.listNames(horizon.getHeight()).forEach(replica.local::deleteFile);
+    replica.reopenStore();
+
+    assertThat(replica.store.getCommittedHeight()).isZero();
+    assertThat(replica.store.getSalvage().getTipLag()).isEqualTo(replica.model.getBlocks().size());
+  }
+
+  @Test
+  void deletesNothingBehindADamagedBaseSnapshot() {
+    replica.commitBlocks(100);
+    Horizon horizon = replica.addBase();
+    String name = BaseFile.formatName(horizon.getHeight());
+    replica.local.flipByte(name, replica.local.getSize(name) - 1);
+
+    assertThat(replica.store.getRetention().tryAdvanceHorizon(horizon, List.of())).isFalse();
+    replica.store.getRetention().deletePrunedFiles();
+    assertThat(replica.store.getHorizonHeight()).isZero();
+    replica.checkReads();
+  }
+
+  @Test
+  void keepsAnOperatorsFiles() {
+    List<String> names =
+        List.of("12-snapshot", "12-heights.index", "heights-20270101.index", "00000000.log.copy");
+    names.forEach(replica.local::createEmptyFile);
+    pruneOnce(replica);
+
+    assertThat(replica.local.listFiles())
+        .containsAll(names)
+        .doesNotContain("00000000.log", "heights.index");
+  }
+
+  @Test
+  void anArchiveBoundsTheLocalFilesAndIsNotNeededForRecentBlocks() {
+    replica.commitBlocks(1200);
+    replica.runArchiver();
+    long localBytes = countHistoryBytes(replica.local);
+    int fileCount = replica.local.listFiles().size();
+    replica.commitBlocks(1200);
+    replica.runArchiver();
+    replica.store.close();
+
+    assertThat(countHistoryBytes(replica.local)).isLessThan(localBytes * 5 / 4);
+    assertThat(replica.local.listFiles()).hasSizeLessThan(fileCount + 5);
+    assertThat(replica.observedArchive.countReads(replica::reopenStore)).isLessThan(20);
+    assertThat(replica.observedArchive.countReads(this::commitAndProveBlocks)).isZero();
+    replica.runScrub();
+    replica.checkReads();
+  }
+
+  private void commitAndProveBlocks() {
+    SegmentStore store = replica.store;
+    long firstHeight = store.getCommittedHeight() + 1;
+    replica.commitBlocks(10);
+    for (long height = firstHeight; height <= store.getCommittedHeight(); height++) {
+      for (StoredRun run : store.readBlock(height).runs()) {
+        assertThat(store.findHeightByIndex(run.run().firstIndex())).hasValue(height);
+        assertThat(store.proveBlock(height, height).index())
+            .isEqualTo(store.proveOutcomes(height, height).index());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"heights.index", "log-nodes-1.index", "streams-1.index", "outcome-nodes-2.index"})
+  void repairsADamagedPartInTheArchive(String name) {
+    replica.commitBlocks(700);
+    replica.runArchiver();
+    replica.archive.flipByte(name, 100);
+    assertThatThrownBy(replica::runScrub)
+        .isInstanceOf(DamagedStoreException.class)
+        .hasMessageContaining(name);
+    replica.reopenStore();
+    replica.runArchiver();
+
+    assertThat(replica.local.hasFile(name)).isFalse();
+    replica.runScrub();
+    replica.checkReads();
+  }
+
+  @Test
+  void splitsTheFilesOfAnEarlierReleaseAcrossPowerCuts() {
+    replica.store.close();
+    replica.store = ModelReplica.openStore(replica.disk, StoreOptions.DEFAULT);
+    replica.commitBlocks(500);
+    replica.store.close();
+    assertThat(replica.local.listFiles())
+        .noneMatch(name -> name.startsWith("part-bytes-") || name.equals("heights-1.index"));
+
+    Throwable failure;
+    int operationCount = 0;
+    do {
+      replica.local.cutPower(random);
+      replica.local.scheduleFailure(operationCount++);
+      failure = catchThrowable(() -> ModelReplica.openStore(replica.local));
+    } while (failure instanceof UncheckedIOException);
+    replica.local.cutPower(random);
+    replica.reopenStore();
+
+    assertThat(replica.store.getRepairReport()).isEmpty();
+    assertThat(replica.local.listFiles()).contains("heights-3.index", "outcomes-1.data");
+    replica.runScrub();
+    replica.checkReads();
+  }
+
+  private static Horizon pruneOnce(PrunedStore target) {
+    target.commitBlocks(200);
+    Horizon horizon = target.addBase();
+    target.commitBlocks(150);
+    target.pruneTo(horizon);
+    target.store.close();
+    return horizon;
+  }
+
+  /**
+   * Leaves out the files that list the epoch boundaries, of which the model has one in every twelve
+   * blocks.
+   */
+  private static long countHistoryBytes(MemoryDisk disk) {
+    return disk.listFiles().stream()
+        .filter(name -> name.matches(".*[.](log|index|data|snapshot)"))
+        .mapToLong(disk::getSize)
+        .sum();
+  }
+}
